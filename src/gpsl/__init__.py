@@ -1,0 +1,25 @@
+"""Parallel split learning with exact global batches.
+
+The public names load on first use, so that `gpsl.sampling` and the consensus process do not import torch.
+"""
+
+import importlib
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from gpsl.training.batch_norm import freeze_batch_norm
+    from gpsl.training.task import ClientContext, Task
+
+__all__ = ["ClientContext", "Task", "freeze_batch_norm"]
+
+_MODULE_BY_NAME = {
+    "ClientContext": "gpsl.training.task",
+    "Task": "gpsl.training.task",
+    "freeze_batch_norm": "gpsl.training.batch_norm",
+}
+
+
+def __getattr__(name: str) -> Any:
+    if name not in _MODULE_BY_NAME:
+        raise AttributeError(f"module 'gpsl' has no attribute {name!r}")
+    return getattr(importlib.import_module(_MODULE_BY_NAME[name]), name)

@@ -1,0 +1,1 @@
+"""The process that runs at a clinic."""

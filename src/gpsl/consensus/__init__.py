@@ -1,0 +1,1 @@
+"""Raft with restart recovery. This package knows nothing of training."""

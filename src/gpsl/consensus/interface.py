@@ -1,0 +1,65 @@
+"""The messages between the consensus process and the application that it replicates for."""
+
+from typing import Literal
+
+import msgspec
+
+from gpsl.transport.framing import Message
+
+
+class Entry(msgspec.Struct, array_like=True, frozen=True):
+    """One log entry. Indices start at 1. An empty payload is the consensus layer's own entry.
+
+    Blobs are named by SHA-256 and reference-counted: each occurrence in `added_blobs` adds one reference,
+    and each occurrence in `released_blobs` removes one when the entry commits.
+    """
+
+    term: int
+    index: int
+    payload: bytes
+    added_blobs: tuple[bytes, ...] = ()
+    released_blobs: tuple[bytes, ...] = ()
+
+
+class Subscribe(Message):
+    """The application's first message: deliver the committed entries after `applied_index`."""
+
+    applied_index: int
+
+
+class Propose(Message):
+    """Append an entry. Ignored unless this replica leads `term`; accepted proposals keep their order."""
+
+    term: int
+    payload: bytes
+    added_blobs: list[tuple[bytes, memoryview]]
+    """Pairs of digest and content."""
+    released_blobs: list[bytes]
+
+
+class OverrideRecovery(Message):
+    """The operator's order to finish recovery without the unreachable replicas."""
+
+
+class Committed(Message):
+    """The next committed entries, in order and without gaps."""
+
+    entries: list[Entry]
+
+
+class ConsensusStatus(Message):
+    """Sent on every change.
+
+    The role is "leader" only after `Committed` has delivered an entry of `term`, so the application then
+    has the whole committed state, and every blob with a reference is on this replica's disk.
+    """
+
+    role: Literal["recovering", "follower", "candidate", "leader"]
+    term: int
+    leader_id: int | None
+    problem: str = ""
+    """Why this replica cannot participate, and what the operator can do; empty if it can."""
+
+
+ApplicationMessage = Subscribe | Propose | OverrideRecovery
+ConsensusOutput = Committed | ConsensusStatus

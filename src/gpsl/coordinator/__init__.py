@@ -1,0 +1,1 @@
+"""The replicated state machine, the window pipeline and the processes of a replica."""

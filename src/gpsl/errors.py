@@ -1,0 +1,13 @@
+"""Errors that the command line reports as one message, without a traceback."""
+
+
+class GpslError(Exception):
+    """An error whose message names the cause and is meant for the user."""
+
+
+class ConfigurationError(GpslError):
+    """A file, option or setting is invalid."""
+
+
+class TaskError(GpslError):
+    """The user's Task failed to import, raised an exception or returned an unsupported value."""

@@ -1,0 +1,118 @@
+"""The settings of a training run, and the loader for TOML files."""
+
+import tomllib
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated, Any, Literal, TypeVar
+
+import msgspec
+from msgspec import Meta
+
+from gpsl.errors import ConfigurationError
+
+SYNTHETIC_TASK = "gpsl.simulation.synthetic:SyntheticTask"
+
+PositiveInt = Annotated[int, Meta(ge=1, le=2**53)]
+NonNegativeInt = Annotated[int, Meta(ge=0, le=2**53)]
+PositiveFloat = Annotated[float, Meta(gt=0, le=1e12)]
+Fraction = Annotated[float, Meta(ge=0, le=1)]
+
+T = TypeVar("T")
+
+
+class Table(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A TOML table in which an unknown key is an error."""
+
+
+class TrainingSettings(Table, frozen=True):
+    """The `[training]` table. None means automatic; see docs/configuration.md."""
+
+    batch_size: PositiveInt = 256
+    epochs: PositiveInt = 1
+    seed: NonNegativeInt = 1
+    max_steps: PositiveInt | None = None
+    task: str = SYNTHETIC_TASK
+    window_steps: PositiveInt | None = None
+    pipeline_depth: PositiveInt | None = None
+    window_ramp_steps: NonNegativeInt | None = None
+    client_lr_power: Fraction | None = None
+    max_in_flight_bytes: PositiveInt = 4 * 2**30
+    activation_dtype: Literal["float32", "float16", "bfloat16"] = "float32"
+    client_chunk_size: PositiveInt | None = None
+    client_threads: PositiveInt = 1
+    trainer_threads: PositiveInt = 1
+    checkpoint_interval_steps: PositiveInt = 10_000
+
+
+class ClusterSettings(Table, frozen=True):
+    """The `[cluster]` table."""
+
+    replicas: Annotated[int, Meta(ge=1, le=9)] = 3
+    departure_timeout_s: PositiveFloat = 300.0
+    max_drop_fraction: Fraction = 0.05
+    election_timeout_ms: Annotated[int, Meta(ge=50, le=600_000)] = 400
+
+
+class RunSettings(Table, frozen=True):
+    """Everything that an operator chooses for one run."""
+
+    training: TrainingSettings = TrainingSettings()
+    cluster: ClusterSettings = ClusterSettings()
+    task: dict[str, Any] = {}
+
+
+class PipelineSettings(Table, frozen=True):
+    """The pipeline settings of a run with every automatic value resolved. Fixed at initialization."""
+
+    window_steps: int = 1
+    pipeline_depth: int = 1
+    window_ramp_steps: int = 0
+    client_lr_power: float = 0.5
+
+    @property
+    def max_staleness_steps(self) -> int:
+        return self.window_steps * self.pipeline_depth
+
+    def get_window_steps(self, completed_steps: int) -> int:
+        """Return the length of a window that starts after `completed_steps`, unless its epoch ends first."""
+        if self.window_ramp_steps == 0:
+            return self.window_steps
+        return min(self.window_steps, 1 + completed_steps // self.window_ramp_steps)
+
+    def get_weights_version(self, window: int) -> int:
+        """Return the version of the client-side weights for `window`: the count of windows they include."""
+        return max(0, window + 1 - self.pipeline_depth)
+
+
+def load_toml(path: Path, schema: type[T], overrides: Sequence[str] = ()) -> T:
+    """Read `path`, apply `section.key=value` overrides and validate the result against `schema`."""
+    try:
+        document = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+    except OSError as error:
+        raise ConfigurationError(f"cannot read {path}: {error.strerror}") from error
+    except UnicodeDecodeError as error:
+        raise ConfigurationError(f"{path} is not UTF-8 text; save it as UTF-8 ({error})") from error
+    except (tomllib.TOMLDecodeError, RecursionError) as error:
+        raise ConfigurationError(f"{path} is not valid TOML: {error}") from error
+    for override in overrides:
+        _apply_override(document, override)
+    try:
+        return msgspec.convert(document, schema)
+    except msgspec.ValidationError as error:
+        raise ConfigurationError(f"{path}: {str(error).replace('`$.', '`')}") from error
+
+
+def _apply_override(document: dict[str, Any], override: str) -> None:
+    dotted_key, separator, text = override.partition("=")
+    *sections, key = dotted_key.strip().split(".")
+    if not separator or not key:
+        raise ConfigurationError(f"--set {override!r} must have the form section.key=value")
+    table = document
+    for section in sections:
+        table = table.setdefault(section, {})
+        if not isinstance(table, dict):
+            raise ConfigurationError(f"--set {override!r}: {section!r} is not a table")
+    try:
+        table[key] = tomllib.loads(f"value = {text}")["value"]
+    except tomllib.TOMLDecodeError:
+        table[key] = text  # Shells remove the quotes around a string.

@@ -1,0 +1,1 @@
+"""The Task interface and the tensor computations of both model halves."""

@@ -1,0 +1,91 @@
+"""The interface through which a model and its data plug in."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import torch
+from torch.optim.lr_scheduler import LRScheduler
+from torch.utils.data import Dataset
+
+from gpsl.settings import PipelineSettings
+from gpsl.training.metrics import compute_default_metrics
+
+
+@dataclass(frozen=True)
+class ClientContext:
+    """Identifies the data that `Task.load_dataset` loads."""
+
+    client_id: str
+    epoch: int = 0
+    """Counts from 0. The step that completes a run's last epoch borrows from the epoch after it."""
+    data_dir: Path | None = None
+    sample_count: int | None = None
+    """The client's holding in the simulated population; None outside a simulation."""
+
+
+class Task(ABC):
+    """A split model and its data. Every replica and client constructs it without arguments."""
+
+    config: dict[str, Any]
+    """The `[task]` table. It is set before `__init__` runs."""
+
+    pipeline: PipelineSettings = PipelineSettings()
+    """The run's pipeline settings. They are set before the optimizers are built."""
+
+    @abstractmethod
+    def build_client_model(self) -> torch.nn.Module:
+        """Return the layers before the cut. They return one tensor and use no batch statistics."""
+
+    @abstractmethod
+    def build_server_model(self) -> torch.nn.Module:
+        """Return the layers after the cut."""
+
+    @abstractmethod
+    def build_optimizer(self, parameters: Iterable[torch.nn.Parameter]) -> torch.optim.Optimizer:
+        """Return the optimizer for one half of the model."""
+
+    @abstractmethod
+    def compute_loss(self, outputs: Any, labels: torch.Tensor) -> torch.Tensor:
+        """Return the mean loss over the batch."""
+
+    @abstractmethod
+    def load_dataset(self, client: ClientContext) -> Dataset[Any]:
+        """Return the client's `(input, label)` pairs as a dataset with a length.
+
+        A dataset may also define `load_batch(indices) -> (inputs, labels)`, which receives a NumPy array
+        and returns collated tensors. It replaces one `__getitem__` call per sample.
+        """
+
+    def build_client_optimizer(self, parameters: Iterable[torch.nn.Parameter]) -> torch.optim.Optimizer:
+        """Return the optimizer for the client-side layers, which takes one step per window."""
+        return self.build_optimizer(parameters)
+
+    def build_scheduler(self, optimizer: torch.optim.Optimizer, total_steps: int) -> LRScheduler | None:
+        """Return a learning-rate scheduler for one half. It advances once per step; None is constant."""
+        return None
+
+    def get_sample_ids(self, dataset: Dataset[Any]) -> Sequence[str] | None:
+        """Return a unique, stable id for each sample, or None to identify samples by index.
+
+        With ids, the dataset may be reordered or extended during an epoch. Ids never leave the client.
+        The default uses the dataset's `sample_ids` attribute if it has one.
+        """
+        return getattr(dataset, "sample_ids", None)
+
+    def load_validation_dataset(self, client: ClientContext) -> Dataset[Any] | None:
+        """Return the client's held-out `(input, label)` pairs, or None if it has none."""
+        return None
+
+    def compute_metrics(self, outputs: torch.Tensor, labels: torch.Tensor) -> dict[str, float]:
+        """Return validation metrics: by default accuracy, or per-class AUROC for label vectors."""
+        return compute_default_metrics(outputs, labels)
+
+    def export_state_dict(
+        self, client_state: dict[str, torch.Tensor], server_state: dict[str, torch.Tensor]
+    ) -> dict[str, torch.Tensor]:
+        """Return the `state_dict` that `gpsl export` writes, for example that of the unsplit model."""
+        halves = {"client": client_state, "server": server_state}
+        return {f"{half}.{key}": tensor for half, state in halves.items() for key, tensor in state.items()}

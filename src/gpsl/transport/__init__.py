@@ -1,0 +1,1 @@
+"""Frames, messages and mutual TLS."""

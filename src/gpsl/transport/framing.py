@@ -1,0 +1,62 @@
+"""Length-prefixed MessagePack frames, without I/O.
+
+A frame is a little-endian uint32 length and one `msgspec.Struct`. Decoding checks the schema. A field of
+type `memoryview` refers to the received bytes without a copy.
+"""
+
+import struct
+from collections.abc import Iterator
+
+import msgspec
+
+HEADER = struct.Struct("<I")
+MAX_FRAME_BYTES = 2**32 - 1
+
+_encoder = msgspec.msgpack.Encoder()
+
+
+class Message(msgspec.Struct, tag=True, array_like=True):
+    """Base class of all messages. The class name is the tag on the wire."""
+
+
+class FrameError(Exception):
+    """The peer sent an oversized or malformed frame."""
+
+
+def encode_frame(message: msgspec.Struct) -> bytearray:
+    frame = bytearray()
+    _encoder.encode_into(message, frame, HEADER.size)
+    HEADER.pack_into(frame, 0, len(frame) - HEADER.size)
+    return frame
+
+
+class FrameSplitter:
+    """Splits a byte stream into frame payloads. An oversized frame is refused at its header."""
+
+    def __init__(self, max_frame_bytes: int) -> None:
+        self.max_frame_bytes = max_frame_bytes
+        self._chunks: list[bytes | memoryview] = []
+        self._missing_bytes = 0
+
+    def split_frames(self, data: bytes) -> Iterator[memoryview]:
+        """Yield the payloads that `data` completes."""
+        view = memoryview(data)
+        if self._chunks:
+            if len(view) < self._missing_bytes:
+                self._chunks.append(view)
+                self._missing_bytes -= len(view)
+                return
+            view = memoryview(b"".join([*self._chunks, view]))
+            self._chunks = []
+        while view:
+            frame_end = HEADER.size
+            if len(view) >= HEADER.size:
+                (length,) = HEADER.unpack_from(view)
+                if length > self.max_frame_bytes:
+                    raise FrameError(f"frame of {length} bytes exceeds the limit of {self.max_frame_bytes}")
+                frame_end += length
+            if len(view) < frame_end:
+                self._chunks, self._missing_bytes = [bytes(view)], frame_end - len(view)
+                return
+            yield view[HEADER.size : frame_end]
+            view = view[frame_end:]
