@@ -1,0 +1,79 @@
+import numpy as np
+import pytest
+
+from gpsl.coordinator.tuning import (
+    MAX_WINDOW_ACTIVATION_BYTES,
+    TensorSizes,
+    choose_pipeline_settings,
+    estimate_in_flight_bytes,
+)
+from gpsl.errors import ConfigurationError
+from gpsl.settings import PipelineSettings, TrainingSettings
+
+SAMPLE_COUNTS = np.full(900, 33_333)
+MLP_SIZES = TensorSizes(136, 16_512, 16_512, 320_000)
+RESNET_SIZES = TensorSizes(802_824, 38_000, 38_000, 130_000_000)
+
+
+def choose_settings(total_steps=117_188, sizes=MLP_SIZES, **training):
+    return choose_pipeline_settings(TrainingSettings(**training), total_steps, SAMPLE_COUNTS, sizes)
+
+
+def test_explicit_values_are_kept():
+    settings = choose_settings(window_steps=128, pipeline_depth=16, window_ramp_steps=7, client_lr_power=0.0)
+    assert settings == PipelineSettings(128, 16, 7, 0.0)
+
+
+def test_explicit_window_has_no_ramp_by_default():
+    assert choose_settings(window_steps=32).window_ramp_steps == 0
+
+
+def test_synchronous_settings_use_current_weights_at_every_step():
+    settings = choose_settings(window_steps=1, pipeline_depth=1)
+    assert [settings.get_window_steps(step) for step in (0, 1, 100_000)] == [1, 1, 1]
+    assert [settings.get_weights_version(window) for window in (0, 1, 9)] == [0, 1, 9]
+
+
+def test_estimate_counts_every_term():
+    sizes = TensorSizes(sample_bytes=1, client_weight_bytes=100, client_gradient_bytes=10_000, state_bytes=7)
+    window_bytes = 2 * 4 * 8 + 100 + 2 * 10_000 + 7
+    assert estimate_in_flight_bytes(4, 3, 8, np.array([5, 0, 9]), sizes) == 3 * window_bytes
+
+
+@pytest.mark.parametrize("batch_size", [1, 64, 256, 8192])
+def test_participant_estimate_is_close_to_sampled_mean(batch_size):
+    generator = np.random.default_rng(0)
+    counts = generator.lognormal(8, 1.5, 900).astype(np.int64)
+    sampled_mean = (generator.multivariate_hypergeometric(counts, batch_size, size=100) > 0).sum(1).mean()
+    estimate = estimate_in_flight_bytes(1, 1, batch_size, counts, TensorSizes(0, 0, 1, 0))
+    assert estimate == pytest.approx(sampled_mean, rel=0.02, abs=1)
+
+
+@pytest.mark.parametrize("limit_gib", [1, 4, 64, 1024])
+@pytest.mark.parametrize("explicit", [{}, {"window_steps": 1}, {"pipeline_depth": 1}])
+def test_automatic_values_fit_both_limits(limit_gib, explicit):
+    settings = choose_settings(sizes=RESNET_SIZES, max_in_flight_bytes=limit_gib * 2**30, **explicit)
+    window_steps, depth = settings.window_steps, settings.pipeline_depth
+    assert (
+        estimate_in_flight_bytes(window_steps, depth, 256, SAMPLE_COUNTS, RESNET_SIZES) <= limit_gib * 2**30
+    )
+    assert window_steps * 256 * RESNET_SIZES.sample_bytes <= MAX_WINDOW_ACTIVATION_BYTES
+    assert (settings.max_staleness_steps > 1) == (limit_gib > 1) or explicit == {"pipeline_depth": 1}
+
+
+def test_memory_limit_is_inclusive():
+    required_bytes = estimate_in_flight_bytes(4, 8, 256, SAMPLE_COUNTS, RESNET_SIZES)
+    explicit = {"sizes": RESNET_SIZES, "window_steps": 4, "pipeline_depth": 8}
+    assert choose_settings(max_in_flight_bytes=required_bytes, **explicit).max_staleness_steps == 32
+    with pytest.raises(ConfigurationError, match=f"need {required_bytes:,} bytes.*Raise training.max_in_f"):
+        choose_settings(max_in_flight_bytes=required_bytes - 1, **explicit)
+
+
+def test_window_above_frame_limit_is_refused():
+    with pytest.raises(ConfigurationError, match=r"802,824 bytes per sample.*reduce training.window_steps"):
+        choose_settings(sizes=RESNET_SIZES, window_steps=6, max_in_flight_bytes=2**50)
+
+
+def test_single_step_above_memory_limit_names_batch_size():
+    with pytest.raises(ConfigurationError, match=r"reduce training.batch_size"):
+        choose_settings(sizes=RESNET_SIZES, max_in_flight_bytes=2**28)
