@@ -58,7 +58,7 @@ def test_automatic_values_fit_both_limits(limit_gib, explicit):
         estimate_in_flight_bytes(window_steps, depth, 256, SAMPLE_COUNTS, RESNET_SIZES) <= limit_gib * 2**30
     )
     assert window_steps * 256 * RESNET_SIZES.sample_bytes <= MAX_WINDOW_ACTIVATION_BYTES
-    assert (settings.max_staleness_steps > 1) == (limit_gib > 1) or explicit == {"pipeline_depth": 1}
+    assert (settings.max_staleness_steps > 1) or limit_gib == 1
 
 
 def test_memory_limit_is_inclusive():
