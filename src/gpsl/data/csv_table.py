@@ -1,0 +1,111 @@
+"""Reads named columns from a CSV file as people and spreadsheets save it.
+
+The separator is a comma, semicolon, tab or vertical bar. The header is the first line that names every
+requested column; lines above it, empty rows and other columns are ignored.
+"""
+
+import csv
+import itertools
+import re
+import unicodedata
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from gpsl.errors import ConfigurationError
+
+SEPARATORS = ",;\t|"
+MAX_TITLE_LINES = 50
+
+Column = Sequence[str]
+"""The accepted names of one column, in order of preference."""
+
+
+@dataclass(frozen=True)
+class _Header:
+    line_number: int
+    separator: str
+    cells: list[str]
+    indices: list[int | None]
+
+    def count_matches(self) -> int:
+        return sum(index is not None for index in self.indices)
+
+
+def fold_column_name(name: str) -> str:
+    """Return a key that ignores letter case, spaces, underscores and hyphens."""
+    return re.sub(r"[\s_-]+", "", unicodedata.normalize("NFKC", name).casefold())
+
+
+def read_csv_rows(path: Path, columns: Sequence[Column]) -> Iterator[tuple[int, list[str]]]:
+    """Yield the line number of each data row, and its stripped values in the order of `columns`."""
+    try:
+        with path.open(encoding="utf-8-sig", newline="") as file:
+            header = _find_header(path, file, columns)
+            yield from _read_data_rows(path, file, header)
+    except OSError as error:
+        raise ConfigurationError(f"cannot read {path}: {error.strerror}") from error
+    except UnicodeDecodeError as error:
+        raise ConfigurationError(f"{path} is not UTF-8 text; save it as 'CSV UTF-8' ({error})") from error
+
+
+def _find_header(path: Path, lines: Iterator[str], columns: Sequence[Column]) -> _Header:
+    """Consume `lines` up to and including the header."""
+    closest: _Header | None = None
+    for line_number, line in enumerate(itertools.islice(lines, MAX_TITLE_LINES + 1), 1):
+        if not line.strip():
+            continue
+        try:
+            candidates = [_match_header(line_number, line, separator, columns) for separator in SEPARATORS]
+        except csv.Error as error:
+            raise ConfigurationError(f"{path}, line {line_number}: invalid CSV: {error}") from error
+        header = max(candidates, key=lambda candidate: (candidate.count_matches(), len(candidate.cells)))
+        if header.count_matches() == len(columns):
+            return header
+        if closest is None or header.count_matches() > closest.count_matches():
+            closest = header
+    if closest is None:
+        raise ConfigurationError(f"{path} is empty")
+    missing = [column[0] for column, index in zip(columns, closest.indices, strict=True) if index is None]
+    raise ConfigurationError(
+        f"{path} has no header row with the column {' and '.join(map(repr, missing))}; "
+        f"line {closest.line_number} has {', '.join(map(repr, closest.cells))[:400]}"
+    )
+
+
+def _match_header(line_number: int, line: str, separator: str, columns: Sequence[Column]) -> _Header:
+    cells = [cell.strip() for cell in next(csv.reader([line], delimiter=separator, skipinitialspace=True))]
+    index_by_key = {fold_column_name(cell): index for index, cell in enumerate(cells)}
+    indices = [
+        next((index_by_key[key] for key in map(fold_column_name, column) if key in index_by_key), None)
+        for column in columns
+    ]
+    return _Header(line_number, separator, cells, indices)
+
+
+def _read_data_rows(path: Path, lines: Iterator[str], header: _Header) -> Iterator[tuple[int, list[str]]]:
+    indices = [index for index in header.indices if index is not None]
+    keys = [fold_column_name(cell) for cell in header.cells]
+    for index in indices:
+        if keys.count(keys[index]) > 1:
+            raise ConfigurationError(
+                f"{path}, line {header.line_number}: the column {header.cells[index]!r} appears twice"
+            )
+    min_cell_count, max_cell_count = max(indices) + 1, len(header.cells)
+    reader = csv.reader(lines, delimiter=header.separator, skipinitialspace=True, strict=True)
+    next_line_number = header.line_number + 1
+    try:
+        for row in reader:
+            line_number, next_line_number = next_line_number, header.line_number + reader.line_num + 1
+            cells = [cell.strip() for cell in row]
+            if not any(cells) or cells == header.cells:  # Concatenated files repeat the header.
+                continue
+            if len(cells) < min_cell_count or any(cells[max_cell_count:]):
+                raise ConfigurationError(
+                    f"{path}, line {line_number}: the row has {len(cells)} values and the header has "
+                    f"{max_cell_count}; put a value that contains {header.separator!r} in double quotes, "
+                    "and remove rows that are not data"
+                )
+            yield line_number, [cells[index] for index in indices]
+    except csv.Error as error:
+        raise ConfigurationError(f"{path}, line {next_line_number}: invalid CSV: {error}") from error

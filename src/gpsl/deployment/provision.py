@@ -1,0 +1,134 @@
+"""Writes the bundles of a new cluster, and of a client that is added or renewed later."""
+
+import os
+import shutil
+import tempfile
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from gpsl.deployment.bundle import (
+    BUNDLE_FILE_NAME,
+    BundleFile,
+    ClientRegistration,
+    ReplicaAddress,
+    load_bundle,
+)
+from gpsl.deployment.certificates import CertificateAuthority
+from gpsl.deployment.client_names import validate_client_name, validate_client_names
+from gpsl.errors import ConfigurationError
+from gpsl.transport.tls import Credentials, Role
+
+CA_KEY_FILE_NAME = "ca-key.pem"
+
+
+def provision_cluster(
+    output_dir: Path,
+    replicas: Sequence[ReplicaAddress],
+    client_names: Sequence[str],
+    task: str,
+    election_timeout_ms: int,
+    deferred_client_names: Sequence[str] = (),
+) -> None:
+    """Write `replicas/INDEX`, `clients/NAME` and `operator` under `output_dir`, which must be new or empty.
+
+    A client in `deferred_client_names`, which is disjoint from `client_names`, gets a bundle but is not in
+    the initial roster. Only the operator's bundle holds the CA key.
+    """
+    names = validate_client_names([*client_names, *deferred_client_names])
+    authority = CertificateAuthority.generate()
+    writer = _BundleWriter(authority, list(replicas), task, election_timeout_ms)
+    with _stage_directory(output_dir) as staging_dir:
+        clients_dir = _create_private_directory(staging_dir / "clients")
+        registrations = [
+            ClientRegistration(
+                name, writer.write_bundle(_create_private_directory(clients_dir / name), "client", name)
+            )
+            for name in names
+        ]
+        roster = registrations[: len(client_names)]
+        replicas_dir = _create_private_directory(staging_dir / "replicas")
+        for name in map(str, range(len(replicas))):
+            writer.write_bundle(_create_private_directory(replicas_dir / name), "replica", name, roster)
+        operator_dir = _create_private_directory(staging_dir / "operator")
+        writer.write_bundle(operator_dir, "operator", "operator")
+        _write_private_file(operator_dir / CA_KEY_FILE_NAME, authority.key_pem)
+
+
+def issue_client_bundle(operator_dir: Path, name: str, output_dir: Path) -> ClientRegistration:
+    """Write a client bundle with a new key and serial number to `output_dir`, which must be new or empty."""
+    name = validate_client_name(name)
+    operator = load_bundle(operator_dir, "operator")
+    key_path = operator_dir / CA_KEY_FILE_NAME
+    try:
+        certificate_pem = operator.credentials.ca_path.read_bytes()
+        authority = CertificateAuthority.from_pem(certificate_pem, key_path.read_bytes())
+    except (OSError, ValueError, TypeError) as error:
+        raise ConfigurationError(f"cannot load the CA key {key_path}: {error}") from error
+    writer = _BundleWriter(authority, operator.replicas, operator.task, operator.election_timeout_ms)
+    with _stage_directory(output_dir) as staging_dir:
+        return ClientRegistration(name, writer.write_bundle(staging_dir, "client", name))
+
+
+@dataclass(frozen=True)
+class _BundleWriter:
+    authority: CertificateAuthority
+    replicas: list[ReplicaAddress]
+    task: str
+    election_timeout_ms: int
+
+    def write_bundle(
+        self, directory: Path, role: Role, name: str, roster: Sequence[ClientRegistration] = ()
+    ) -> int:
+        """Write a bundle into the empty `directory` and return its certificate's serial number."""
+        issued = self.authority.issue_certificate(role, name)
+        contents = BundleFile(
+            identity=issued.identity,
+            expires_at=issued.expires_at,
+            replicas=self.replicas,
+            task=self.task,
+            election_timeout_ms=self.election_timeout_ms,
+            clients=list(roster),
+        )
+        credentials = Credentials.from_directory(directory)
+        _write_private_file(credentials.ca_path, self.authority.certificate_pem)
+        _write_private_file(credentials.certificate_path, issued.certificate_pem)
+        _write_private_file(credentials.key_path, issued.key_pem)
+        _write_private_file(
+            directory / BUNDLE_FILE_NAME, msgspec.json.format(msgspec.json.encode(contents)) + b"\n"
+        )
+        return issued.identity.serial
+
+
+@contextmanager
+def _stage_directory(output_dir: Path) -> Iterator[Path]:
+    """Yield a directory with mode 0700 that is renamed to `output_dir` on success and removed on failure."""
+    try:
+        target = output_dir.resolve()
+        if target.exists() and (not target.is_dir() or any(target.iterdir())):
+            raise ConfigurationError(f"{output_dir} already exists and is never overwritten; use a new path")
+        if target == Path.cwd():
+            raise ConfigurationError(f"{output_dir} is the working directory; use a new subdirectory")
+        target.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        staging_dir = Path(tempfile.mkdtemp(prefix=".gpsl-staging-", dir=target.parent))
+        try:
+            yield staging_dir
+            staging_dir.rename(target)  # Fails if `target` is no longer absent or empty.
+        except BaseException:
+            shutil.rmtree(staging_dir, ignore_errors=True)
+            raise
+    except OSError as error:
+        raise ConfigurationError(f"cannot write {output_dir}: {error.strerror}") from error
+
+
+def _create_private_directory(path: Path) -> Path:
+    path.mkdir(mode=0o700)
+    return path
+
+
+def _write_private_file(path: Path, contents: bytes) -> None:
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+        file.write(contents)
