@@ -102,8 +102,8 @@ def build_link_profiles(workload: Workload, population: Population) -> list[Link
     seed, network, client_count = workload.training.seed, workload.network, len(population.sample_counts)
     rng = build_rng(seed, Stream.NETWORK)
 
-    def draw_values(limits: float | tuple[float, float]) -> list[float]:
-        low, high = limits if isinstance(limits, tuple) else (limits, limits)
+    def draw_values(limits: float | list[float]) -> list[float]:
+        low, high = limits if isinstance(limits, list) else (limits, limits)
         values: list[float] = rng.uniform(low, high, client_count).tolist()
         return values
 

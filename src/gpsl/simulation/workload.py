@@ -109,14 +109,15 @@ class PopulationSettings(Table, frozen=True):
 class NetworkSettings(Table, frozen=True):
     """The `[network]` table. A `[low, high]` pair is drawn uniformly per client."""
 
-    round_trip_ms: RoundTripMs | tuple[RoundTripMs, RoundTripMs] = 0.0
-    bandwidth_mbit_s: PositiveFloat | tuple[PositiveFloat, PositiveFloat] | None = None
+    # Pairs are lists: msgspec 0.23 crashes on a union of a constrained float and a fixed-length tuple.
+    round_trip_ms: RoundTripMs | list[RoundTripMs] = 0.0
+    bandwidth_mbit_s: PositiveFloat | list[PositiveFloat] | None = None
 
     def __post_init__(self) -> None:
         for key in self.__struct_fields__:
             value = getattr(self, key)
-            if isinstance(value, tuple) and value[0] > value[1]:
-                raise ValueError(f"{key} = {list(value)} must be [low, high] with low <= high")
+            if isinstance(value, list) and (len(value) != 2 or value[0] > value[1]):
+                raise ValueError(f"{key} = {value} must be a number, or [low, high] with low <= high")
 
 
 class StallSettings(Table, frozen=True):
