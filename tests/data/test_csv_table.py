@@ -1,0 +1,51 @@
+import pytest
+
+from gpsl.data.csv_table import read_csv_rows
+from gpsl.errors import ConfigurationError
+
+COLUMNS = [("path", "file"), ("pleural_effusion",)]
+
+
+def read_rows(directory, contents):
+    path = directory / "table.csv"
+    path.write_bytes(contents if isinstance(contents, bytes) else contents.encode())
+    return list(read_csv_rows(path, COLUMNS))
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        'path,pleural_effusion\n"a,é",1\nb,\n',
+        "\ufeffPATH;Pleural Effusion\r\na,é;1\r\nb;\r\n",
+        "file\tpleural-effusion\ra,é\t1\rb\t",
+        "sep=;\npath;pleural_effusion;;\na,é;1;;\n;;;\n\nb;;;\n",
+        'Export "March, path\n\npleural_effusion , note, path\n 1 , "x\ny", "a,é"\n,, b \n',
+        "path|pleural_effusion\na,é|1\npath|pleural_effusion\nb|\n",
+        'file,path,pleural_effusion,note\nx,"a,é",1\ny,b,\n',
+    ],
+)
+def test_variants_give_the_same_values(tmp_path, text):
+    assert [values for _, values in read_rows(tmp_path, text)] == [["a,é", "1"], ["b", ""]]
+
+
+def test_line_numbers_count_titles_empty_rows_and_quoted_newlines(tmp_path):
+    rows = read_rows(tmp_path, 'Title\npath,pleural_effusion,note\n\na,1,"x\ny"\nb,0,\n')
+    assert [line_number for line_number, _ in rows] == [4, 6]
+
+
+@pytest.mark.parametrize(
+    ("contents", "message"),
+    [
+        ("\n\n", "is empty"),
+        ("Title\npath,effusion\na,1\n", "column 'pleural_effusion'; line 2 has 'path', 'effusion'"),
+        ("path,Path,pleural_effusion\n", "appears twice"),
+        ("path,pleural_effusion\na,b,1\n", "line 2: the row has 3 values"),
+        ("path,pleural_effusion\na,1\nb", "line 3: the row has 1 values"),
+        ('path,pleural_effusion\n"a,1\nb,0\n', "line 2: invalid CSV"),
+        ("path,pleural_effusion\né,1\n".encode("cp1252"), "not UTF-8"),
+        ("path,pleural_effusion\n".encode("utf-16"), "not UTF-8"),
+    ],
+)
+def test_ambiguous_file_names_the_cause(tmp_path, contents, message):
+    with pytest.raises(ConfigurationError, match=message):
+        read_rows(tmp_path, contents)
