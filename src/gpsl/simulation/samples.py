@@ -42,7 +42,7 @@ class SampleGenerator:
         self._word_offsets += rng.integers(2**64, dtype=np.uint64)
         basis = _round_to_fixed_point(np.linalg.qr(rng.standard_normal((INPUT_SIZE, SIGNAL_SIZE))).Q, 16)
         self._noise_projection = basis * (1 - 1 / NUISANCE_STD)
-        self._basis_transposed = np.ascontiguousarray(basis.T)
+        self.signal_basis = np.ascontiguousarray(basis.T)
         centres = rng.normal(0, CENTRE_STD, (self._class_count * CENTRES_PER_CLASS, SIGNAL_SIZE))
         self._centres = _round_to_fixed_point(centres, 12)
         quantiles = NUISANCE_STD * ndtri((np.arange(2**16) + 0.5) / 2**16)
@@ -74,5 +74,5 @@ class SampleGenerator:
         inputs = self._noise_values.take(words.view(np.uint16)[:, :INPUT_SIZE]).astype(np.float64)
         signal = self._centres.take(centre_indices, axis=0)
         signal -= inputs @ self._noise_projection
-        inputs += signal @ self._basis_transposed
+        inputs += signal @ self.signal_basis
         return inputs.astype(np.float32), labels
