@@ -1,1 +1,21 @@
-"""Ready-made datasets."""
+"""A ready dataset for a directory of images with a labels CSV; see docs/data.md.
+
+The public names load on first use, so that reading a CSV file does not import torch.
+"""
+
+import importlib
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from gpsl.data.image_dataset import ImageDataset
+    from gpsl.data.labels import compute_masked_bce_loss
+
+__all__ = ["ImageDataset", "compute_masked_bce_loss"]
+
+_MODULE_BY_NAME = {"ImageDataset": "gpsl.data.image_dataset", "compute_masked_bce_loss": "gpsl.data.labels"}
+
+
+def __getattr__(name: str) -> Any:
+    if name not in _MODULE_BY_NAME:
+        raise AttributeError(f"module 'gpsl.data' has no attribute {name!r}")
+    return getattr(importlib.import_module(_MODULE_BY_NAME[name]), name)

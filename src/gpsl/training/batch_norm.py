@@ -25,7 +25,7 @@ def freeze_batch_norm(module: ModuleT) -> ModuleT:
         _check_running_statistics(name, layer)
         if isinstance(layer, _NormBase) and layer.track_running_stats:
             # Unlike a closure, a partial is rebound to the new layer by copy.deepcopy.
-            layer.train = functools.partial(_keep_eval_mode, layer)  # type: ignore[method-assign]
+            layer.train = functools.partial(_keep_eval_mode, layer)  # type: ignore[assignment, method-assign]
             layer.eval()
     return module
 

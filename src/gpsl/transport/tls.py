@@ -55,7 +55,7 @@ def get_peer_identity(transport: asyncio.BaseTransport) -> Identity:
     if not certificate:
         raise GpslError("the peer presented no verified TLS certificate")
     subject = {key: value for attributes in certificate["subject"] for key, value in attributes}
-    role, name = subject.get("organizationalUnitName"), subject.get("userId")
+    role, name = subject.get("organizationalUnitName", ""), subject.get("userId", "")
     if role not in get_args(Role) or not name:
         raise GpslError(f"the peer's certificate has no gpsl role and name; its subject is {subject!r}")
     return Identity(role, name, int(certificate["serialNumber"], 16))

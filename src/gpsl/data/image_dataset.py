@@ -1,0 +1,59 @@
+"""A multi-label dataset for a directory of DICOM, PNG or JPEG files."""
+
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+import torch
+from torch.utils.data import Dataset
+
+from gpsl.data.image_files import load_image
+from gpsl.data.labels import read_labels
+from gpsl.errors import ConfigurationError
+
+
+class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
+    """The `(image, labels)` pairs that the CSV file `directory / labels_file` lists.
+
+    An image is float32 with shape (1, height, width) and values from 0 (black) to 1 (white), before
+    `transform`. Labels are float32 in the order of `class_names`: 1, 0, or -1 for unknown.
+
+    Construction reads only the CSV file. Indexing raises UnreadableImageError for a missing or corrupt image.
+    """
+
+    sample_ids: list[str]
+    """Each image's path relative to `directory`, sorted, so that the order of the CSV rows is irrelevant."""
+
+    labels: torch.Tensor
+    """The labels of all samples, as int8 with shape (samples, classes)."""
+
+    def __init__(
+        self,
+        directory: Path | str | None,
+        class_names: Sequence[str],
+        *,
+        labels_file: Path | str = "labels.csv",
+        path_column: str | None = None,
+        image_size: int | tuple[int, int] = 224,
+        transform: Callable[[torch.Tensor], torch.Tensor] | None = None,
+    ) -> None:
+        if directory is None:
+            raise ConfigurationError(
+                "ImageDataset has no directory; pass --data-dir to set `client.data_dir`"
+            )
+        self.directory = Path(directory).absolute()
+        self.height, self.width = (image_size, image_size) if isinstance(image_size, int) else image_size
+        if min(self.height, self.width) < 1:
+            raise ConfigurationError(f"image_size must be positive, not {image_size!r}")
+        self.transform = transform
+        self.sample_ids, self.labels = read_labels(
+            self.directory / labels_file, self.directory, class_names, path_column
+        )
+        self.class_names = list(class_names)
+
+    def __len__(self) -> int:
+        return len(self.sample_ids)
+
+    def __getitem__(self, index: int) -> tuple[torch.Tensor, torch.Tensor]:
+        pixels = load_image(self.directory / self.sample_ids[index], self.height, self.width)
+        image = torch.from_numpy(pixels).unsqueeze(0)
+        return image if self.transform is None else self.transform(image), self.labels[index].float()

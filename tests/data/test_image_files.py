@@ -1,0 +1,139 @@
+import numpy as np
+import pydicom
+import pytest
+from PIL import ExifTags, Image
+from pydicom.uid import RLELossless, SecondaryCaptureImageStorage, generate_uid
+
+from gpsl.data import image_files
+from gpsl.data.image_files import UnreadableImageError, load_image
+
+HEIGHT, WIDTH = 48, 64
+EXPECTED = np.outer(np.linspace(0, 1, HEIGHT), np.linspace(0.2, 1, WIDTH))
+
+
+def quantize_image(bits, image=EXPECTED):
+    return np.round(image * (2**bits - 1)).astype(np.uint8 if bits == 8 else np.uint16)
+
+
+def write_dicom(path, pixels, interpretation="MONOCHROME2", bits=8, compression=None, **attributes):
+    dataset = pydicom.Dataset()
+    dataset.SOPClassUID, dataset.SOPInstanceUID = SecondaryCaptureImageStorage, generate_uid()
+    dataset.set_pixel_data(pixels, interpretation, bits)
+    dataset.update(attributes)
+    if compression:
+        dataset.compress(compression)
+    dataset.save_as(path, enforce_file_format=True)
+
+
+def write_palette_dicom(path):
+    attributes = {}
+    for colour in ("Red", "Green", "Blue"):
+        attributes[f"{colour}PaletteColorLookupTableDescriptor"] = [256, 0, 16]
+        attributes[f"{colour}PaletteColorLookupTableData"] = (
+            (np.arange(255, -1, -1) * 257).astype("<u2").tobytes()
+        )
+    write_dicom(path, 255 - quantize_image(8), "PALETTE COLOR", **attributes)
+
+
+def write_png(path, bits=8, mode=None):
+    image = Image.fromarray(quantize_image(bits))
+    (image.convert(mode) if mode else image).save(path, "PNG")
+
+
+def write_jpeg(path, mode="L"):
+    Image.fromarray(quantize_image(8)).convert(mode).save(path, "JPEG", quality=100)
+
+
+def write_rotated_jpeg(path):
+    exif = Image.Exif()
+    exif[ExifTags.Base.Orientation] = 6
+    Image.fromarray(np.rot90(quantize_image(8))).save(path, "JPEG", quality=100, exif=exif)
+
+
+WRITERS = {
+    "png-8": write_png,
+    "png-12": lambda path: write_png(path, 12),
+    "png-16": lambda path: write_png(path, 16),
+    "png-rgb": lambda path: write_png(path, mode="RGB"),
+    "png-rgba": lambda path: write_png(path, mode="RGBA"),
+    "png-grey-alpha": lambda path: write_png(path, mode="LA"),
+    "png-palette": lambda path: write_png(path, mode="P"),
+    "jpeg-grey": write_jpeg,
+    "jpeg-rgb": lambda path: write_jpeg(path, "RGB"),
+    "jpeg-exif": write_rotated_jpeg,
+    "dicom-8": lambda path: write_dicom(path, quantize_image(8)),
+    "dicom-12": lambda path: write_dicom(path, quantize_image(12), bits=12),
+    "dicom-16": lambda path: write_dicom(path, quantize_image(16), bits=16),
+    "dicom-rle": lambda path: write_dicom(path, quantize_image(12), bits=12, compression=RLELossless),
+    "dicom-monochrome1": lambda path: write_dicom(path, quantize_image(12, 1 - EXPECTED), "MONOCHROME1", 12),
+    "dicom-signed": lambda path: write_dicom(path, quantize_image(12).astype(np.int16) - 2048, bits=12),
+    "dicom-negative-slope": lambda path: write_dicom(
+        path, 255 - quantize_image(8), RescaleSlope=-2, RescaleIntercept=100
+    ),
+    "dicom-rgb": lambda path: write_dicom(path, np.dstack([quantize_image(8)] * 3), "RGB"),
+    "dicom-ybr": lambda path: write_dicom(
+        path, np.asarray(Image.fromarray(quantize_image(8)).convert("YCbCr")), "YBR_FULL"
+    ),
+    "dicom-palette": write_palette_dicom,
+}
+
+
+@pytest.mark.parametrize("name", WRITERS)
+def test_copies_of_an_image_load_alike(tmp_path, name):
+    path = tmp_path / "image"
+    WRITERS[name](path)
+    image = load_image(path, HEIGHT, WIDTH)
+    assert image.dtype == np.float32
+    np.testing.assert_allclose(image, EXPECTED, atol=(2.5 if "jpeg" in name else 0.51) / 255)
+
+
+def test_sixteen_bit_precision_is_kept(tmp_path):
+    write_png(tmp_path / "image", 16)
+    np.testing.assert_allclose(load_image(tmp_path / "image", HEIGHT, WIDTH), EXPECTED, atol=1e-5)
+
+
+def test_resizing_averages_pixels(tmp_path):
+    write_dicom(tmp_path / "image", (np.indices((99, 99)).sum(0) % 2).astype(np.uint8))
+    np.testing.assert_allclose(load_image(tmp_path / "image", 9, 11), np.full((9, 11), 0.5), atol=0.01)
+
+
+def test_constant_image_is_black(tmp_path):
+    write_dicom(tmp_path / "image", np.full((4, 4), 7, np.uint8))
+    assert load_image(tmp_path / "image", 2, 2).tolist() == [[0, 0], [0, 0]]
+
+
+@pytest.mark.parametrize("name", ["png-16", "jpeg-grey", "dicom-12", "dicom-rle"])
+@pytest.mark.parametrize("kept_fraction", [0, 0.05, 0.5, 0.95])
+@pytest.mark.filterwarnings("ignore:End of file reached")
+def test_truncated_file_is_unreadable(tmp_path, name, kept_fraction):
+    path = tmp_path / "image"
+    WRITERS[name](path)
+    contents = path.read_bytes()
+    path.write_bytes(contents[: int(len(contents) * kept_fraction)])
+    with pytest.raises(UnreadableImageError, match=r"cannot load .*image"):
+        load_image(path, 8, 8)
+
+
+def test_png_with_a_wrong_checksum_is_unreadable(tmp_path):
+    path = tmp_path / "image"
+    write_png(path)
+    contents = bytearray(path.read_bytes())
+    contents[contents.rindex(b"IEND") - 5] ^= 1
+    path.write_bytes(contents)
+    with pytest.raises(UnreadableImageError, match="checksum"):
+        load_image(path, 8, 8)
+
+
+def test_multi_frame_dicom_is_unreadable(tmp_path):
+    write_dicom(tmp_path / "image", np.stack([quantize_image(8)] * 3))
+    with pytest.raises(UnreadableImageError, match="3 frames"):
+        load_image(tmp_path / "image", 8, 8)
+
+
+@pytest.mark.parametrize("name", ["png-8", "dicom-8"])
+@pytest.mark.parametrize("limit", ["MAX_PIXEL_COUNT", "MAX_FILE_BYTES"])
+def test_image_above_a_limit_is_unreadable(tmp_path, monkeypatch, name, limit):
+    monkeypatch.setattr(image_files, limit, 100)
+    WRITERS[name](tmp_path / "image")
+    with pytest.raises(UnreadableImageError, match="exceed the limit of 100"):
+        load_image(tmp_path / "image", 8, 8)
