@@ -1,0 +1,107 @@
+"""The file operations that storage uses, behind an interface that a simulation can replace."""
+
+import fcntl
+import os
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Protocol
+
+from gpsl.errors import GpslError
+
+Buffer = bytes | memoryview
+
+
+class StorageError(GpslError):
+    """Stored data is missing, corrupt, locked or of an unsupported version."""
+
+
+class FileSystem(Protocol):
+    """Files under one root directory. No change is durable before the corresponding `sync`."""
+
+    def read(self, path: str) -> bytes: ...
+
+    def list_directory(self, path: str) -> list[str]: ...
+
+    def write(self, path: str, offset: int, chunks: Sequence[Buffer]) -> None:
+        """Write `chunks` at `offset`. Create the file if it does not exist."""
+
+    def truncate(self, path: str, size: int) -> None: ...
+
+    def rename(self, source_path: str, target_path: str) -> None: ...
+
+    def delete(self, path: str) -> None:
+        """Delete the file if it exists."""
+
+    def sync(self, path: str) -> None:
+        """Make a file's content, or the names in a directory, durable."""
+
+
+class LocalFileSystem:
+    def __init__(self, root: Path) -> None:
+        self._prefix = f"{root}/"
+
+    def read(self, path: str) -> bytes:
+        with open(self._prefix + path, "rb", buffering=0) as file:
+            return file.readall()
+
+    def list_directory(self, path: str) -> list[str]:
+        return os.listdir(self._prefix + path)
+
+    def write(self, path: str, offset: int, chunks: Sequence[Buffer]) -> None:
+        descriptor = os.open(self._prefix + path, os.O_WRONLY | os.O_CREAT, 0o666)
+        try:
+            for chunk in chunks:
+                remainder = memoryview(chunk).cast("B")
+                while remainder:
+                    written_bytes = os.pwrite(descriptor, remainder, offset)
+                    offset += written_bytes
+                    remainder = remainder[written_bytes:]
+        finally:
+            os.close(descriptor)
+
+    def truncate(self, path: str, size: int) -> None:
+        os.truncate(self._prefix + path, size)
+
+    def rename(self, source_path: str, target_path: str) -> None:
+        os.replace(self._prefix + source_path, self._prefix + target_path)
+
+    def delete(self, path: str) -> None:
+        with suppress(FileNotFoundError):
+            os.unlink(self._prefix + path)
+
+    def sync(self, path: str) -> None:
+        descriptor = os.open(self._prefix + path, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+
+def replace_file(file_system: FileSystem, name: str, data: Buffer) -> None:
+    """Durably replace a file of the root directory. A crash leaves the old or the new content."""
+    temporary_name = f".{name}.tmp"
+    file_system.delete(temporary_name)
+    file_system.write(temporary_name, 0, [data])
+    file_system.sync(temporary_name)
+    file_system.rename(temporary_name, name)
+    file_system.sync("")
+
+
+def write_file_atomically(path: Path, data: Buffer) -> None:
+    """Durably replace `path`. Concurrent writers of one path are not supported."""
+    replace_file(LocalFileSystem(path.parent), path.name, data)
+
+
+@contextmanager
+def lock_directory(directory: Path) -> Iterator[None]:
+    """Hold an exclusive lock on `directory`. The kernel releases it when the process dies."""
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise StorageError(f"directory {directory} is in use by another process") from None
+        yield
+    finally:
+        os.close(descriptor)
