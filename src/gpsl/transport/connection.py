@@ -7,7 +7,7 @@ from typing import Any, cast
 
 import msgspec
 
-from gpsl.transport.framing import MAX_FRAME_BYTES, FrameError, FrameSplitter, encode_frame
+from gpsl.transport.framing import MAX_FRAME_BYTES, FrameError, FrameSplitter, encode_frames
 
 LOCAL_SOCKET_BUFFER_BYTES = 4 * 2**20
 
@@ -33,10 +33,13 @@ class Connection(asyncio.Protocol):
         self.transport: asyncio.Transport
         self._frame_error: FrameError | None = None
 
-    def send(self, message: msgspec.Struct) -> None:
-        """Queue `message`. A closed connection discards it."""
+    def send(self, *messages: msgspec.Struct) -> None:
+        """Queue `messages` as one write. A closed connection discards them."""
         if self.is_open and not self.transport.is_closing():
-            self.transport.write(encode_frame(message))
+            self.transport.write(encode_frames(*messages))
+
+    def set_max_frame_bytes(self, max_frame_bytes: int) -> None:
+        self.splitter.max_frame_bytes = max_frame_bytes
 
     def get_unsent_bytes(self) -> int:
         return self.transport.get_write_buffer_size() if self.is_open else 0

@@ -23,11 +23,13 @@ class FrameError(Exception):
     """The peer sent an oversized or malformed frame."""
 
 
-def encode_frame(message: msgspec.Struct) -> bytearray:
-    frame = bytearray()
-    _encoder.encode_into(message, frame, HEADER.size)
-    HEADER.pack_into(frame, 0, len(frame) - HEADER.size)
-    return frame
+def encode_frames(*messages: msgspec.Struct) -> bytearray:
+    frames = bytearray()
+    for message in messages:
+        start = len(frames)
+        _encoder.encode_into(message, frames, start + HEADER.size)
+        HEADER.pack_into(frames, start, len(frames) - start - HEADER.size)
+    return frames
 
 
 class FrameSplitter:

@@ -1,0 +1,286 @@
+"""The client's side of the protocol, without I/O.
+
+Rules:
+- The client serves one session: that of the connected replica with the highest announced term.
+- It accepts only links that extend its own chain, and only weights whose digest is in that chain.
+- Work belongs to an attempt. A request of a later attempt cancels all earlier work.
+- It answers every request anew, so a lost reply or a restart costs nothing but time.
+- After a failure it tells the leader why, and joins again at the next heartbeat.
+"""
+
+import dataclasses
+import hashlib
+import logging
+import math
+from collections.abc import Callable, Generator, Iterator
+from typing import Any, Protocol
+
+from gpsl.client.sample_list import SampleListChangedError
+from gpsl.errors import GpslError
+from gpsl.storage.chain import LINK_BYTES, ChainError, ChainStore, count_valid_links, read_link
+from gpsl.transport import client_messages as wire
+
+logger = logging.getLogger(__name__)
+
+Priority = tuple[float, int]
+"""Lower runs first: oldest window first, and backward before forward."""
+_CONTROL_PRIORITY: Priority = (-1, 0)
+_VALIDATION_PRIORITY: Priority = (math.inf, 0)
+
+
+@dataclasses.dataclass
+class Work:
+    """A client's part of one window, from the forward request to the backward reply."""
+
+    request: wire.ForwardRequest
+    link_count: int
+    is_recorded: bool = False
+    is_backward: bool = False
+
+    @property
+    def echo(self) -> wire.Echo:
+        spec = self.request.spec
+        return wire.Echo(spec.attempt, spec.window, spec.weights_digest, self.request.positions)
+
+
+class Worker(Protocol):
+    """The data and the computations of one run. Generators yield between chunks."""
+
+    @property
+    def fingerprint(self) -> bytes: ...
+    @property
+    def chain(self) -> ChainStore: ...
+    def take_inventory(self, request: wire.InventoryRequest) -> wire.Inventory: ...
+    def check_share(self, share: wire.Share) -> None: ...
+    def run_forward(self, work: Work) -> Generator[None, None, wire.ClientMessage]: ...
+    def run_backward(
+        self, work: Work, activation_gradients: memoryview
+    ) -> Generator[None, None, wire.ClientMessage]: ...
+    def run_validation(
+        self, request: wire.ValidationRequest
+    ) -> Generator[None, None, wire.ClientMessage]: ...
+
+
+class ClientEnvironment(Protocol):
+    def send(self, replica: int, message: wire.ClientMessage) -> None: ...
+    def reconnect(self, replica: int) -> None: ...
+    def schedule_job(self, priority: Priority, job: Iterator[None]) -> None: ...
+    def open_worker(self, announcement: wire.Announcement) -> Worker: ...
+    def report_failure(self, error: Exception) -> None: ...
+
+
+class ClientProtocol:
+    def __init__(self, name: str, environment: ClientEnvironment) -> None:
+        self.name = name
+        self.announcement: wire.Announcement | None = None
+        """The announcement behind the current or the last session."""
+        self.has_left = False
+        self._environment = environment
+        self._announcements: dict[int, wire.Announcement] = {}
+        self._leader: int | None = None
+        self._worker: Worker | None = None
+        self._link_count = 0
+        self._chain_hash = b""
+        self._attempt = 0
+        self._work: dict[int, Work] = {}
+        self._is_leaving = False
+        self._has_failed = False
+
+    def announce_departure(self) -> None:
+        """Leave the run. `has_left` becomes true when the departure has committed."""
+        self._is_leaving = True
+        self._work.clear()
+        self._send(wire.Leave("announced"))
+
+    def handle_connected(self, replica: int) -> None:
+        self._environment.send(replica, wire.Hello(wire.PROTOCOL_VERSION))
+
+    def handle_disconnected(self, replica: int) -> None:
+        self._announcements.pop(replica, None)
+        if replica == self._leader:
+            self._leader = None
+            self._work.clear()
+            self._has_failed = bool(
+                self._announcements
+            )  # Try another announced leader at the next heartbeat.
+
+    def handle_heartbeat_timer(self) -> None:
+        if self._has_failed and self._announcements:
+            self._has_failed = False
+            self._environment.reconnect(max(self._announcements, key=lambda r: self._announcements[r].term))
+
+    def handle_message(self, replica: int, message: wire.GatewayMessage) -> None:
+        try:
+            if isinstance(message, wire.Announcement):
+                self._announcements[replica] = message
+                if message.term == max(announcement.term for announcement in self._announcements.values()):
+                    self._join_leader(replica, message)
+            elif isinstance(message, wire.Refusal):
+                self._environment.report_failure(
+                    RefusedError(f"replica {replica} refused the client: {message.detail}")
+                )
+            elif replica == self._leader and self._worker:
+                self._handle_request(self._worker, message)
+        except (GpslError, OSError) as error:
+            self._handle_failure(error)
+
+    def _join_leader(self, replica: int, announcement: wire.Announcement) -> None:
+        self._leader, self._attempt = replica, 0
+        self._work.clear()
+        if self.announcement is None or self.announcement.run_id != announcement.run_id:
+            self._worker = None
+        self.announcement = announcement
+        self._worker = worker = self._worker or self._environment.open_worker(announcement)
+        self._link_count = worker.chain.get_link_count()
+        self._chain_hash = (
+            read_link(worker.chain, self._link_count - 1).chain_hash
+            if self._link_count
+            else announcement.run_id
+        )
+        if announcement.link_count < self._link_count:
+            raise ChainError(
+                f"replica {replica} has {announcement.link_count} commits, but this client saw {self._link_count}"
+            )
+        self._has_failed = False
+        self._send(
+            wire.Join(
+                announcement.term, announcement.run_id, worker.fingerprint, self._link_count, self._chain_hash
+            )
+        )
+        if self._is_leaving:
+            self._send(wire.Leave("announced"))
+
+    def _handle_request(self, worker: Worker, message: wire.GatewayMessage) -> None:
+        match message:
+            case wire.ChainUpdate():
+                self._extend_chain(worker.chain, message)
+            case wire.Departed():
+                logger.warning("client %s has departed: %s", self.name, message.detail)
+                self.has_left = self._is_leaving
+            case _ if self._is_leaving:
+                pass
+            case wire.ForwardRequest():
+                self._begin_forward(worker, message)
+            case wire.BackwardRequest():
+                self._begin_backward(worker, message)
+            case wire.InventoryRequest():
+                self._schedule(_CONTROL_PRIORITY, _defer_call(worker.take_inventory, message), lambda: True)
+            case wire.ReturnOffer():
+                self._schedule(
+                    _CONTROL_PRIORITY, _defer_call(self._accept_return, worker, message), lambda: True
+                )
+            case wire.ValidationRequest():
+                self._check_weights(worker, message.weights_version, message.weights)
+                self._schedule(_VALIDATION_PRIORITY, worker.run_validation(message), lambda: True)
+
+    def _extend_chain(self, chain: ChainStore, update: wire.ChainUpdate) -> None:
+        links = update.links
+        if (
+            update.first_index == self._link_count - 1
+            and links[LINK_BYTES - 32 : LINK_BYTES] == self._chain_hash
+        ):
+            links = links[LINK_BYTES:]  # A session starts with the client's last link.
+        elif update.first_index != self._link_count:
+            raise ChainError(f"link {update.first_index} does not continue the {self._link_count} links seen")
+        if count_valid_links(self._chain_hash, links) * LINK_BYTES != len(links):
+            raise ChainError(
+                f"the leader's commits do not extend the {self._link_count} that this client saw"
+            )
+        if links:
+            chain.write_links(self._link_count, links)
+            self._link_count += len(links) // LINK_BYTES
+            self._chain_hash = links[-32:]
+
+    def _check_weights(self, worker: Worker, version: int, weights: memoryview) -> bytes:
+        digest = hashlib.sha256(weights).digest()
+        if version >= self._link_count or read_link(worker.chain, version).weights_digest != digest:
+            raise ChainError(f"the weights of version {version} are not the committed ones")
+        return digest
+
+    def _begin_forward(self, worker: Worker, request: wire.ForwardRequest) -> None:
+        spec = request.spec
+        if self._check_weights(worker, spec.weights_version, request.weights) != spec.weights_digest:
+            raise ChainError(f"the weights of window {spec.window} do not match their digest")
+        if spec.attempt != self._attempt:
+            self._attempt = spec.attempt
+            self._work.clear()
+        self._work[spec.window] = work = Work(request, self._link_count)
+        self._schedule(
+            (spec.window, 1),
+            worker.run_forward(work),
+            lambda: self._work.get(spec.window) is work and not work.is_backward,
+        )
+
+    def _begin_backward(self, worker: Worker, request: wire.BackwardRequest) -> None:
+        work = self._work.get(request.window)
+        if work is None or request.attempt != self._attempt or work.is_backward:
+            return
+        work.is_backward = True
+
+        def run_and_release() -> Generator[None, None, wire.ClientMessage]:
+            reply = yield from worker.run_backward(work, request.activation_gradients)
+            del self._work[request.window]
+            return reply
+
+        self._schedule((request.window, 0), run_and_release(), lambda: self._work.get(request.window) is work)
+
+    def _accept_return(self, worker: Worker, offer: wire.ReturnOffer) -> wire.ReturnRequest:
+        worker.check_share(offer.share)
+        return wire.ReturnRequest()
+
+    def _schedule(
+        self,
+        priority: Priority,
+        computation: Generator[None, None, wire.ClientMessage],
+        is_current: Callable[[], bool],
+    ) -> None:
+        announcement = self.announcement
+
+        def run_job() -> Iterator[None]:
+            try:
+                while self.announcement is announcement and is_current():
+                    next(computation)
+                    yield
+            except StopIteration as result:
+                self._send(result.value)
+            except (GpslError, OSError) as error:
+                self._handle_failure(error)
+
+        self._environment.schedule_job(priority, run_job())
+
+    def _handle_failure(self, error: Exception) -> None:
+        self._environment.report_failure(error)
+        self._work.clear()
+        if isinstance(error, SampleListChangedError):
+            self._send(wire.Leave("sample_list_changed"))
+            return
+        # An error message may name a file, and sample ids stay at the client.
+        detail = (
+            str(error) if isinstance(error, ChainError) else f"{_describe_kind(error)}; see the client's log"
+        )
+        self._send(wire.Problem(detail[: wire.MAX_DETAIL_CHARACTERS]))
+        self._has_failed = True
+        if isinstance(error, ChainError):
+            self._leader = None
+
+    def _send(self, message: wire.ClientMessage) -> None:
+        if self._leader is not None:
+            self._environment.send(self._leader, message)
+
+
+class RefusedError(GpslError):
+    """A replica refused the client's certificate, version or Task."""
+
+
+def _defer_call(
+    function: Callable[..., wire.ClientMessage], *arguments: Any
+) -> Generator[None, None, wire.ClientMessage]:
+    yield from ()
+    return function(*arguments)
+
+
+def _describe_kind(error: Exception) -> str:
+    cause = error.__cause__ or error
+    return (
+        f"{type(cause).__name__} ({cause.strerror})" if isinstance(cause, OSError) else type(cause).__name__
+    )

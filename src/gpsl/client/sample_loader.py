@@ -1,0 +1,91 @@
+"""Loads batches from a Task's dataset, and tells an unreadable sample from an unreadable dataset."""
+
+import logging
+from collections.abc import Sized
+from typing import Any
+
+import numpy as np
+import torch
+from torch.utils.data import Dataset, default_collate
+
+from gpsl.errors import TaskError
+from gpsl.sampling.draws import Array
+from gpsl.training.client_engine import ClientEngine
+from gpsl.training.loading import convert_task_errors, describe_exception
+from gpsl.training.randomness import seed_generators
+from gpsl.transport.layout import Layout
+
+logger = logging.getLogger(__name__)
+
+PROBE_ROW_COUNT = 32
+MIN_ROWS_FOR_OUTAGE = 4
+"""If no probe of a dataset with this many rows is readable, the cause is taken to be the dataset."""
+CHUNK_BYTES = 8 * 2**20
+MAX_CHUNK_ROWS = 1024
+
+
+class SampleLoader:
+    def __init__(self, dataset: Dataset[Any], engine: ClientEngine) -> None:
+        if not isinstance(dataset, Sized):
+            raise TaskError(f"the Task returned a {type(dataset).__name__}, not a dataset with a length")
+        self.row_count = len(dataset)
+        self.layout: Layout | None = None
+        self.chunk_size = engine.training.client_chunk_size or 1
+        self._dataset = dataset
+        self._engine = engine
+        if (row := self._find_readable_row()) is not None:
+            with convert_task_errors("the client model's forward pass"):
+                inputs, labels = self.load_rows(np.array([row, row]), "probe")
+                self.layout = engine.measure_layout(inputs, labels)
+            input_bytes = inputs[0].nbytes if isinstance(inputs, torch.Tensor) else 0
+            automatic_size = CHUNK_BYTES // max(input_bytes, self.layout.activation.row_bytes)
+            self.chunk_size = engine.training.client_chunk_size or min(max(automatic_size, 1), MAX_CHUNK_ROWS)
+
+    def load_rows(self, rows: Array, *keys: int | str) -> tuple[Any, torch.Tensor]:
+        """Return collated inputs and labels. `keys` determine the random state of augmentations."""
+        if rows.min() < 0:
+            raise LookupError("the sample is no longer in the dataset")
+        seed_generators(self._engine.device, self._engine.training.seed, "dataset", *keys)
+        if hasattr(self._dataset, "load_batch"):
+            batch = self._dataset.load_batch(rows)
+        else:
+            batch = default_collate([self._dataset[row] for row in rows.tolist()])
+        if not isinstance(batch, list | tuple) or len(batch) != 2 or not isinstance(batch[1], torch.Tensor):
+            raise TaskError(
+                "a dataset item must be a pair (input, label) whose label is a number or a tensor"
+            )
+        return batch[0], batch[1]
+
+    def find_unreadable_rows(self, rows: Array) -> dict[int, str]:
+        """Return the kind of error for each index of `rows` that is unreadable.
+
+        Raise `TaskError` if the whole dataset is unreadable, because an outage must not drop samples.
+        """
+        errors = {index: error for index, row in enumerate(rows.tolist()) if (error := self.check_row(row))}
+        if errors:
+            self._find_readable_row()
+        for index, error in errors.items():
+            logger.warning("dataset row %d is unreadable: %s", rows[index], describe_exception(error))
+        # An error message may name a file, and sample ids stay at the client.
+        return {index: type(error).__name__ for index, error in errors.items()}
+
+    def check_row(self, row: int) -> Exception | None:
+        """Return the error that makes `row` unreadable, if any."""
+        try:
+            for tensor in self.load_rows(np.array([row]), "probe"):
+                if isinstance(tensor, torch.Tensor) and not tensor.isfinite().all():
+                    raise FloatingPointError("the input or the label is not finite")
+        except Exception as error:
+            return error
+        return None
+
+    def _find_readable_row(self) -> int | None:
+        error = None
+        for row in np.linspace(
+            0, self.row_count - 1, min(self.row_count, PROBE_ROW_COUNT), dtype=int
+        ).tolist():
+            if (error := self.check_row(row)) is None:
+                return int(row)
+        if error and self.row_count >= MIN_ROWS_FOR_OUTAGE:
+            raise TaskError(f"no sample of the dataset is readable: {describe_exception(error)}") from error
+        return None

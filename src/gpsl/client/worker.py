@@ -1,0 +1,306 @@
+"""Answers one run's requests from one client's data, and records the samples that it loads."""
+
+import dataclasses
+import functools
+import itertools
+from collections.abc import Generator, Iterator
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+
+from gpsl.client.protocol import Work
+from gpsl.client.records import CHAIN_FILE_NAME, MAX_RECORDED_LABEL_BYTES, RecordWriter, SampleRecord
+from gpsl.client.sample_list import SampleList
+from gpsl.client.sample_loader import SampleLoader
+from gpsl.errors import TaskError
+from gpsl.sampling.draws import Array
+from gpsl.sampling.permutation import INDEX_DTYPE, build_sample_order
+from gpsl.storage.chain import ChainFile
+from gpsl.training.client_engine import ClientEngine
+from gpsl.training.loading import convert_task_errors
+from gpsl.training.randomness import seed_generators
+from gpsl.training.task import ClientContext
+from gpsl.training.tensors import encode_tensor, get_row_type
+from gpsl.transport import client_messages as wire
+from gpsl.transport.layout import is_finite
+
+SAMPLE_LISTS_DIRECTORY_NAME = "sample-lists"
+RECORDS_DIRECTORY_NAME = "records"
+
+
+@dataclasses.dataclass
+class _EpochData:
+    loader: SampleLoader
+    current_list: SampleList
+    """The list of the dataset as it was loaded."""
+    share: wire.Share | None = None
+    committed_list: SampleList = dataclasses.field(init=False)
+    order: Array = dataclasses.field(init=False)
+
+
+class _Chunk(NamedTuple):
+    data: _EpochData
+    first_row: int
+    indices: Array
+
+    @property
+    def dataset_rows(self) -> Array:
+        return self.data.committed_list.get_rows(self.indices)
+
+
+class _UnreadableChunkError(Exception):
+    pass
+
+
+class ClientWorker:
+    """Implements `gpsl.client.protocol.Worker`."""
+
+    def __init__(
+        self,
+        engine: ClientEngine,
+        announcement: wire.Announcement,
+        context: ClientContext,
+        state_directory: Path,
+        records_directory: Path,
+    ) -> None:
+        run_directory = records_directory / announcement.run_id.hex()
+        run_directory.mkdir(parents=True, exist_ok=True)
+        self.fingerprint = engine.fingerprint
+        self.chain = ChainFile(run_directory / CHAIN_FILE_NAME, is_writable=True)
+        self.chain.truncate_invalid_suffix(announcement.run_id)
+        self._engine = engine
+        self._client_index = announcement.client_index
+        self._context = context
+        self._lists_directory = state_directory / SAMPLE_LISTS_DIRECTORY_NAME
+        self._records = RecordWriter(run_directory, context.client_id, engine.training.batch_size)
+        self._epochs: dict[int, _EpochData] = {}
+        self._unreadable_heads: dict[tuple[int, bytes], set[int]] = {}
+
+    def take_inventory(self, request: wire.InventoryRequest) -> wire.Inventory:
+        data = self._load_epoch(request.epoch)
+        samples = data.current_list
+        samples.save(self._lists_directory)
+        excluded = set(self._unreadable_heads.get((request.epoch, samples.digest), ()))
+        if request.previous_share and request.tail_positions:
+            previous = self._open_share(request.previous_share)
+            tail_indices = previous.order[request.tail_positions].tolist()
+            excluded.update(previous.committed_list.translate_indices(tail_indices, samples))
+        return wire.Inventory(
+            request.request_id,
+            samples.sample_count,
+            samples.digest,
+            tuple(sorted(excluded)),
+            data.loader.layout,
+        )
+
+    def check_share(self, share: wire.Share) -> None:
+        self._load_epoch(share.epoch)
+        self._open_share(share)
+
+    def run_forward(self, work: Work) -> Generator[None, None, wire.ForwardReply | wire.UnreadableSamples]:
+        request, chunks = work.request, self._split_request(work.request)
+        activation_parts, label_parts = [], []
+        try:
+            for key, chunk in self._iterate_chunks(work, chunks):
+                if activation_parts:
+                    yield
+                inputs, labels = self._load_chunk(chunk, key)
+                with convert_task_errors("the client model's forward pass"):
+                    activation_parts.append(self._engine.run_forward(request.weights, inputs, key))
+                label_parts.append(encode_tensor(labels))
+                self._check_finite(chunk, activation_parts[-1], label_parts[-1])
+                self._engine.input_cache.put_inputs((request.spec.attempt, key), inputs)
+        except _UnreadableChunkError as error:
+            return self._report_unreadable(work, chunks, error)
+        label_bytes = _join_parts(label_parts)
+        self._record_samples(work, chunks, label_bytes)
+        return wire.ForwardReply(work.echo, _join_parts(activation_parts), label_bytes)
+
+    def run_backward(
+        self, work: Work, activation_gradients: memoryview
+    ) -> Generator[None, None, wire.BackwardReply | wire.UnreadableSamples]:
+        request, chunks = work.request, self._split_request(work.request)
+        total: torch.Tensor | None = None
+        label_parts = []
+        try:
+            for key, chunk in self._iterate_chunks(work, chunks):
+                if total is not None:
+                    yield
+                inputs = self._engine.input_cache.pop_inputs((request.spec.attempt, key))
+                if inputs is None or not work.is_recorded:
+                    inputs, labels = self._load_chunk(chunk, key)
+                    label_parts.append(encode_tensor(labels))
+                layout = chunk.data.loader.layout
+                assert layout
+                row_bytes = layout.activation_gradient.row_bytes
+                rows = activation_gradients[chunk.first_row * row_bytes :][: len(chunk.indices) * row_bytes]
+                with convert_task_errors("the client model's backward pass"):
+                    gradient = self._engine.run_backward(request.weights, inputs, key, rows, layout)
+                total = gradient if total is None else total.add_(gradient)
+        except _UnreadableChunkError as error:
+            return self._report_unreadable(work, chunks, error)
+        if not work.is_recorded:
+            self._record_samples(work, chunks, _join_parts(label_parts))
+        assert total is not None
+        return wire.BackwardReply(work.echo, encode_tensor(total))
+
+    def run_validation(self, request: wire.ValidationRequest) -> Generator[None, None, wire.ValidationReply]:
+        if request.first_row == 0:
+            self.__dict__.pop("_validation_loader", None)
+        loader = self._validation_loader
+        total_rows = loader.row_count if loader else 0
+        rows = np.arange(request.first_row, min(request.first_row + request.max_rows, total_rows))
+        activation_parts, label_parts = [], []
+        for start in range(0, len(rows), loader.chunk_size if loader else 1):
+            assert loader
+            chunk_rows = rows[start : start + loader.chunk_size]
+            try:
+                inputs, labels = loader.load_rows(chunk_rows, "validation", int(chunk_rows[0]))
+            except Exception:
+                chunk_rows = np.delete(chunk_rows, list(loader.find_unreadable_rows(chunk_rows)))
+                if len(chunk_rows) == 0:
+                    continue
+                with convert_task_errors("loading validation samples"):
+                    inputs, labels = loader.load_rows(chunk_rows, "validation", int(chunk_rows[0]))
+            with convert_task_errors("the client model's validation pass"):
+                activation_parts.append(self._engine.run_validation(request.weights, inputs))
+            label_parts.append(encode_tensor(labels))
+            yield
+        return wire.ValidationReply(
+            request.evaluation_id,
+            request.first_row,
+            total_rows,
+            _join_parts(activation_parts),
+            _join_parts(label_parts),
+        )
+
+    @functools.cached_property
+    def _validation_loader(self) -> SampleLoader | None:
+        with convert_task_errors("load_validation_dataset"):
+            dataset = self._engine.task.load_validation_dataset(self._context)
+            return None if dataset is None else SampleLoader(dataset, self._engine)
+
+    def _load_epoch(self, epoch: int) -> _EpochData:
+        seed_generators(self._engine.device, self._engine.training.seed, "load", epoch, self._client_index)
+        with convert_task_errors("load_dataset"):
+            dataset = self._engine.task.load_dataset(dataclasses.replace(self._context, epoch=epoch))
+            loader = SampleLoader(dataset, self._engine)
+        with convert_task_errors("get_sample_ids"):
+            samples = SampleList.from_dataset(loader.row_count, self._engine.task.get_sample_ids(dataset))
+        self._epochs = {index: data for index, data in self._epochs.items() if abs(index - epoch) == 1}
+        self._epochs[epoch] = _EpochData(loader, samples)
+        return self._epochs[epoch]
+
+    def _open_share(self, share: wire.Share) -> _EpochData:
+        data = self._epochs.get(share.epoch) or self._load_epoch(share.epoch)
+        if data.share != share:
+            data.committed_list = data.current_list.resolve_digest(share.digest, self._lists_directory)
+            data.order = build_sample_order(
+                share.sample_count,
+                self._engine.training.seed,
+                share.epoch,
+                self._client_index,
+                share.head_count,
+                share.excluded,
+            )
+            data.share = share
+        return data
+
+    def _split_request(self, request: wire.ForwardRequest) -> list[_Chunk]:
+        positions = np.frombuffer(request.positions, INDEX_DTYPE)
+        head_start = len(positions) - (request.head_share.head_count if request.head_share else 0)
+        chunks = []
+        for share, start, stop in (
+            (request.share, 0, head_start),
+            (request.head_share, head_start, len(positions)),
+        ):
+            if share and start < stop:
+                data = self._open_share(share)
+                for row in range(start, stop, data.loader.chunk_size):
+                    chunks.append(
+                        _Chunk(
+                            data, row, data.order[positions[row : min(row + data.loader.chunk_size, stop)]]
+                        )
+                    )
+        return chunks
+
+    def _iterate_chunks(
+        self, work: Work, chunks: list[_Chunk]
+    ) -> Iterator[tuple[tuple[int, int, int], _Chunk]]:
+        return (
+            ((work.request.spec.window, self._client_index, index), chunk)
+            for index, chunk in enumerate(chunks)
+        )
+
+    def _load_chunk(self, chunk: _Chunk, key: tuple[int, int, int]) -> tuple[Any, torch.Tensor]:
+        loader = chunk.data.loader
+        try:
+            inputs, labels = loader.load_rows(chunk.dataset_rows, *key)
+        except Exception as error:
+            raise _UnreadableChunkError from error
+        if loader.layout is None:
+            del self._epochs[chunk.data.share.epoch]  # type: ignore[union-attr]
+            raise OSError("the dataset became readable after it was loaded; it will be loaded again")
+        if get_row_type(labels) != loader.layout.label:
+            raise TaskError(
+                f"labels have type {get_row_type(labels)}, but earlier ones had {loader.layout.label}"
+            )
+        return inputs, labels
+
+    def _check_finite(self, chunk: _Chunk, activations: memoryview, labels: memoryview) -> None:
+        """Attribute non-finite values to samples where possible. The gateway refuses the others."""
+        layout = chunk.data.loader.layout
+        assert layout
+        if is_finite(activations, layout.activation.dtype) and is_finite(labels, layout.label.dtype):
+            return
+        if chunk.data.loader.find_unreadable_rows(chunk.dataset_rows):
+            raise _UnreadableChunkError
+
+    def _report_unreadable(
+        self, work: Work, chunks: list[_Chunk], cause: Exception
+    ) -> wire.UnreadableSamples:
+        errors = {}
+        for chunk in chunks:
+            for index, error in chunk.data.loader.find_unreadable_rows(chunk.dataset_rows).items():
+                errors[chunk.first_row + index] = error
+                if (share := chunk.data.share) and share == work.request.head_share:
+                    self._unreadable_heads.setdefault((share.epoch, share.digest), set()).add(
+                        int(chunk.indices[index])
+                    )
+        if not errors:
+            # Every sample is readable alone: the failure was transient, or the samples do not collate.
+            if isinstance(cause.__cause__, OSError):
+                raise cause.__cause__
+            with convert_task_errors("loading a batch"):
+                raise cause.__cause__ or cause
+        return wire.UnreadableSamples(work.echo, list(errors), ", ".join(sorted(set(errors.values()))))
+
+    def _record_samples(self, work: Work, chunks: list[_Chunk], labels: memoryview) -> None:
+        spec, layout = work.request.spec, chunks[0].data.loader.layout
+        assert layout
+        segments = [
+            (share.epoch, share.digest, sum(len(chunk.indices) for chunk in group))
+            for share, group in itertools.groupby(chunks, lambda chunk: chunk.data.share)
+            if share
+        ]
+        record = SampleRecord(
+            spec.attempt,
+            spec.window,
+            spec.completed_steps,
+            spec.weights_version,
+            spec.weights_digest,
+            work.link_count,
+            segments,
+            bytes(work.request.offsets),
+            b"".join(chunk.indices.tobytes() for chunk in chunks),
+            layout.label,
+            bytes(labels) if layout.label.row_bytes <= MAX_RECORDED_LABEL_BYTES else b"",
+        )
+        self._records.append_record(record)
+        work.is_recorded = True
+
+
+def _join_parts(parts: list[memoryview]) -> memoryview:
+    return parts[0] if len(parts) == 1 else memoryview(b"".join(parts))

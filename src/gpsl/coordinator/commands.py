@@ -1,0 +1,194 @@
+"""The records of the ledger: everything that changes the replicated state.
+
+A step number counts completed steps across epochs, so a command with `step=10` takes effect before step 11.
+"""
+
+from typing import Literal
+
+import msgspec
+
+from gpsl.errors import GpslError
+from gpsl.settings import PipelineSettings, RunSettings
+from gpsl.transport.client_messages import Share
+from gpsl.transport.layout import Layout
+
+LEDGER_FORMAT_VERSION = 1
+
+DepartureReason = Literal[
+    "announced", "operator", "revoked", "no_contact", "no_progress", "sample_list_changed", "wrong_layout"
+]
+TIMEOUT_REASONS = ("no_contact", "no_progress")
+
+
+class _Command(msgspec.Struct, tag=True, frozen=True):
+    pass
+
+
+class RegisterClients(_Command, frozen=True):
+    """Adds clients to the roster, or certificates to known clients. Lifts an operator's drop."""
+
+    certificates: list[tuple[str, int]]
+    """Pairs of client name and certificate serial number."""
+    revokes_others: bool = False
+
+
+class RevokeClient(_Command, frozen=True):
+    client: int
+
+
+class StartRun(_Command, frozen=True):
+    run_id: bytes
+    settings: RunSettings
+    initial_weights_digest: bytes | None = None
+    pause_step: int | None = None
+
+
+class InitializeRun(_Command, frozen=True):
+    """Fixes the initial weights and every automatic setting."""
+
+    fingerprint: bytes
+    layout: Layout
+    pipeline: PipelineSettings
+    total_steps: int
+    """The learning-rate horizon."""
+    gradient_bytes: int
+    weights_digest: bytes
+    state_digest: bytes
+
+
+class OpenEpoch(_Command, frozen=True):
+    """Fixes an epoch's membership. With head slots, it takes effect when the boundary step commits."""
+
+    epoch: int
+    shares: list[Share | None]
+    """Indexed by client; None for a client that is not a member."""
+    head_slots: bytes
+
+
+class VoidOpening(_Command, frozen=True):
+    """Voids the pending `OpenEpoch`, because one of its head samples is unreadable."""
+
+    client: int
+    detail: str
+
+
+class DrawBlock(_Command, frozen=True):
+    epoch: int
+    block: int
+    slots: bytes
+
+
+class CommitWindow(_Command, frozen=True):
+    window: int
+    attempt: int
+    step_count: int
+    samples_digest: bytes
+    """SHA-256 of the window's clients (uint16) followed by its positions (uint32), in slot order."""
+    weights_digest: bytes
+    state_digest: bytes
+    mean_loss: float
+    requested_at: float
+    """The Unix time of the window's first forward request in this attempt."""
+
+
+class Departure(msgspec.Struct, frozen=True):
+    client: int
+    reason: DepartureReason
+    step: int
+    dropped_samples: int
+    may_return: bool
+    """Whether the client may be readmitted within this epoch."""
+    detail: str = ""
+
+
+class DepartClients(_Command, frozen=True):
+    """Skips the later slots of clients. Like the next two commands, it voids a pending `OpenEpoch`."""
+
+    departures: list[Departure]
+
+
+class ReadmitClient(_Command, frozen=True):
+    client: int
+    step: int
+    offsets: bytes
+    """The uint32 offsets of its skipped slots in the new remaining sequence."""
+
+
+class DropSamples(_Command, frozen=True):
+    client: int
+    step: int
+    positions: list[int]
+    detail: str
+
+
+class PauseRun(_Command, frozen=True):
+    """Commits no window after the one that contains step `step`. None resumes the run."""
+
+    step: int | None
+    error: str = ""
+    """The failure that paused the run, if it was not an operator."""
+
+
+class StopRun(_Command, frozen=True):
+    pass
+
+
+class ClientMetrics(msgspec.Struct, frozen=True):
+    client: int
+    sample_count: int
+    metrics: dict[str, float]
+
+
+class RecordEvaluation(_Command, frozen=True):
+    step: int
+    sample_count: int
+    metrics: dict[str, float]
+    clients: list[ClientMetrics]
+    missing_clients: list[int]
+    error: str = ""
+
+
+Command = (
+    RegisterClients
+    | RevokeClient
+    | StartRun
+    | InitializeRun
+    | OpenEpoch
+    | VoidOpening
+    | DrawBlock
+    | CommitWindow
+    | DepartClients
+    | ReadmitClient
+    | DropSamples
+    | PauseRun
+    | StopRun
+    | RecordEvaluation
+)
+
+
+class Record(msgspec.Struct, frozen=True, array_like=True):
+    """The payload of one log entry."""
+
+    format_version: int
+    time: float
+    """The leader's Unix time at the proposal."""
+    operator: str
+    """The operator who ordered the command; empty if the leader did."""
+    command: Command
+
+
+_decoder = msgspec.msgpack.Decoder(Record)
+
+
+def encode_record(command: Command, time: float, operator: str = "") -> bytes:
+    return msgspec.msgpack.encode(Record(LEDGER_FORMAT_VERSION, time, operator, command))
+
+
+def decode_record(payload: bytes) -> Record:
+    try:
+        record = _decoder.decode(payload)
+    except msgspec.DecodeError as error:
+        raise GpslError(f"a ledger entry is not of format {LEDGER_FORMAT_VERSION}: {error}") from error
+    if record.format_version != LEDGER_FORMAT_VERSION:
+        raise GpslError(f"a ledger entry has format {record.format_version}; upgrade gpsl to read it")
+    return record

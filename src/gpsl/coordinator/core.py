@@ -1,0 +1,223 @@
+"""The coordinator's logic in every role, without I/O.
+
+Every replica applies the committed entries, extends the chain, and keeps its gateways' roster and its trainer
+current. The leader also proposes. The caller passes in events, and calls `advance` after each batch of them.
+"""
+
+import logging
+
+from gpsl.consensus import interface as consensus
+from gpsl.coordinator import commands, status
+from gpsl.coordinator import gateway_messages as local
+from gpsl.coordinator.environment import Environment, broadcast_command
+from gpsl.coordinator.operations import propose_change
+from gpsl.coordinator.proposer import Proposer
+from gpsl.coordinator.run_leader import RunLeader
+from gpsl.coordinator.state import ClusterState, summarize_run
+from gpsl.errors import GpslError
+from gpsl.settings import RunSettings
+from gpsl.training import messages as trainer
+from gpsl.transport import operator_messages as api
+
+logger = logging.getLogger(__name__)
+event_logger = logging.getLogger("gpsl.events")
+
+TICK_INTERVAL_S = 0.2
+LEDGER_PAGE_BYTES = 2**20
+
+_Requester = tuple[int, int]
+"""Gateway and connection id."""
+
+
+class Coordinator:
+    def __init__(
+        self,
+        replica_id: int,
+        state: ClusterState,
+        initial_roster: list[tuple[str, int]],
+        environment: Environment,
+    ) -> None:
+        """Continue from `state`, a committed state whose links are all in the environment's chain."""
+        self.state = state
+        self.consensus_status = consensus.ConsensusStatus("recovering", 0, None)
+        self._replica_id = replica_id
+        self._initial_roster = initial_roster
+        self._environment = environment
+        self._proposer: Proposer | None = None
+        self._run_leader: RunLeader | None = None
+        self._preparing_run_id: bytes | None = None
+        self._prepared: trainer.Prepared | None = None
+        self._prepare_error = ""
+        self._awaiting_commit: set[_Requester] = set()
+        self._awaiting_step: dict[_Requester, int] = {}
+        self._is_roster_stale = True
+        environment.send_to_consensus(consensus.Subscribe(state.applied_index))
+
+    def handle_consensus_output(self, output: consensus.ConsensusOutput) -> None:
+        if isinstance(output, consensus.Committed):
+            for entry in output.entries:
+                self._apply_entry(entry)
+            self._answer_step_requests()
+            return
+        if output != self.consensus_status:
+            logger.info("%s in term %d%s", output.role, output.term, output.problem and f": {output.problem}")
+        self.consensus_status = output
+        if self._proposer and (output.role != "leader" or output.term != self._proposer.term):
+            self._resign()
+        if output.role == "leader" and self._proposer is None:
+            self._proposer = Proposer(output.term, self.state, self._environment)
+            if not self.state.clients and self._initial_roster:
+                self._proposer.propose(commands.RegisterClients(self._initial_roster))
+
+    def handle_trainer_reply(self, reply: trainer.TrainerReply) -> None:
+        if isinstance(reply, trainer.Prepared):
+            self._prepared = reply if reply.run_id == self._preparing_run_id else None
+        elif isinstance(reply, trainer.TrainerFailed) and reply.attempt is None:
+            logger.error("the trainer cannot load the Task: %s", reply.detail)
+            self._prepare_error = reply.detail
+        elif self._run_leader:
+            self._run_leader.handle_trainer_reply(reply)
+
+    def handle_gateway_events(self, gateway: int, events: list[local.GatewayEvent]) -> None:
+        for event in events:
+            if isinstance(event, local.FromOperator):
+                self._handle_operator_request((gateway, event.connection_id), event.operator, event.request)
+            elif self._run_leader:
+                self._run_leader.handle_session_event(gateway, event)
+
+    def handle_tick(self) -> None:
+        if self._run_leader:
+            self._run_leader.handle_tick()
+
+    def advance(self) -> None:
+        run, proposer = self.state.run, self._proposer
+        if self._is_roster_stale:
+            self._is_roster_stale = False
+            settings = run.settings if run else RunSettings()
+            broadcast_command(
+                self._environment, local.Roster(self.state.clients, settings.cluster.departure_timeout_s)
+            )
+        if run and run.run_id != self._preparing_run_id:
+            self._preparing_run_id, self._prepared, self._prepare_error = run.run_id, None, ""
+            self._environment.send_to_trainer(trainer.Prepare(run.run_id, run.settings))
+        if run and proposer and proposer.is_idle and self._run_leader is None:
+            if self._prepared:
+                self._run_leader = RunLeader(proposer, self._prepared, self._environment)
+            elif self._prepare_error and not (run.is_paused or run.is_finished):
+                proposer.propose(
+                    commands.PauseRun(run.step_count, f"replica {self._replica_id}: {self._prepare_error}")
+                )
+        if self._run_leader:
+            self._run_leader.advance()
+
+    def get_status(self) -> api.ReplicaStatus:
+        state, role = self.state, self.consensus_status
+        leader = None
+        if self._run_leader and self._prepared:
+            now = self._environment.get_time()
+            leader = status.build_leader_status(state, self._run_leader, self._prepared.has_validation, now)
+        return api.ReplicaStatus(
+            self._replica_id,
+            role.role,
+            role.term,
+            role.leader_id,
+            role.problem or self._prepare_error,
+            state.applied_index,
+            len(state.clients),
+            status.build_run_status(state, state.run) if state.run else None,
+            leader,
+        )
+
+    def _apply_entry(self, entry: consensus.Entry) -> None:
+        state = self.state
+        assert entry.index == state.applied_index + 1, "committed entries arrive in order"
+        if self._proposer and entry.term != self._proposer.term:
+            self._resign()
+        state.applied_index, state.applied_term = entry.index, entry.term
+        if not entry.payload:
+            return
+        command = commands.decode_record(entry.payload).command
+        effects = state.apply_command(command, entry.payload)
+        run = state.run
+        if run and effects.link:
+            self._environment.open_chain(run.run_id).write_links(run.link_count - 1, effects.link)
+        if isinstance(command, commands.RegisterClients | commands.RevokeClient | commands.StartRun):
+            self._is_roster_stale = True
+        if isinstance(command, commands.PauseRun) and not command.error and self._prepare_error:
+            self._preparing_run_id = None  # The operator may have installed the Task since.
+        if self._proposer:
+            if run and self._run_leader and (effects.link or run.is_finished):
+                broadcast_command(self._environment, local.ChainExtended(run.link_count, run.is_finished))
+            for line in status.describe_command(state, command):
+                event_logger.warning("%s", line)
+            self._proposer.handle_commit()
+
+    def _resign(self) -> None:
+        self._proposer = None
+        self._end_run_leadership()
+        for requester in sorted(self._awaiting_commit):
+            self._reply(requester, api.NotLeader())
+
+    def _end_run_leadership(self) -> None:
+        self._run_leader = None
+        broadcast_command(self._environment, local.Resignation())
+
+    def _handle_operator_request(
+        self, requester: _Requester, operator: str, request: api.OperatorRequest
+    ) -> None:
+        proposer = self._proposer
+        try:
+            if isinstance(request, api.GetStatus):
+                self._reply(requester, self.get_status())
+            elif isinstance(request, api.WaitForStep):
+                self._awaiting_step[requester] = request.step
+                self._answer_step_requests()
+            elif isinstance(request, api.OverrideRecovery):
+                if self.consensus_status.role != "recovering":
+                    raise GpslError(f"replica {self._replica_id} is not recovering")
+                logger.warning("operator %r overrides recovery", operator)
+                self._environment.send_to_consensus(consensus.OverrideRecovery())
+                self._reply(requester, api.Done())
+            elif proposer is None:
+                self._reply(requester, api.NotLeader())
+            elif isinstance(request, api.ReadRequest):
+                self._reply(requester, self._read_state(request))
+            else:
+                previous_run = proposer.proposed.run
+                propose_change(request, operator, proposer, self._run_leader)
+                if proposer.proposed.run is not previous_run:
+                    self._end_run_leadership()
+                self._awaiting_commit.add(requester)
+                proposer.call_when_committed(lambda: self._reply(requester, api.Done()))
+        except GpslError as error:
+            self._reply(requester, api.Failed(str(error)))
+
+    def _read_state(self, request: api.ReadRequest) -> api.OperatorReply:
+        state = self.state
+        match request:
+            case api.ListClients():
+                return status.list_clients(state, self._run_leader)
+            case api.ListRuns():
+                runs = [*state.past_runs, *([summarize_run(state.run)] if state.run else [])]
+                return api.RunList(runs, state.run.evaluation if state.run else None)
+            case api.ReadBlob():
+                return api.Blob(memoryview(self._environment.read_blob(request.digest)))
+            case api.ReadLedger():
+                entries, page_bytes = [], 0
+                for entry in self._environment.read_entries(max(request.first_index, 1), state.applied_index):
+                    entries.append(entry)
+                    if (page_bytes := page_bytes + len(entry.payload)) >= LEDGER_PAGE_BYTES:
+                        break
+                return api.LedgerPage(entries, state.applied_index)
+
+    def _answer_step_requests(self) -> None:
+        run = self.state.run
+        for requester, step in list(self._awaiting_step.items()):
+            if run and (run.step_count >= step or run.is_finished):
+                del self._awaiting_step[requester]
+                self._reply(requester, self.get_status())
+
+    def _reply(self, requester: _Requester, reply: api.OperatorReply) -> None:
+        self._awaiting_commit.discard(requester)
+        gateway, connection_id = requester
+        self._environment.send_to_gateway(gateway, local.ReplyToOperator(connection_id, reply))

@@ -1,0 +1,31 @@
+"""Everything that the coordinator's logic needs from outside. A process or a simulation supplies it."""
+
+from collections.abc import Iterator
+from typing import Protocol
+
+from gpsl.consensus.interface import ApplicationMessage, Entry
+from gpsl.coordinator.gateway_messages import GatewayCommand
+from gpsl.storage.chain import ChainStore
+from gpsl.training.messages import TrainerRequest
+
+
+class Environment(Protocol):
+    """Messages to one destination arrive in order."""
+
+    @property
+    def gateway_count(self) -> int: ...
+
+    def get_time(self) -> float:
+        """Return the Unix time. It never decreases."""
+
+    def send_to_consensus(self, message: ApplicationMessage) -> None: ...
+    def send_to_trainer(self, request: TrainerRequest) -> None: ...
+    def send_to_gateway(self, gateway: int, command: GatewayCommand) -> None: ...
+    def read_blob(self, digest: bytes) -> bytes: ...
+    def read_entries(self, first_index: int, last_index: int) -> Iterator[Entry]: ...
+    def open_chain(self, run_id: bytes) -> ChainStore: ...
+
+
+def broadcast_command(environment: Environment, command: GatewayCommand) -> None:
+    for gateway in range(environment.gateway_count):
+        environment.send_to_gateway(gateway, command)

@@ -1,0 +1,338 @@
+"""A gateway's protocol logic, without I/O: admits peers, fans requests out and validates replies.
+
+Rules:
+- Identity and role come from the certificate, and a client's certificate must be in the roster.
+- A session exists only while this replica leads, for a client whose chain is a prefix of the leader's.
+- A client gets the links up to a weights version before it gets those weights.
+- Only a reply that echoes an outstanding request, with the right sizes and finite values, is passed on.
+  An obsolete reply is ignored. An invalid one is reported, and ends the connection.
+"""
+
+import dataclasses
+import itertools
+import logging
+from collections.abc import Callable
+from typing import Protocol
+
+import msgspec
+
+from gpsl.coordinator import gateway_messages as local
+from gpsl.sampling.permutation import INDEX_DTYPE
+from gpsl.storage.chain import LINK_BYTES, ChainStore, read_link
+from gpsl.transport import client_messages as wire
+from gpsl.transport import operator_messages
+from gpsl.transport.layout import ElementType, is_finite
+from gpsl.transport.tls import Identity
+
+logger = logging.getLogger(__name__)
+
+MAX_LINKS_PER_UPDATE = 4096
+MAX_OBSOLETE_BACKLOG_BYTES = 2**20
+
+
+class Channel(Protocol):
+    received_bytes: int
+
+    def send(self, *messages: msgspec.Struct) -> None: ...
+    def close(self) -> None: ...
+    def abort(self) -> None: ...
+    def get_unsent_bytes(self) -> int: ...
+    def set_max_frame_bytes(self, max_frame_bytes: int) -> None: ...
+
+
+@dataclasses.dataclass(slots=True)
+class _Outstanding:
+    echo: wire.Echo
+    is_backward: bool = False
+
+
+@dataclasses.dataclass(slots=True, eq=False)
+class Peer:
+    """One connection of a client or an operator."""
+
+    connection_id: int
+    identity: Identity
+    channel: Channel
+    client: int | None = None
+    """Set once a client is admitted."""
+    is_greeted: bool = False
+    link_count: int = 0
+    outstanding: dict[int, _Outstanding] = dataclasses.field(default_factory=dict)
+    max_reply_bytes: int = 0
+    received_bytes: int = 0
+    silent_intervals: int = 0
+
+
+class _InvalidReplyError(Exception):
+    pass
+
+
+class Gateway:
+    def __init__(
+        self, emit: Callable[[local.GatewayEvent], None], open_chain: Callable[[bytes], ChainStore]
+    ) -> None:
+        self._emit = emit
+        self._open_chain = open_chain
+        self._connection_ids = itertools.count()
+        self._peers: dict[int, Peer] = {}
+        self._sessions: dict[int, Peer] = {}
+        self._roster = local.Roster([], departure_timeout_s=300.0)
+        self._client_indices: dict[str, int] = {}
+        self._leadership: local.Leadership | None = None
+        self._link_count = 0
+        self._chain: ChainStore
+        self._attempt: local.BeginAttempt
+
+    @property
+    def heartbeat_interval_s(self) -> float:
+        return wire.get_heartbeat_interval_s(self._roster.departure_timeout_s)
+
+    def add_peer(self, identity: Identity, channel: Channel) -> Peer:
+        peer = Peer(next(self._connection_ids), identity, channel)
+        self._peers[peer.connection_id] = peer
+        return peer
+
+    def remove_peer(self, peer: Peer, frame_error: str | None = None) -> None:
+        if frame_error:
+            self._report_problem(peer, frame_error)
+        self._peers.pop(peer.connection_id, None)
+        if peer.client is not None and self._sessions.get(peer.client) is peer:
+            del self._sessions[peer.client]
+            self._emit(local.SessionClosed(peer.client))
+
+    def handle_heartbeat_timer(self) -> None:
+        contacts = []
+        for peer in list(self._peers.values()):
+            is_silent = peer.channel.received_bytes == peer.received_bytes
+            peer.received_bytes = peer.channel.received_bytes
+            peer.silent_intervals = peer.silent_intervals + 1 if is_silent else 0
+            if peer.silent_intervals * self.heartbeat_interval_s > self._roster.departure_timeout_s:
+                self._abort_peer(peer)
+            elif peer.client is not None:
+                has_session = self._sessions.get(peer.client) is peer
+                if has_session and not is_silent:
+                    contacts.append(peer.client)
+                # A client that is not heard gets no heartbeats, so it reconnects after a one-way failure.
+                if (
+                    peer.silent_intervals < wire.SILENT_HEARTBEAT_LIMIT
+                    and not peer.channel.get_unsent_bytes()
+                ):
+                    peer.channel.send(
+                        *(self._take_chain_updates(peer) if has_session else ()), wire.Heartbeat()
+                    )
+        if contacts:
+            self._emit(local.Contact(contacts))
+
+    def handle_peer_message(
+        self, peer: Peer, message: wire.ClientMessage | operator_messages.FromOperator
+    ) -> None:
+        if isinstance(message, wire.Heartbeat):
+            return
+        if not peer.is_greeted:
+            self._greet_peer(peer, message)
+        elif peer.client is None:
+            if isinstance(message, operator_messages.OperatorRequest):
+                self._emit(local.FromOperator(peer.connection_id, peer.identity.name, message))
+        elif isinstance(message, wire.Join):
+            self._open_session(peer, peer.client, message)
+        elif isinstance(message, wire.Problem):
+            self._report_problem(peer, message.detail)
+        elif self._sessions.get(peer.client) is peer:
+            if isinstance(message, wire.ForwardReply | wire.BackwardReply | wire.UnreadableSamples):
+                try:
+                    self._handle_reply(peer, peer.client, message)
+                except _InvalidReplyError as error:
+                    self._refuse_peer(peer, str(error))
+            elif isinstance(message, wire.ClientEvent):
+                self._emit(local.FromClient(peer.client, message))
+
+    def handle_command(self, command: local.GatewayCommand) -> None:
+        match command:
+            case local.ForwardBatch():
+                self._send_forward_requests(command)
+            case local.BackwardBatch():
+                self._send_backward_requests(command)
+            case local.ChainExtended():
+                self._link_count = command.link_count
+                for peer in self._sessions.values() if command.is_final else ():
+                    peer.channel.send(*self._take_chain_updates(peer))
+            case local.BeginAttempt():
+                self._attempt = command
+                for peer in list(self._sessions.values()):
+                    peer.outstanding.clear()
+                    if peer.channel.get_unsent_bytes() > MAX_OBSOLETE_BACKLOG_BYTES:
+                        self._abort_peer(peer)  # Bounds the memory behind a client that does not read.
+            case local.SendToClient():
+                if session := self._sessions.get(command.client):
+                    self._allow_reply(session, command.reply_bytes)
+                    session.channel.send(*self._take_chain_updates(session), command.request)
+            case local.CloseSession():
+                if session := self._sessions.get(command.client):
+                    self._abort_peer(session)
+            case local.ReplyToOperator():
+                if operator := self._peers.get(command.connection_id):
+                    operator.channel.send(command.reply)
+            case local.Roster():
+                self._update_roster(command)
+            case local.Leadership():
+                self._sessions.clear()
+                self._leadership, self._link_count = command, command.link_count
+                self._chain = self._open_chain(command.run_id)
+                for peer in self._peers.values():
+                    self._announce_leadership(peer)
+            case local.Resignation():
+                self._sessions.clear()
+                self._leadership = None
+
+    def _update_roster(self, roster: local.Roster) -> None:
+        self._roster = roster
+        self._client_indices = {client.name: index for index, client in enumerate(roster.clients)}
+        for peer in list(self._peers.values()):
+            if peer.identity.role == "client" and peer.is_greeted:
+                self._admit_client(peer)
+
+    def _greet_peer(self, peer: Peer, message: object) -> None:
+        if message != wire.Hello(wire.PROTOCOL_VERSION):
+            self._refuse_peer(
+                peer, f"expected protocol version {wire.PROTOCOL_VERSION}; install the same gpsl"
+            )
+        elif peer.identity.role == "replica":
+            self._refuse_peer(peer, "a replica's certificate is not valid on the client port")
+        else:
+            peer.is_greeted = True
+            if peer.identity.role == "client":
+                self._admit_client(peer)
+
+    def _admit_client(self, peer: Peer) -> None:
+        if not self._roster.clients:
+            return  # This replica has not applied the roster yet.
+        client = self._client_indices.get(peer.identity.name)
+        if client is None or peer.identity.serial not in self._roster.clients[client].serials:
+            self._refuse_peer(peer, f"the certificate of {peer.identity.name!r} is revoked or not registered")
+        elif peer.client is None:
+            peer.client = client
+            peer.channel.send(wire.Heartbeat())
+            self._announce_leadership(peer)
+
+    def _announce_leadership(self, peer: Peer) -> None:
+        if (leadership := self._leadership) and peer.client is not None:
+            peer.channel.send(
+                wire.Announcement(
+                    leadership.term, leadership.run_id, leadership.settings, peer.client, self._link_count
+                )
+            )
+
+    def _open_session(self, peer: Peer, client: int, join: wire.Join) -> None:
+        leadership = self._leadership
+        if leadership is None or (join.term, join.run_id) != (leadership.term, leadership.run_id):
+            return
+        if join.fingerprint != leadership.fingerprint:
+            self._refuse_peer(
+                peer, "the client's Task builds a different client model than the coordinator's"
+            )
+        elif join.link_count > self._link_count or (
+            join.link_count and read_link(self._chain, join.link_count - 1).chain_hash != join.chain_hash
+        ):
+            self._refuse_peer(peer, "the client saw commits that the leader does not have")
+        else:
+            if (previous := self._sessions.get(client)) and previous is not peer:
+                self._abort_peer(previous)
+            self._sessions[client] = peer
+            peer.outstanding.clear()
+            peer.link_count = max(join.link_count - 1, 0)  # The client compares its last link too.
+            peer.channel.send(*self._take_chain_updates(peer))
+            self._emit(local.SessionOpened(client))
+
+    def _take_chain_updates(self, peer: Peer) -> list[wire.ChainUpdate]:
+        updates = []
+        while peer.link_count < self._link_count:
+            link_count = min(self._link_count - peer.link_count, MAX_LINKS_PER_UPDATE)
+            links = self._chain.read_links(peer.link_count, link_count)
+            assert len(links) == link_count * LINK_BYTES, "links are stored before they are announced"
+            updates.append(wire.ChainUpdate(peer.link_count, links))
+            peer.link_count += link_count
+        return updates
+
+    def _send_forward_requests(self, batch: local.ForwardBatch) -> None:
+        attempt, spec = self._attempt, batch.spec
+        assert spec.weights_version < self._link_count, "weights are released only after their commit"
+        row_bytes = attempt.layout.activation.row_bytes + attempt.layout.label.row_bytes
+        for client, positions, offsets in batch.assignments:
+            if (peer := self._sessions.get(client)) is None:
+                continue
+            echo = wire.Echo(spec.attempt, spec.window, spec.weights_digest, memoryview(bytes(positions)))
+            peer.outstanding[spec.window] = _Outstanding(echo)
+            forward_bytes = len(positions) // INDEX_DTYPE.itemsize * row_bytes
+            self._allow_reply(peer, max(forward_bytes, attempt.gradient_bytes) + 2 * len(positions))
+            share = attempt.shares[client] if client < len(attempt.shares) else None
+            head_share = attempt.head_shares[client] if attempt.head_shares else None
+            request = wire.ForwardRequest(spec, batch.weights, share, head_share, positions, offsets)
+            peer.channel.send(*self._take_chain_updates(peer), request)
+
+    def _send_backward_requests(self, batch: local.BackwardBatch) -> None:
+        for client, gradients in batch.gradients:
+            peer = self._sessions.get(client)
+            # A new session lacks the forward request. The coordinator repeats both after `SessionOpened`.
+            if peer and (outstanding := peer.outstanding.get(batch.window)):
+                outstanding.is_backward = True
+                peer.channel.send(wire.BackwardRequest(batch.attempt, batch.window, gradients))
+
+    def _handle_reply(
+        self, peer: Peer, client: int, reply: wire.ForwardReply | wire.BackwardReply | wire.UnreadableSamples
+    ) -> None:
+        echo = reply.echo
+        outstanding = peer.outstanding.get(echo.window)
+        if outstanding is None or outstanding.echo.attempt != echo.attempt:
+            return
+        if outstanding.echo != echo:
+            raise _InvalidReplyError(f"its reply for window {echo.window} echoes other positions or weights")
+        row_count = len(echo.positions) // INDEX_DTYPE.itemsize
+        layout = self._attempt.layout
+        if isinstance(reply, wire.ForwardReply):
+            _check_tensor(
+                "activations",
+                reply.activations,
+                row_count * layout.activation.row_bytes,
+                layout.activation.dtype,
+            )
+            _check_tensor("labels", reply.labels, row_count * layout.label.row_bytes, layout.label.dtype)
+            self._emit(
+                local.ForwardResult(client, echo.attempt, echo.window, reply.activations, reply.labels)
+            )
+        elif isinstance(reply, wire.UnreadableSamples):
+            if not reply.rows or max(reply.rows) >= row_count:
+                raise _InvalidReplyError(f"it reports unreadable rows outside the {row_count} requested")
+            self._emit(local.UnreadableResult(client, echo.attempt, echo.window, reply.rows, reply.detail))
+        elif outstanding.is_backward:
+            _check_tensor("weight gradients", reply.gradient, self._attempt.gradient_bytes, "float32")
+            del peer.outstanding[echo.window]
+            self._emit(local.BackwardResult(client, echo.attempt, echo.window, reply.gradient))
+
+    def _allow_reply(self, peer: Peer, reply_bytes: int) -> None:
+        if reply_bytes > peer.max_reply_bytes:
+            peer.max_reply_bytes = reply_bytes
+            peer.channel.set_max_frame_bytes(reply_bytes + wire.MAX_CONTROL_FRAME_BYTES)
+
+    def _report_problem(self, peer: Peer, detail: str) -> None:
+        if peer.client is not None and self._leadership:
+            self._emit(local.FromClient(peer.client, wire.Problem(detail[: wire.MAX_DETAIL_CHARACTERS])))
+        else:
+            logger.warning("%s %r: %s", peer.identity.role, peer.identity.name, detail)
+
+    def _refuse_peer(self, peer: Peer, detail: str) -> None:
+        peer.channel.send(wire.Refusal(detail))
+        peer.channel.close()
+        self.remove_peer(peer, detail)
+
+    def _abort_peer(self, peer: Peer) -> None:
+        peer.channel.abort()
+        self.remove_peer(peer)
+
+
+def _check_tensor(name: str, data: memoryview, expected_bytes: int, dtype: ElementType) -> None:
+    if len(data) != expected_bytes:
+        raise _InvalidReplyError(
+            f"its {name} have the wrong shape: {len(data)} bytes, expected {expected_bytes}"
+        )
+    if not is_finite(data, dtype):
+        raise _InvalidReplyError(f"its {name} contain NaN or infinity")

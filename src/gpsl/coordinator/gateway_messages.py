@@ -1,0 +1,140 @@
+"""The messages between the coordinator and its gateways."""
+
+import msgspec
+
+from gpsl.coordinator.state import ClientEntry
+from gpsl.settings import RunSettings
+from gpsl.transport import client_messages as wire
+from gpsl.transport.framing import Message
+from gpsl.transport.layout import Layout
+from gpsl.transport.operator_messages import OperatorReply, OperatorRequest
+
+
+class Roster(Message):
+    clients: list[ClientEntry]
+    departure_timeout_s: float
+
+
+class Leadership(Message):
+    """This replica leads. It ends all earlier sessions, as `Resignation` does."""
+
+    term: int
+    run_id: bytes
+    settings: RunSettings
+    fingerprint: bytes
+    link_count: int
+
+
+class Resignation(Message):
+    pass
+
+
+class ChainExtended(Message):
+    link_count: int
+    is_final: bool
+    """Whether every client gets the links now, instead of with its next request or heartbeat."""
+
+
+class BeginAttempt(Message):
+    layout: Layout
+    gradient_bytes: int
+    shares: list[wire.Share | None]
+    head_shares: list[wire.Share | None] | None
+
+
+class ForwardBatch(Message):
+    spec: wire.WindowSpec
+    weights: memoryview
+    assignments: list[tuple[int, memoryview, memoryview]]
+    """Client, positions and offsets."""
+
+
+class BackwardBatch(Message):
+    attempt: int
+    window: int
+    gradients: list[tuple[int, memoryview]]
+
+
+class SendToClient(Message):
+    client: int
+    request: wire.ControlRequest
+    reply_bytes: int = 0
+
+
+class CloseSession(Message):
+    client: int
+
+
+class ReplyToOperator(Message):
+    connection_id: int
+    reply: OperatorReply
+
+
+class SessionOpened(Message):
+    client: int
+
+
+class SessionClosed(Message):
+    client: int
+
+
+class Contact(Message):
+    """The clients whose sessions received bytes in the last heartbeat interval."""
+
+    clients: list[int]
+
+
+class ForwardResult(Message, gc=False):
+    client: int
+    attempt: int
+    window: int
+    activations: memoryview
+    labels: memoryview
+
+
+class BackwardResult(Message, gc=False):
+    client: int
+    attempt: int
+    window: int
+    gradient: memoryview
+
+
+class UnreadableResult(Message):
+    client: int
+    attempt: int
+    window: int
+    rows: list[int]
+    detail: str
+
+
+class FromClient(Message):
+    client: int
+    event: wire.ClientEvent
+
+
+class FromOperator(Message):
+    connection_id: int
+    operator: str
+    request: OperatorRequest
+
+
+GatewayCommand = (
+    Roster
+    | Leadership
+    | Resignation
+    | ChainExtended
+    | BeginAttempt
+    | ForwardBatch
+    | BackwardBatch
+    | SendToClient
+    | CloseSession
+    | ReplyToOperator
+)
+SessionEvent = (
+    SessionOpened | SessionClosed | Contact | ForwardResult | BackwardResult | UnreadableResult | FromClient
+)
+GatewayEvent = SessionEvent | FromOperator
+
+
+class GatewayEvents(msgspec.Struct, array_like=True):
+    events: list[GatewayEvent]

@@ -1,0 +1,97 @@
+"""Collects the clients' sample counts before an epoch, and draws the boundary step's head."""
+
+from collections import Counter
+
+import numpy as np
+
+from gpsl.coordinator.commands import OpenEpoch
+from gpsl.coordinator.run_state import RunState
+from gpsl.coordinator.sessions import Sessions
+from gpsl.sampling.draws import MAX_POOL_SAMPLES, draw_head_slots
+from gpsl.sampling.schedule import Selection
+from gpsl.transport.client_messages import Inventory, InventoryRequest, Share
+from gpsl.transport.layout import Layout
+
+_ENCODED_INDEX_BYTES = 5
+
+
+class InventoryRound:
+    """Valid until the membership changes. It may start while the epoch's last windows are in flight."""
+
+    def __init__(
+        self,
+        request_id: int,
+        run: RunState,
+        tail: Selection | None,
+        candidates: list[int],
+        sessions: Sessions,
+        now: float,
+    ) -> None:
+        self.started_at = now
+        self.inventories: dict[int, Inventory] = {}
+        self.missing_clients = set(candidates)
+        self._request_id = request_id
+        self._run = run
+        self._epoch = run.epoch.index + 1 if run.epoch else 0
+        self._sessions = sessions
+        self._tail_count = len(tail.clients) if tail else 0
+        self._tail_positions: dict[int, list[int]] = {}
+        for client, position in (
+            zip(tail.clients.tolist(), tail.positions.tolist(), strict=True) if tail else ()
+        ):
+            self._tail_positions.setdefault(client, []).append(position)
+        for client in candidates:
+            self.handle_session_opened(client)
+
+    def handle_session_opened(self, client: int) -> None:
+        if client in self.missing_clients:
+            positions = self._tail_positions.get(client, [])
+            share = self._run.epoch.get_share(client) if self._run.epoch and positions else None
+            request = InventoryRequest(self._request_id, self._epoch, share, positions)
+            self._sessions.send_request(client, request, _ENCODED_INDEX_BYTES * len(positions))
+
+    def add_inventory(self, client: int, inventory: Inventory) -> bool:
+        """Keep a valid answer to this round. Return whether it was one."""
+        is_valid = all(index < inventory.sample_count for index in inventory.excluded)
+        if inventory.request_id != self._request_id or client not in self.missing_clients or not is_valid:
+            return False
+        self.missing_clients.remove(client)
+        self.inventories[client] = inventory
+        return True
+
+    def get_awaited_clients(self) -> set[int]:
+        """A departed client enters the epoch if it answers, but is awaited only while it has a session."""
+        return {c for c in self.missing_clients if c not in self._run.departures or c in self._sessions}
+
+    def get_majority_layout(self) -> Layout | None:
+        layouts = Counter(
+            inventory.layout for _, inventory in sorted(self.inventories.items()) if inventory.layout
+        )
+        return layouts.most_common(1)[0][0] if layouts else None
+
+    def check_pool(self) -> str:
+        """Return why the epoch cannot open with these inventories, or an empty string."""
+        batch_size = self._run.settings.training.batch_size
+        pool_samples = sum(inventory.sample_count for inventory in self.inventories.values())
+        excluded_count = sum(len(set(inventory.excluded)) for inventory in self.inventories.values())
+        if pool_samples < batch_size or pool_samples - excluded_count < -self._tail_count % batch_size:
+            return f"the pool has {pool_samples} samples, too few for batch_size = {batch_size}"
+        if pool_samples > MAX_POOL_SAMPLES:
+            return f"the pool has {pool_samples} samples, more than the limit of {MAX_POOL_SAMPLES}"
+        return ""
+
+    def build_opening(self, roster_size: int) -> OpenEpoch:
+        training = self._run.settings.training
+        eligible_counts = np.zeros(roster_size, np.int64)
+        for client, inventory in self.inventories.items():
+            eligible_counts[client] = inventory.sample_count - len(set(inventory.excluded))
+        head = draw_head_slots(
+            eligible_counts, -self._tail_count % training.batch_size, training.seed, self._epoch
+        )
+        head_counts = np.bincount(head, minlength=roster_size).tolist()
+        shares: list[Share | None] = [None] * roster_size
+        for client, inventory in self.inventories.items():
+            shares[client] = Share(
+                self._epoch, inventory.sample_count, inventory.digest, head_counts[client], inventory.excluded
+            )
+        return OpenEpoch(self._epoch, shares, head.tobytes())

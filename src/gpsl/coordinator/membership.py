@@ -1,0 +1,153 @@
+"""The leader's decisions on departures and returns."""
+
+import logging
+from collections.abc import Callable, Mapping
+
+import numpy as np
+
+from gpsl.coordinator import commands
+from gpsl.coordinator.proposer import Proposer
+from gpsl.coordinator.run_state import RunState
+from gpsl.coordinator.sessions import Sessions
+from gpsl.coordinator.timeouts import ClientTimers, check_drop_guard
+from gpsl.sampling.draws import draw_return_offsets
+from gpsl.sampling.permutation import INDEX_DTYPE
+from gpsl.transport import client_messages as wire
+
+logger = logging.getLogger(__name__)
+
+SUSPECT_FRACTION = 0.5
+"""The drop guard counts clients this far into their timeout, so an outage is judged as a whole."""
+
+
+class Membership:
+    def __init__(
+        self, run: RunState, proposer: Proposer, sessions: Sessions, on_change: Callable[[], None], now: float
+    ) -> None:
+        """`run` is the proposed state. `on_change` must discard all speculative work."""
+        self.timers = ClientTimers(now)
+        self.problems: dict[int, str] = {}
+        """The last problem of each client that has not completed a window since."""
+        self.guard_reason = ""
+        self.guarded_clients: list[int] = []
+        self._run = run
+        self._proposer = proposer
+        self._sessions = sessions
+        self._on_change = on_change
+
+    def get_candidates(self) -> list[int]:
+        """Return the clients that may enter the next epoch."""
+        return [
+            client
+            for client, entry in enumerate(self._proposer.proposed.clients)
+            if entry.serials and not is_barred(self._run.departures.get(client))
+        ]
+
+    def report_problem(self, client: int, detail: str) -> None:
+        if self.problems.get(client) != detail:
+            logger.warning("client %r cannot serve: %s", self._proposer.proposed.clients[client].name, detail)
+        self.problems[client] = detail
+
+    def depart_clients(self, reasons: Mapping[int, commands.DepartureReason]) -> None:
+        run, departures = self._run, []
+        for client, reason in sorted(reasons.items()):
+            # A client that keeps failing while it is connected must not cost one timeout after another.
+            has_failed = client in self.problems or (
+                run.epoch is not None and client in run.epoch.returned_clients
+            )
+            may_return = reason != "wrong_layout" and not (reason == "no_progress" and has_failed)
+            departures.append(build_departure(run, client, reason, may_return, self.problems.get(client, "")))
+        self._proposer.propose(commands.DepartClients(departures))
+        self._on_change()
+        for client in reasons:
+            self._notify_departed(client)
+
+    def handle_leave(self, client: int, leave: wire.Leave) -> None:
+        if client not in self._run.departures and not self._run.is_finished:
+            self.depart_clients({client: leave.reason})
+        elif leave.reason == "announced":
+            self._proposer.call_when_committed(
+                lambda: self._sessions.send_request(client, wire.Departed("announced"))
+            )
+
+    def offer_return(self, client: int) -> None:
+        if share := self._get_returnable_share(client):
+            self._sessions.send_request(client, wire.ReturnOffer(share))
+
+    def readmit_client(self, client: int) -> None:
+        run = self._run
+        if run.epoch is None or self._get_returnable_share(client) is None:
+            return
+        schedule = run.epoch.schedule
+        offsets = draw_return_offsets(
+            len(schedule.sequence),
+            int(schedule.skipped_counts[client]),
+            run.settings.training.seed,
+            run.step_count,
+            client,
+        )
+        self._proposer.propose(
+            commands.ReadmitClient(client, run.step_count, offsets.astype(INDEX_DTYPE).tobytes())
+        )
+        self.timers.record_progress(client)
+        self._on_change()
+
+    def drop_samples(self, client: int, positions: list[int], detail: str) -> None:
+        """Drop unreadable samples. Without `positions`, they are in the head of the pending epoch."""
+        if positions:
+            self._proposer.propose(commands.DropSamples(client, self._run.step_count, positions, detail))
+        else:
+            self._proposer.propose(commands.VoidOpening(client, detail))
+        self._on_change()
+
+    def check_timeouts(self, now: float, awaited_clients: set[int] | None) -> list[int]:
+        """Depart the clients that timed out, if the guard allows. Return those that had departed before."""
+        run, timeout_s = self._run, self._run.settings.cluster.departure_timeout_s
+        self.timers.advance_time(now, awaited_clients)
+        needed_clients = set(awaited_clients or ())
+        if run.epoch:
+            needed_clients.update(np.flatnonzero(run.epoch.schedule.get_remaining_counts()).tolist())
+        timeouts = self.timers.find_timeouts(needed_clients, SUSPECT_FRACTION * timeout_s)
+        suspects = timeouts.keys() - run.departures.keys()
+        expired = {client for client, timeout in timeouts.items() if timeout.elapsed_s >= timeout_s}
+        departed_before, expired = sorted(expired - suspects), expired & suspects
+        reason = check_drop_guard(run, suspects, len(self._proposer.proposed.clients)) if expired else ""
+        if reason and not self.guard_reason:
+            logger.error("%s", reason)
+        self.guard_reason, self.guarded_clients = reason, sorted(expired) if reason else []
+        if expired and not reason:
+            self.depart_clients({client: timeouts[client].reason for client in expired})
+        return departed_before
+
+    def _get_returnable_share(self, client: int) -> wire.Share | None:
+        run = self._run
+        departure = run.departures.get(client)
+        share = run.epoch.get_share(client) if run.epoch else None
+        if departure and departure.may_return and share and run.epoch and not run.is_finished:
+            return share if run.epoch.schedule.can_readmit(client) else None
+        return None
+
+    def _notify_departed(self, client: int) -> None:
+        departure = self._run.departures[client]
+
+        def notify() -> None:
+            detail = (
+                f"{departure.reason} after step {departure.step}; {departure.dropped_samples} samples dropped"
+            )
+            self._sessions.send_request(client, wire.Departed(detail))
+            self.offer_return(client)
+
+        self._proposer.call_when_committed(notify)
+
+
+def build_departure(
+    run: RunState, client: int, reason: commands.DepartureReason, may_return: bool, detail: str = ""
+) -> commands.Departure:
+    is_member = run.epoch is not None and run.epoch.get_share(client) is not None
+    dropped_samples = int(run.epoch.schedule.get_remaining_counts()[client]) if run.epoch and is_member else 0
+    return commands.Departure(client, reason, run.step_count, dropped_samples, may_return, detail)
+
+
+def is_barred(departure: commands.Departure | None) -> bool:
+    """Return whether an operator has dropped the client and not added it again."""
+    return departure is not None and departure.reason in ("operator", "revoked") and not departure.may_return

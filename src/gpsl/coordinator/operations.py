@@ -1,0 +1,71 @@
+"""Turns an operator's requests into proposals. Every request may be repeated after a failover."""
+
+from gpsl.coordinator import commands
+from gpsl.coordinator.membership import build_departure, is_barred
+from gpsl.coordinator.proposer import Proposer, digest_blob
+from gpsl.coordinator.run_leader import RunLeader
+from gpsl.errors import GpslError
+from gpsl.sampling.draws import MAX_CLIENTS
+from gpsl.transport import operator_messages as api
+
+
+def propose_change(
+    request: api.ChangeRequest, operator: str, proposer: Proposer, run_leader: RunLeader | None
+) -> None:
+    """Propose what `request` asks for, or raise `GpslError` with the reason for refusing it."""
+    state = proposer.proposed
+    run = state.run if state.run and not state.run.is_finished else None
+    match request:
+        case api.StartRun():
+            if state.run and state.run.run_id == request.run_id:
+                return
+            if run:
+                raise GpslError(f"run {run.run_id.hex()} has not finished; `gpsl run stop` ends it")
+            blobs = [] if request.initial_weights is None else [digest_blob(request.initial_weights)]
+            command = commands.StartRun(
+                request.run_id, request.settings, blobs[0][0] if blobs else None, request.pause_step
+            )
+            proposer.propose(command, blobs, operator)
+        case api.RegisterClients():
+            names = {name for name, _ in request.certificates} | state.get_client_indices().keys()
+            if len(names) > MAX_CLIENTS:
+                raise GpslError(f"a cluster holds at most {MAX_CLIENTS} clients")
+            proposer.propose(
+                commands.RegisterClients(request.certificates, request.revokes_others), operator=operator
+            )
+        case api.RevokeClient():
+            (client,) = _find_clients(proposer, [request.name])
+            proposer.propose(commands.RevokeClient(client), operator=operator)
+            if run and not is_barred(run.departures.get(client)):
+                proposer.propose(
+                    commands.DepartClients([build_departure(run, client, "revoked", False)]),
+                    operator=operator,
+                )
+        case _ if run is None:
+            if not (isinstance(request, api.StopRun) and state.run):
+                raise GpslError("no run is in progress")
+            return
+        case api.DropClients():
+            clients = [
+                c for c in _find_clients(proposer, request.names) if not is_barred(run.departures.get(c))
+            ]
+            if clients:
+                departures = [build_departure(run, client, "operator", False) for client in clients]
+                proposer.propose(commands.DepartClients(departures), operator=operator)
+        case api.PauseRun():
+            proposer.propose(
+                commands.PauseRun(run.step_count if request.step is None else request.step), operator=operator
+            )
+        case api.ResumeRun():
+            proposer.propose(commands.PauseRun(None), operator=operator)
+        case api.StopRun():
+            proposer.propose(commands.StopRun(), operator=operator)
+    if run_leader:
+        run_leader.discard_speculation()
+
+
+def _find_clients(proposer: Proposer, names: list[str]) -> list[int]:
+    indices = proposer.proposed.get_client_indices()
+    if unknown_names := [name for name in names if name not in indices]:
+        raise GpslError(f"no client is named {unknown_names[0]!r}; `gpsl clients list` shows the names")
+    return sorted({indices[name] for name in names})

@@ -1,0 +1,186 @@
+"""One attempt: the speculative windows between two changes of the committed membership or epoch.
+
+Rules:
+- Window w opens when its slots and version w + 1 - depth of the client-side weights have committed.
+- Windows train in order, once all their activations are in, and update in order, once all their weight
+  gradients are in. Who answers first never matters.
+- A reply counts only for the attempt that requested it.
+- A boundary step is an attempt of its own.
+"""
+
+from collections.abc import Iterable
+
+from gpsl.coordinator import gateway_messages as local
+from gpsl.coordinator.commands import CommitWindow
+from gpsl.coordinator.environment import Environment, broadcast_command
+from gpsl.coordinator.run_state import RunState
+from gpsl.coordinator.sessions import Sessions
+from gpsl.coordinator.window import Phase, Window
+from gpsl.sampling.schedule import Selection
+from gpsl.training import messages as trainer
+from gpsl.transport.client_messages import WindowSpec
+
+
+class Pipeline:
+    def __init__(self, attempt: int, run: RunState, environment: Environment, sessions: Sessions) -> None:
+        """Start from `run`, the committed state, which the caller keeps up to date."""
+        assert run.epoch and run.initialization
+        self.attempt = attempt
+        self.windows: dict[int, Window] = {}
+        self.cursor = run.epoch.schedule.cursor
+        self.remaining_samples = run.get_remaining_samples()
+        """The epoch's usable samples after `cursor`, which is the end of the last opened window."""
+        self.is_boundary = run.opening is not None
+        self.needs_slots = False
+        self._run = run
+        self._schedule = run.epoch.schedule
+        self._settings = run.initialization.pipeline
+        self._environment = environment
+        self._sessions = sessions
+        self._opened_steps = self._first_step = run.step_count
+        self._next_to_open = self._next_to_train = self._next_to_update = run.window_count
+        self._weights = {
+            digest: memoryview(environment.read_blob(digest)) for digest in set(run.weights_digests)
+        }
+        self._new_sessions: set[int] = set()
+
+        initialization = run.initialization
+        state = memoryview(environment.read_blob(run.state_digest))
+        environment.send_to_trainer(
+            trainer.Restore(attempt, self._settings, initialization.total_steps, initialization.layout, state)
+        )
+        head_shares = run.opening.shares if run.opening else None
+        broadcast_command(
+            environment,
+            local.BeginAttempt(
+                initialization.layout, initialization.gradient_bytes, run.epoch.shares, head_shares
+            ),
+        )
+
+    @property
+    def is_complete(self) -> bool:
+        return not self.windows and self._get_next_step_count() == 0
+
+    def get_blocking_window(self) -> Window | None:
+        """Return the oldest window that lacks a reply."""
+        return next((window for window in self.windows.values() if window.missing_clients), None)
+
+    def get_awaited_clients(self) -> set[int]:
+        return set().union(*(window.missing_clients for window in self.windows.values()))
+
+    def get_window(self, attempt: int, index: int) -> Window | None:
+        return self.windows.get(index) if attempt == self.attempt else None
+
+    def handle_session_opened(self, client: int) -> None:
+        self._new_sessions.add(client)
+
+    def handle_window_trained(self, reply: trainer.WindowTrained) -> None:
+        window = self.windows[reply.window]
+        window.begin_backward(reply.activation_gradients, self._environment.get_time())
+        self._send_backward(window, window.missing_clients - self._new_sessions)
+
+    def finish_window(
+        self, reply: trainer.WindowFinished, weights_digest: bytes, state_digest: bytes
+    ) -> CommitWindow:
+        """Return the window's commit. Its weights stay here until the committed state names them."""
+        window = self.windows.pop(reply.window)
+        assert window.phase is Phase.UPDATING
+        self._weights[weights_digest] = memoryview(bytes(reply.weights))
+        return CommitWindow(
+            reply.window,
+            self.attempt,
+            window.step_count,
+            window.samples_digest,
+            weights_digest,
+            state_digest,
+            reply.mean_loss,
+            window.requested_at,
+        )
+
+    def retain_weights(self, digests: Iterable[bytes]) -> None:
+        self._weights = {digest: self._weights[digest] for digest in digests}
+
+    def advance(self) -> None:
+        """Send every request whose inputs are ready."""
+        while window := self._get_ready_window(self._next_to_update, Phase.BACKWARD):
+            self._environment.send_to_trainer(
+                trainer.ApplyGradient(self.attempt, self._next_to_update, window.average_gradients())
+            )
+            self._next_to_update += 1
+        while window := self._get_ready_window(self._next_to_train, Phase.FORWARD):
+            self._environment.send_to_trainer(
+                trainer.TrainWindow(
+                    self.attempt, self._next_to_train, window.spec.completed_steps, *window.assemble_batches()
+                )
+            )
+            self._next_to_train += 1
+        if self._new_sessions:
+            self._repeat_requests(self._new_sessions)
+            self._new_sessions = set()
+        while self._open_window():
+            pass
+
+    def _get_ready_window(self, index: int, phase: Phase) -> Window | None:
+        window = self.windows.get(index)
+        return window if window and window.phase is phase and not window.missing_clients else None
+
+    def _get_next_step_count(self) -> int:
+        """Return the length of the next window, or 0 if this attempt has none."""
+        run, training = self._run, self._run.settings.training
+        if run.pause_step is not None and self._opened_steps >= run.pause_step:
+            return 0
+        if self.is_boundary:
+            return int(self._opened_steps == self._first_step)
+        step_count = min(
+            self._settings.get_window_steps(self._opened_steps), self.remaining_samples // training.batch_size
+        )
+        return min(step_count, training.max_steps - self._opened_steps) if training.max_steps else step_count
+
+    def _open_window(self) -> bool:
+        version = self._settings.get_weights_version(self._next_to_open)
+        if version > self._run.window_count or (step_count := self._get_next_step_count()) == 0:
+            return False
+        selection = self._select_samples(step_count)
+        self.needs_slots = selection is None
+        if selection is None:
+            return False
+        digest = self._run.get_weights_digest(version)
+        spec = WindowSpec(self.attempt, self._next_to_open, self._opened_steps, version, digest)
+        window = Window(spec, self._weights[digest], selection, step_count, self._environment.get_time())
+        self.windows[spec.window] = window
+        self._next_to_open += 1
+        self._opened_steps += step_count
+        self._send_forward(window, window.missing_clients)
+        return True
+
+    def _select_samples(self, step_count: int) -> Selection | None:
+        if self.is_boundary:
+            return self._run.select_boundary_samples()
+        selection = self._schedule.select_samples(
+            step_count * self._run.settings.training.batch_size, self.cursor
+        )
+        if selection:
+            self.cursor = selection.end
+            self.remaining_samples -= len(selection.clients)
+        return selection
+
+    def _repeat_requests(self, clients: set[int]) -> None:
+        """A new session may be a restarted client, so it gets each unfinished window's forward request."""
+        for window in self.windows.values():
+            if window.phase in (Phase.FORWARD, Phase.TRAINING):
+                self._send_forward(window, [client for client in clients if client in window])
+            elif missing_clients := clients & window.missing_clients:
+                self._send_forward(window, missing_clients)
+                self._send_backward(window, missing_clients)
+
+    def _send_forward(self, window: Window, clients: Iterable[int]) -> None:
+        for gateway, group in self._sessions.group_by_gateway(clients).items():
+            batch = local.ForwardBatch(window.spec, window.weights, list(map(window.get_assignment, group)))
+            self._environment.send_to_gateway(gateway, batch)
+
+    def _send_backward(self, window: Window, clients: Iterable[int]) -> None:
+        for gateway, group in self._sessions.group_by_gateway(clients).items():
+            batch = local.BackwardBatch(
+                self.attempt, window.spec.window, list(map(window.get_gradients, group))
+            )
+            self._environment.send_to_gateway(gateway, batch)

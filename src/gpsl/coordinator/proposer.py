@@ -1,0 +1,51 @@
+"""The leader's view of the state, including the entries that it has proposed."""
+
+import hashlib
+from collections import deque
+from collections.abc import Callable, Sequence
+
+from gpsl.consensus.interface import Propose
+from gpsl.coordinator.commands import Command, encode_record
+from gpsl.coordinator.environment import Environment
+from gpsl.coordinator.state import ClusterState
+
+Blob = tuple[bytes, memoryview]
+
+
+def digest_blob(content: memoryview) -> Blob:
+    return hashlib.sha256(content).digest(), content
+
+
+class Proposer:
+    """Within one term, proposals commit in order or not at all, so each may build on the ones before it."""
+
+    def __init__(self, term: int, committed: ClusterState, environment: Environment) -> None:
+        self.term = term
+        self.committed = committed
+        self.proposed = ClusterState.decode_snapshot(committed.encode_snapshot())
+        self._environment = environment
+        self._pending: deque[list[Callable[[], None]]] = deque()
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether the proposed state equals the committed one."""
+        return not self._pending
+
+    def propose(self, command: Command, blobs: Sequence[Blob] = (), operator: str = "") -> None:
+        payload = encode_record(command, self._environment.get_time(), operator)
+        effects = self.proposed.apply_command(command, payload)
+        self._pending.append([])
+        self._environment.send_to_consensus(
+            Propose(self.term, payload, list(blobs), list(effects.released_blobs))
+        )
+
+    def call_when_committed(self, callback: Callable[[], None]) -> None:
+        """Call `callback` once everything proposed so far has committed; never, if the term ends first."""
+        if self._pending:
+            self._pending[-1].append(callback)
+        else:
+            callback()
+
+    def handle_commit(self) -> None:
+        for callback in self._pending.popleft():
+            callback()

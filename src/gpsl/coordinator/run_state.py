@@ -1,0 +1,208 @@
+"""The replicated state of one training run. Applying a command is deterministic and draws nothing."""
+
+import hashlib
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from gpsl.coordinator import commands
+from gpsl.sampling.draws import SLOT_DTYPE, Array
+from gpsl.sampling.permutation import INDEX_DTYPE
+from gpsl.sampling.schedule import EpochSchedule, Selection, rank_occurrences
+from gpsl.settings import RunSettings
+from gpsl.storage.chain import decode_links, encode_link
+from gpsl.transport.client_messages import Share
+
+
+class Effects(NamedTuple):
+    """What applying a command asks of storage."""
+
+    released_blobs: tuple[bytes, ...] = ()
+    link: bytes = b""
+
+
+class Checkpoint(msgspec.Struct, frozen=True):
+    step: int
+    weights_version: int
+    state_digest: bytes
+
+
+class Epoch(msgspec.Struct):
+    index: int
+    shares: list[Share | None]
+    schedule: EpochSchedule
+    returned_clients: set[int] = set()
+
+    def get_share(self, client: int) -> Share | None:
+        return self.shares[client] if client < len(self.shares) else None
+
+
+class RunState(msgspec.Struct):
+    run_id: bytes
+    settings: RunSettings
+    first_log_index: int
+    initial_weights_digest: bytes | None
+    pause_step: int | None
+    chain_hash: bytes
+    error: str = ""
+    is_stopped: bool = False
+    initialization: commands.InitializeRun | None = None
+    epoch: Epoch | None = None
+    opening: commands.OpenEpoch | None = None
+    """The next epoch, while its boundary step has not committed."""
+    departures: dict[int, commands.Departure] = {}
+    """The clients that are departed now."""
+    step_count: int = 0
+    window_count: int = 0
+    link_count: int = 0
+    weights_digests: list[bytes] = []
+    """The last `pipeline_depth` versions of the client-side weights, oldest first."""
+    state_digest: bytes = b""
+    checkpoints: list[Checkpoint] = []
+    mean_loss: float | None = None
+    closed_epoch_drops: int = 0
+    evaluation: commands.RecordEvaluation | None = None
+
+    @property
+    def is_finished(self) -> bool:
+        training = self.settings.training
+        if self.is_stopped or self.step_count == training.max_steps:
+            return True
+        if self.epoch is None:
+            return False
+        return self.epoch.index >= training.epochs or (
+            self.epoch.index == training.epochs - 1 and self.get_remaining_samples() == 0
+        )
+
+    @property
+    def is_paused(self) -> bool:
+        return self.pause_step is not None and self.step_count >= self.pause_step
+
+    @property
+    def latest_checkpoint(self) -> Checkpoint:
+        """The last committed state. The next commit releases it unless it is in `checkpoints`."""
+        return Checkpoint(self.step_count, self.window_count, self.state_digest)
+
+    def get_remaining_samples(self) -> int:
+        return int(self.epoch.schedule.get_remaining_counts().sum()) if self.epoch else 0
+
+    def get_dropped_samples(self) -> int:
+        open_drops = self.epoch.schedule.get_dropped_counts().sum() if self.epoch else 0
+        return self.closed_epoch_drops + int(open_drops)
+
+    def get_weights_digest(self, version: int) -> bytes:
+        assert 0 <= self.window_count - version < len(self.weights_digests), f"version {version} is not held"
+        return self.weights_digests[version - self.window_count - 1]
+
+    def select_boundary_samples(self) -> Selection:
+        """Return the current epoch's tail followed by the pending epoch's head."""
+        assert self.epoch and self.opening
+        tail = self.epoch.schedule.select_samples(self.get_remaining_samples())
+        assert tail, "an epoch opens only after the previous tail is drawn"
+        head = np.frombuffer(self.opening.head_slots, SLOT_DTYPE)
+        positions = np.concatenate([tail.positions, rank_occurrences(head).astype(INDEX_DTYPE)])
+        return Selection(np.concatenate([tail.clients, head]), positions, tail.end)
+
+    def apply_command(self, command: commands.Command, payload: bytes) -> Effects:
+        match command:
+            case commands.InitializeRun():
+                assert self.initialization is None
+                self.initialization = command
+                self.weights_digests, self.state_digest = [command.weights_digest], command.state_digest
+                released = (self.initial_weights_digest,) if self.initial_weights_digest else ()
+                return Effects(released, self._extend_chain(0, payload))
+            case commands.CommitWindow():
+                return self._commit_window(command, payload)
+            case commands.OpenEpoch():
+                assert self.opening is None and command.epoch == (self.epoch.index + 1 if self.epoch else 0)
+                assert self.get_remaining_samples() < self.settings.training.batch_size
+                self.opening = command
+                if not command.head_slots:
+                    self._begin_pending_epoch()
+            case commands.DrawBlock():
+                assert self.epoch and command.epoch == self.epoch.index
+                assert command.block == self.epoch.schedule.sequence.block_count
+                self.epoch.schedule.sequence.append_block(np.frombuffer(command.slots, SLOT_DTYPE))
+            case commands.PauseRun():
+                self.pause_step, self.error = command.step, command.error
+            case commands.StopRun():
+                self.is_stopped = True
+            case commands.RecordEvaluation():
+                self.evaluation = command
+            case _:
+                self._change_membership(command)
+        return Effects()
+
+    def _change_membership(self, command: commands.Command) -> None:
+        self.opening = None
+        match command:
+            case commands.DepartClients():
+                for departure in command.departures:
+                    self.departures[departure.client] = departure
+                    if self.epoch and self.epoch.get_share(departure.client):
+                        self.epoch.schedule.is_active[departure.client] = False
+            case commands.ReadmitClient():
+                assert self.epoch
+                self.epoch.schedule.readmit_client(
+                    command.client, np.frombuffer(command.offsets, INDEX_DTYPE)
+                )
+                self.epoch.returned_clients.add(command.client)
+                del self.departures[command.client]
+            case commands.DropSamples():
+                assert self.epoch
+                self.epoch.schedule.unreadable.update((command.client, p) for p in command.positions)
+            case _:
+                assert isinstance(command, commands.VoidOpening)
+
+    def _commit_window(self, command: commands.CommitWindow, payload: bytes) -> Effects:
+        assert self.epoch and self.initialization and command.window == self.window_count
+        sample_count = command.step_count * self.settings.training.batch_size
+        if self.opening:
+            selection: Selection | None = self.select_boundary_samples()
+            self._begin_pending_epoch()
+        else:
+            selection = self.epoch.schedule.select_samples(sample_count)
+            assert selection, "a window commits only after its slots"
+            self.epoch.schedule.commit_selection(selection)
+        assert selection and len(selection.clients) == sample_count, "every step has exactly B samples"
+        assert digest_samples(selection) == command.samples_digest, "a window uses the logged slots"
+
+        interval = self.settings.training.checkpoint_interval_steps
+        is_checkpoint = (self.step_count + command.step_count) // interval > self.step_count // interval
+        released = [] if self.latest_checkpoint in self.checkpoints[-1:] else [self.state_digest]
+        self.step_count += command.step_count
+        self.window_count += 1
+        self.mean_loss = command.mean_loss
+        self.state_digest = command.state_digest
+        self.weights_digests.append(command.weights_digest)
+        if len(self.weights_digests) > self.initialization.pipeline.pipeline_depth:
+            released.append(self.weights_digests.pop(0))
+        if is_checkpoint:
+            self.checkpoints.append(self.latest_checkpoint)
+        return Effects(tuple(released), self._extend_chain(command.attempt, payload))
+
+    def _begin_pending_epoch(self) -> None:
+        assert self.opening
+        self.closed_epoch_drops = self.get_dropped_samples()
+        shares = self.opening.shares
+        sample_counts: Array = np.array([share.sample_count if share else 0 for share in shares], np.int64)
+        head_counts = np.bincount(np.frombuffer(self.opening.head_slots, SLOT_DTYPE), minlength=len(shares))
+        self.epoch = Epoch(self.opening.epoch, shares, EpochSchedule.from_counts(sample_counts, head_counts))
+        self.departures = {
+            client: departure
+            for client, departure in self.departures.items()
+            if not self.epoch.get_share(client)
+        }
+        self.opening = None
+
+    def _extend_chain(self, attempt: int, payload: bytes) -> bytes:
+        entry_digest = hashlib.sha256(payload).digest()
+        link = encode_link(self.chain_hash, self.step_count, attempt, self.weights_digests[-1], entry_digest)
+        self.chain_hash = next(decode_links(link)).chain_hash
+        self.link_count += 1
+        return link
+
+
+def digest_samples(selection: Selection) -> bytes:
+    return hashlib.sha256(selection.clients.tobytes() + selection.positions.tobytes()).digest()

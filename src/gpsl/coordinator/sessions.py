@@ -1,0 +1,45 @@
+"""The leader's table of client sessions."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+from gpsl.coordinator.environment import Environment
+from gpsl.coordinator.gateway_messages import CloseSession, SendToClient
+from gpsl.transport.client_messages import ControlRequest
+
+
+class Sessions:
+    """Maps each client with a session to its gateway. A request for any other client is discarded."""
+
+    def __init__(self, environment: Environment) -> None:
+        self._environment = environment
+        self._gateways: dict[int, int] = {}
+
+    def __contains__(self, client: int) -> bool:
+        return client in self._gateways
+
+    def __len__(self) -> int:
+        return len(self._gateways)
+
+    def open_session(self, client: int, gateway: int) -> None:
+        # If the two events were reordered, this closes the live session, and the client reconnects.
+        if self._gateways.get(client, gateway) != gateway:
+            self._environment.send_to_gateway(self._gateways[client], CloseSession(client))
+        self._gateways[client] = gateway
+
+    def close_session(self, client: int, gateway: int) -> None:
+        if self._gateways.get(client) == gateway:
+            del self._gateways[client]
+
+    def send_request(self, client: int, request: ControlRequest, reply_bytes: int = 0) -> None:
+        if client in self._gateways:
+            self._environment.send_to_gateway(
+                self._gateways[client], SendToClient(client, request, reply_bytes)
+            )
+
+    def group_by_gateway(self, clients: Iterable[int]) -> dict[int, list[int]]:
+        groups = defaultdict(list)
+        for client in clients:
+            if (gateway := self._gateways.get(client)) is not None:
+                groups[gateway].append(client)
+        return groups

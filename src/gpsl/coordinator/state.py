@@ -1,0 +1,98 @@
+"""The replicated state of a cluster: its roster and its runs."""
+
+from typing import Any, Self
+
+import msgspec
+import numpy as np
+
+from gpsl.coordinator import commands
+from gpsl.coordinator.run_state import Checkpoint, Effects, RunState
+from gpsl.settings import RunSettings
+
+
+class ClientEntry(msgspec.Struct):
+    name: str
+    serials: list[int]
+    """The serial numbers of its valid certificates; empty if it is revoked."""
+
+
+class PastRun(msgspec.Struct, frozen=True):
+    run_id: bytes
+    settings: RunSettings
+    first_log_index: int
+    checkpoints: list[Checkpoint]
+
+
+class ClusterState(msgspec.Struct):
+    applied_index: int = 0
+    applied_term: int = 0
+    clients: list[ClientEntry] = []
+    """A client's index in this list never changes."""
+    run: RunState | None = None
+    past_runs: list[PastRun] = []
+
+    def apply_command(self, command: commands.Command, payload: bytes) -> Effects:
+        match command:
+            case commands.RegisterClients():
+                self._register_clients(command)
+            case commands.RevokeClient():
+                self.clients[command.client].serials = []
+            case commands.StartRun():
+                if self.run:
+                    assert self.run.is_finished
+                    self.past_runs.append(summarize_run(self.run))
+                # The previous run's last blobs keep their references, so that it can still be exported.
+                self.run = RunState(
+                    command.run_id,
+                    command.settings,
+                    self.applied_index,
+                    command.initial_weights_digest,
+                    command.pause_step,
+                    chain_hash=command.run_id,
+                )
+            case _:
+                assert self.run
+                return self.run.apply_command(command, payload)
+        return Effects()
+
+    def get_client_indices(self) -> dict[str, int]:
+        return {client.name: index for index, client in enumerate(self.clients)}
+
+    def encode_snapshot(self) -> bytes:
+        return msgspec.msgpack.encode(self, enc_hook=_encode_array)
+
+    @classmethod
+    def decode_snapshot(cls, snapshot: bytes | memoryview) -> Self:
+        return msgspec.msgpack.decode(snapshot, type=cls, dec_hook=_decode_array)
+
+    def _register_clients(self, command: commands.RegisterClients) -> None:
+        indices = self.get_client_indices()
+        for name, serial in command.certificates:
+            if name not in indices:
+                indices[name] = len(self.clients)
+                self.clients.append(ClientEntry(name, []))
+            client = indices[name]
+            if command.revokes_others:
+                self.clients[client].serials = []
+            if serial not in self.clients[client].serials:
+                self.clients[client].serials.append(serial)
+            departure = self.run.departures.get(client) if self.run else None
+            if self.run and departure and departure.reason in ("operator", "revoked"):
+                self.run.departures[client] = msgspec.structs.replace(departure, may_return=True)
+
+
+def summarize_run(run: RunState) -> PastRun:
+    """Return the run with every state that can be exported: its checkpoints and its last commit."""
+    checkpoints = list(run.checkpoints)
+    if run.initialization and run.latest_checkpoint not in checkpoints:
+        checkpoints.append(run.latest_checkpoint)
+    return PastRun(run.run_id, run.settings, run.first_log_index, checkpoints)
+
+
+def _encode_array(array: Any) -> tuple[str, bytes]:
+    return array.dtype.str, array.tobytes()
+
+
+def _decode_array(_: type, encoded: Any) -> Any:
+    dtype, data = encoded
+    return np.frombuffer(data, dtype).copy()

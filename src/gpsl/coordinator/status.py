@@ -1,0 +1,129 @@
+"""Describes the coordinator's state to operators, and its commands to the log."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+import msgspec
+import numpy as np
+
+from gpsl.coordinator import commands
+from gpsl.coordinator.evaluation import find_unevaluated_checkpoint
+from gpsl.coordinator.run_leader import RunLeader
+from gpsl.coordinator.run_state import RunState
+from gpsl.coordinator.state import ClusterState
+from gpsl.sampling.draws import Array
+from gpsl.transport import operator_messages as api
+
+MAX_LISTED_CLIENTS = 20
+
+
+def build_run_status(state: ClusterState, run: RunState) -> api.RunStatus:
+    schedule = run.epoch.schedule if run.epoch else None
+    unreadable_counts = Counter(client for client, _ in schedule.unreadable) if schedule else Counter()
+    return api.RunStatus(
+        run_id=run.run_id.hex(),
+        phase=_get_phase(run),
+        error=run.error,
+        committed_steps=run.step_count,
+        total_steps=run.initialization.total_steps if run.initialization else None,
+        epoch=run.epoch.index if run.epoch else None,
+        mean_loss=run.mean_loss,
+        pipeline=run.initialization.pipeline if run.initialization else None,
+        dropped_samples=run.get_dropped_samples(),
+        departures=[
+            api.DepartureStatus(state.clients[client].name, d.reason, d.step, d.dropped_samples, d.detail)
+            for client, d in run.departures.items()
+        ],
+        unreadable_samples={state.clients[client].name: count for client, count in unreadable_counts.items()},
+        dropped_by_size_decile=sum_by_size_decile(schedule.sample_counts, schedule.get_dropped_counts())
+        if schedule
+        else [],
+        checkpoint_steps=[checkpoint.step for checkpoint in run.checkpoints],
+        evaluation=run.evaluation and msgspec.structs.replace(run.evaluation, clients=[]),
+    )
+
+
+def build_leader_status(
+    state: ClusterState, leader: RunLeader, has_validation: bool, now: float
+) -> api.LeaderStatus:
+    assert state.run
+    awaited_clients: set[int] = set()
+    waiting_since = now
+    if leader.pipeline and (window := leader.pipeline.get_blocking_window()):
+        awaited_clients, waiting_since = window.missing_clients, window.phase_started_at
+    elif leader.inventory and not leader.pipeline:
+        awaited_clients, waiting_since = leader.inventory.get_awaited_clients(), leader.inventory.started_at
+    names = [client.name for client in state.clients]
+    return api.LeaderStatus(
+        connected_clients=len(leader.sessions),
+        awaited_count=len(awaited_clients),
+        awaited=[
+            api.AwaitedClient(names[client], now - waiting_since)
+            for client in sorted(awaited_clients)[:MAX_LISTED_CLIENTS]
+        ],
+        blocked_reason=leader.membership.guard_reason or leader.pool_problem,
+        timed_out_clients=[names[client] for client in leader.membership.guarded_clients],
+        client_problems={names[client]: detail for client, detail in leader.membership.problems.items()},
+        is_evaluating=has_validation and find_unevaluated_checkpoint(state.run) is not None,
+    )
+
+
+def list_clients(state: ClusterState, leader: RunLeader | None) -> api.ClientList:
+    epoch = state.run.epoch if state.run else None
+    dropped_counts = epoch.schedule.get_dropped_counts().tolist() if epoch else []
+    rows = []
+    for client, entry in enumerate(state.clients):
+        row = api.ClientStatus(
+            entry.name, "not_member", leader is not None and client in leader.sessions, 0, 0, 0
+        )
+        if epoch and (share := epoch.get_share(client)):
+            row.state, row.sample_count = "member", share.sample_count
+            row.used_samples, row.dropped_samples = (
+                int(epoch.schedule.used_counts[client]),
+                dropped_counts[client],
+            )
+        if not entry.serials:
+            row.state = "revoked"
+        elif state.run and client in state.run.departures:
+            row.state = "departed"
+        rows.append(row)
+    return api.ClientList(rows)
+
+
+def sum_by_size_decile(sample_counts: Array, values: Array) -> list[int]:
+    """Sum `values` over each tenth of the clients that have samples, smallest clients first."""
+    order = np.argsort(sample_counts, kind="stable")
+    return [int(values[decile].sum()) for decile in np.array_split(order[sample_counts[order] > 0], 10)]
+
+
+def describe_command(state: ClusterState, command: commands.Command) -> Iterator[str]:
+    """Yield a log line for each event of an applied command that an operator should know of."""
+    match command:
+        case commands.DepartClients():
+            for departure in command.departures:
+                yield (
+                    f"client {state.clients[departure.client].name!r} departed after step {departure.step} "
+                    f"({departure.reason}{departure.detail and ': '}{departure.detail}); "
+                    f"{departure.dropped_samples} samples dropped"
+                )
+        case commands.ReadmitClient():
+            yield f"client {state.clients[command.client].name!r} returned after step {command.step}"
+        case commands.DropSamples():
+            yield (
+                f"client {state.clients[command.client].name!r} cannot read {len(command.positions)} of its samples "
+                f"({command.detail}); dropped after step {command.step}"
+            )
+        case commands.RevokeClient():
+            yield f"client {state.clients[command.client].name!r} is revoked"
+        case commands.PauseRun() if command.error:
+            yield f"the run is paused after step {command.step}: {command.error}"
+        case commands.RecordEvaluation() if command.error:
+            yield f"the evaluation of step {command.step} failed: {command.error}"
+
+
+def _get_phase(run: RunState) -> api.RunPhase:
+    if run.is_finished:
+        return "stopped" if run.is_stopped else "finished"
+    if run.is_paused:
+        return "paused"
+    return "training" if run.epoch else "starting"

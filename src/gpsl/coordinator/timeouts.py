@@ -1,0 +1,68 @@
+"""Departure timeouts and the drop guard. Timers belong to one leader and restart with the next."""
+
+from collections.abc import Collection, Iterable
+from typing import Literal, NamedTuple
+
+from gpsl.coordinator.commands import TIMEOUT_REASONS
+from gpsl.coordinator.run_state import RunState
+
+MAX_TICK_S = 1.0
+"""A longer interval between ticks means that the leader itself was paused, which is no client's fault."""
+
+
+class Timeout(NamedTuple):
+    reason: Literal["no_contact", "no_progress"]
+    elapsed_s: float
+
+
+class ClientTimers:
+    def __init__(self, now: float) -> None:
+        self._last_tick = now
+        self._elapsed_s = 0.0
+        self._last_contact: dict[int, float] = {}
+        self._waiting_since: dict[int, float] = {}
+
+    def record_contact(self, client: int) -> None:
+        self._last_contact[client] = self._elapsed_s
+
+    def record_progress(self, client: int) -> None:
+        self._last_contact[client] = self._elapsed_s
+        self._waiting_since.pop(client, None)
+
+    def advance_time(self, now: float, awaited_clients: Iterable[int] | None) -> None:
+        """Run the progress timers of `awaited_clients`. None, between two attempts, leaves them running."""
+        self._elapsed_s += min(now - self._last_tick, MAX_TICK_S)
+        self._last_tick = now
+        if awaited_clients is not None:
+            self._waiting_since = {c: self._waiting_since.get(c, self._elapsed_s) for c in awaited_clients}
+
+    def find_timeouts(self, clients: Iterable[int], timeout_s: float) -> dict[int, Timeout]:
+        timeouts = {}
+        for client in clients:
+            silent_s = self._elapsed_s - self._last_contact.setdefault(client, self._elapsed_s)
+            waiting_s = self._elapsed_s - self._waiting_since.get(client, self._elapsed_s)
+            if max(silent_s, waiting_s) >= timeout_s:
+                reason: Literal["no_contact", "no_progress"] = (
+                    "no_contact" if silent_s >= timeout_s else "no_progress"
+                )
+                timeouts[client] = Timeout(reason, max(silent_s, waiting_s))
+        return timeouts
+
+
+def check_drop_guard(run: RunState, clients: Collection[int], roster_size: int) -> str:
+    """Return why `clients` may not depart by timeout, or an empty string if they may."""
+    if run.epoch:
+        holdings = {client: share.sample_count for client, share in enumerate(run.epoch.shares) if share}
+    else:
+        holdings = dict.fromkeys(range(roster_size), 0)
+    earlier = [client for client, departure in run.departures.items() if departure.reason in TIMEOUT_REASONS]
+    timed_out = holdings.keys() & {*clients, *earlier}
+    timed_out_samples, pool_samples = sum(holdings[client] for client in timed_out), sum(holdings.values())
+    fraction = run.settings.cluster.max_drop_fraction
+    if len(timed_out) <= max(1, fraction * len(holdings)) and timed_out_samples <= fraction * pool_samples:
+        return ""
+    samples = f" with {timed_out_samples} of {pool_samples} samples" if run.epoch else ""
+    return (
+        f"drop guard: {len(timed_out)} of {len(holdings)} clients{samples} do not answer, which exceeds "
+        f"max_drop_fraction = {fraction}; training waits for them, or for `gpsl clients drop --timed-out`"
+    )

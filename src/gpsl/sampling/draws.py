@@ -1,0 +1,46 @@
+"""The random draws of an epoch. A slot is a client index; a uniformly random slot sequence is an epoch.
+
+The results depend on the NumPy version, so a coordinator logs them and never replays them.
+"""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+Array = NDArray[Any]
+
+SLOT_DTYPE = np.dtype("<u2")
+BLOCK_SLOTS = 2**16
+MAX_CLIENTS = 2**16 - 1
+MAX_POOL_SAMPLES = 10**9 - 1
+"""The limit of `numpy.random.Generator.multivariate_hypergeometric`."""
+
+_BLOCK_STREAM, _HEAD_STREAM, _RETURN_STREAM = range(3)
+
+
+def draw_block(undrawn_counts: Array, seed: int, epoch: int, block: int) -> Array:
+    """Return the next `BLOCK_SLOTS` slots, or all that remain."""
+    slot_count = min(BLOCK_SLOTS, int(undrawn_counts.sum()))
+    return _draw_slots(undrawn_counts, slot_count, _build_generator(seed, _BLOCK_STREAM, epoch, block))
+
+
+def draw_head_slots(eligible_counts: Array, slot_count: int, seed: int, epoch: int) -> Array:
+    """Return the first `slot_count` slots of `epoch`, which complete the last step of the epoch before."""
+    return _draw_slots(eligible_counts, slot_count, _build_generator(seed, _HEAD_STREAM, epoch))
+
+
+def draw_return_offsets(sequence_length: int, slot_count: int, seed: int, step: int, client: int) -> Array:
+    """Return the sorted offsets that `slot_count` slots take when interleaved uniformly into a sequence."""
+    generator = _build_generator(seed, _RETURN_STREAM, step, client)
+    return np.sort(generator.choice(sequence_length + slot_count, slot_count, replace=False))
+
+
+def _build_generator(seed: int, *keys: int) -> np.random.Generator:
+    return np.random.default_rng(np.random.SeedSequence(seed, spawn_key=keys))
+
+
+def _draw_slots(counts: Array, slot_count: int, generator: np.random.Generator) -> Array:
+    clients = np.flatnonzero(counts)
+    quotas = generator.multivariate_hypergeometric(counts[clients], slot_count)
+    return generator.permutation(np.repeat(clients.astype(SLOT_DTYPE), quotas))

@@ -1,0 +1,35 @@
+"""A client's keyed order of its own samples. It does not depend on the NumPy version."""
+
+import hashlib
+from collections.abc import Sequence
+
+import numpy as np
+
+from gpsl.sampling.draws import Array
+
+INDEX_DTYPE = np.dtype("<u4")
+
+
+def build_sample_order(
+    sample_count: int, seed: int, epoch: int, client: int, head_count: int = 0, excluded: Sequence[int] = ()
+) -> Array:
+    """Return the array that maps a position in `epoch` to a sample index.
+
+    The first `head_count` samples are uniform outside `excluded`, because they share a step with those
+    samples. All others follow in an independent uniform order.
+    """
+    order = _build_permutation(sample_count, f"gpsl/order/{seed}/{epoch}/{client}")
+    if head_count == 0:
+        return order
+    candidates = _build_permutation(sample_count, f"gpsl/head/{seed}/{epoch}/{client}")
+    candidates = candidates[: head_count + len(excluded)]
+    head = candidates[~np.isin(candidates, excluded)][:head_count]
+    if len(head) < head_count:
+        raise ValueError(f"head_count={head_count} exceeds the {len(head)} samples outside `excluded`")
+    return np.concatenate([head, order[~np.isin(order, head)]])
+
+
+def _build_permutation(length: int, key: str) -> Array:
+    """Sort by 64-bit SHAKE-128 values. Unlike a Feistel network, this is uniform for tiny lengths too."""
+    values = np.frombuffer(hashlib.shake_128(key.encode()).digest(8 * length), "<u8")
+    return np.argsort(values, kind="stable").astype(INDEX_DTYPE)

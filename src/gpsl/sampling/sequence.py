@@ -1,0 +1,50 @@
+"""The part of an epoch's slot sequence that no committed step has consumed."""
+
+import msgspec
+import numpy as np
+
+from gpsl.sampling.draws import SLOT_DTYPE, Array
+
+
+class SlotSequence(msgspec.Struct):
+    """Drawn slots, followed by undrawn ones with the reinserted slots of returned clients among them."""
+
+    undrawn_counts: Array
+    drawn: Array = msgspec.field(default_factory=lambda: np.empty(0, SLOT_DTYPE))
+    block_count: int = 0
+    consumed_count: int = 0
+    reinserted: Array = msgspec.field(default_factory=lambda: np.empty(0, SLOT_DTYPE))
+    reinserted_after: Array = msgspec.field(default_factory=lambda: np.empty(0, np.int64))
+    """For each reinserted slot, the number of undrawn slots before it. Non-decreasing."""
+
+    def __len__(self) -> int:
+        return len(self.drawn) + len(self.reinserted) + int(self.undrawn_counts.sum())
+
+    @property
+    def is_fully_drawn(self) -> bool:
+        return not self.undrawn_counts.any()
+
+    def append_block(self, slots: Array) -> None:
+        self.undrawn_counts = self.undrawn_counts - np.bincount(slots, minlength=len(self.undrawn_counts))
+        assert self.undrawn_counts.min() >= 0, "a block exceeds a client's undrawn count"
+        due_count = np.searchsorted(self.reinserted_after, len(slots), side="right")
+        merged = np.insert(slots, self.reinserted_after[:due_count], self.reinserted[:due_count])
+        self.reinserted = self.reinserted[due_count:]
+        self.reinserted_after = self.reinserted_after[due_count:] - len(slots)
+        self.drawn = np.concatenate([self.drawn, merged])
+        self.block_count += 1
+
+    def consume_slots(self, slot_count: int) -> Array:
+        slots, self.drawn = self.drawn[:slot_count], self.drawn[slot_count:]
+        self.consumed_count += slot_count
+        return slots
+
+    def reinsert_slots(self, client: int, offsets: Array) -> None:
+        """Add slots of `client` at the sorted `offsets`. The result is independent of how much is drawn."""
+        preceding_counts = offsets.astype(np.int64) - np.arange(len(offsets))
+        is_drawn = preceding_counts <= len(self.drawn)
+        undrawn_offsets = preceding_counts[~is_drawn] - len(self.drawn)
+        indices = np.searchsorted(self.reinserted_after + np.arange(len(self.reinserted)), undrawn_offsets)
+        self.drawn = np.insert(self.drawn, preceding_counts[is_drawn], client)
+        self.reinserted = np.insert(self.reinserted, indices, client)
+        self.reinserted_after = np.insert(self.reinserted_after, indices, undrawn_offsets - indices)

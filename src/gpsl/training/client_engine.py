@@ -1,0 +1,115 @@
+"""The client half's forward and backward passes. Clients in one process share one engine.
+
+The engine keeps no autograd graph between requests: a backward pass repeats the forward pass with the same
+weights, inputs and random state.
+"""
+
+from collections import OrderedDict
+from typing import Any
+
+import torch
+
+from gpsl.errors import TaskError
+from gpsl.settings import RunSettings
+from gpsl.training.loading import build_client_model, compute_fingerprint, get_trainable_parameters, load_task
+from gpsl.training.randomness import seed_generators
+from gpsl.training.tensors import WeightsCodec, decode_rows, encode_tensor, get_row_type, get_torch_dtype
+from gpsl.transport.layout import Layout, RowType
+
+INPUT_CACHE_BYTES = 128 * 2**20
+
+ChunkKey = tuple[int, int, int]
+"""Window, client index and chunk index. With the seed, it determines a chunk's random state."""
+
+
+class InputCache:
+    """Saves a backward pass from loading its samples again. The oldest entries are evicted first."""
+
+    def __init__(self) -> None:
+        self._entries: OrderedDict[object, torch.Tensor] = OrderedDict()
+        self._total_bytes = 0
+
+    def put_inputs(self, key: object, inputs: Any) -> None:
+        self.pop_inputs(key)
+        if isinstance(inputs, torch.Tensor):
+            self._entries[key] = inputs
+            self._total_bytes += inputs.nbytes
+            while self._total_bytes > INPUT_CACHE_BYTES:
+                self.pop_inputs(next(iter(self._entries)))
+
+    def pop_inputs(self, key: object) -> torch.Tensor | None:
+        inputs = self._entries.pop(key, None)
+        self._total_bytes -= 0 if inputs is None else inputs.nbytes
+        return inputs
+
+
+class ClientEngine:
+    def __init__(self, settings: RunSettings, device: torch.device) -> None:
+        self.training = settings.training
+        self.device = device
+        torch.set_num_threads(self.training.client_threads)
+        self.task = load_task(settings)
+        self.input_cache = InputCache()
+        self._model = build_client_model(self.task, self.training.seed, device)
+        self._parameters = get_trainable_parameters(self._model)
+        self._codec = WeightsCodec(self._model)
+        self._wire_dtype = get_torch_dtype(self.training.activation_dtype)
+        self.fingerprint = compute_fingerprint(self.training.task, self._model)
+
+    def measure_layout(self, inputs: Any, labels: torch.Tensor) -> Layout:
+        with torch.no_grad():
+            outputs = self._model(self._copy_to_device(inputs))
+        if not isinstance(outputs, torch.Tensor) or not outputs.is_floating_point():
+            raise TaskError("the client model must return one floating-point tensor")
+        if outputs.shape[:1] != labels.shape[:1] or outputs.numel() == 0 or labels.numel() == 0:
+            raise TaskError(
+                f"the client model returned shape {list(outputs.shape)} for labels of shape "
+                f"{list(labels.shape)}; both need one non-empty row for each sample"
+            )
+        row_type = get_row_type(outputs)
+        return Layout(
+            RowType(self.training.activation_dtype, row_type.shape), get_row_type(labels), row_type.dtype
+        )
+
+    def run_forward(self, weights: memoryview, inputs: Any, key: ChunkKey) -> memoryview:
+        with torch.no_grad():
+            return encode_tensor(self._run_model(weights, inputs, key).to(self._wire_dtype))
+
+    def run_validation(self, weights: memoryview, inputs: Any) -> memoryview:
+        self._model.eval()
+        try:
+            return self.run_forward(weights, inputs, (0, 0, 0))
+        finally:
+            self._model.train()
+
+    def run_backward(
+        self,
+        weights: memoryview,
+        inputs: Any,
+        key: ChunkKey,
+        activation_gradients: memoryview,
+        layout: Layout,
+    ) -> torch.Tensor:
+        """Return the concatenated float32 gradients of the trainable parameters."""
+        if not self._parameters:
+            return torch.empty(0)
+        outputs = self._run_model(weights, inputs, key)
+        output_gradients = decode_rows(activation_gradients, layout.activation_gradient).to(outputs)
+        gradients = torch.autograd.grad(outputs, self._parameters, output_gradients, materialize_grads=True)
+        return torch.cat([gradient.to_dense().reshape(-1) for gradient in gradients]).float()
+
+    def _run_model(self, weights: memoryview, inputs: Any, key: ChunkKey) -> torch.Tensor:
+        self._codec.load_weights(weights)
+        seed_generators(self.device, self.training.seed, "client pass", *key)
+        outputs: torch.Tensor = self._model(self._copy_to_device(inputs))
+        return outputs
+
+    def _copy_to_device(self, inputs: Any) -> Any:
+        """Copy even on the CPU: an in-place first layer must not change the inputs of the backward pass."""
+        if isinstance(inputs, torch.Tensor):
+            return inputs.to(self.device, copy=True)
+        if isinstance(inputs, dict):
+            return {key: self._copy_to_device(value) for key, value in inputs.items()}
+        if isinstance(inputs, list | tuple):
+            return [self._copy_to_device(value) for value in inputs]
+        return inputs

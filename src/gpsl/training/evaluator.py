@@ -1,0 +1,82 @@
+"""Computes validation metrics on a committed state, apart from the model that is being trained."""
+
+import math
+from collections import defaultdict
+
+import torch
+
+from gpsl.coordinator.commands import ClientMetrics, RecordEvaluation
+from gpsl.settings import TrainingSettings
+from gpsl.training import messages
+from gpsl.training.loading import build_client_model, build_server_model, describe_exception
+from gpsl.training.randomness import preserve_generators
+from gpsl.training.split_model import load_model_state
+from gpsl.training.state_codec import decode_state
+from gpsl.training.task import Task
+from gpsl.training.tensors import WeightsCodec, decode_rows, get_torch_dtype
+from gpsl.transport.layout import Layout
+
+_Rows = tuple[torch.Tensor, torch.Tensor]
+
+
+class Evaluator:
+    """Holds the outputs and labels of one evaluation, because a pooled AUROC needs all of them."""
+
+    def __init__(self, task: Task, training: TrainingSettings, device: torch.device) -> None:
+        self._task = task
+        self._training = training
+        self._device = device
+        self._rows: defaultdict[int, list[_Rows]] = defaultdict(list)
+        self._model: torch.nn.Module
+        self._layout: Layout
+
+    def handle_request(self, request: messages.EvaluationRequest) -> messages.EvaluationReply:
+        try:
+            with preserve_generators(), torch.no_grad():
+                match request:
+                    case messages.BeginEvaluation():
+                        return self._begin_evaluation(request)
+                    case messages.EvaluateRows():
+                        return self._evaluate_rows(request)
+                    case messages.FinishEvaluation():
+                        return self._finish_evaluation(request)
+        except Exception as error:
+            return messages.EvaluationFailed(request.evaluation_id, describe_exception(error))
+
+    def _begin_evaluation(self, request: messages.BeginEvaluation) -> messages.EvaluationBegun:
+        self._rows.clear()
+        self._layout = request.layout
+        trees = decode_state(request.state)
+        client_model = build_client_model(self._task, self._training.seed, torch.device("cpu"))
+        self._model = build_server_model(self._task, self._training.seed, self._device).eval()
+        load_model_state(client_model, trees["client"])
+        load_model_state(self._model, trees["server"])
+        weights = WeightsCodec(client_model).encode_weights()
+        return messages.EvaluationBegun(request.evaluation_id, memoryview(weights))
+
+    def _evaluate_rows(self, request: messages.EvaluateRows) -> messages.RowsEvaluated:
+        activations = decode_rows(request.activations, self._layout.activation)
+        dtype = get_torch_dtype(self._layout.compute_dtype)
+        batches = activations.split(self._training.batch_size)
+        outputs = torch.cat([self._model(batch.to(self._device, dtype)).cpu() for batch in batches])
+        self._rows[request.client].append((outputs, decode_rows(request.labels, self._layout.label)))
+        return messages.RowsEvaluated(request.evaluation_id, request.client)
+
+    def _finish_evaluation(self, request: messages.FinishEvaluation) -> messages.EvaluationFinished:
+        clients = sorted(self._rows.keys() - request.missing_clients)
+        per_client = [ClientMetrics(client, *self._compute_metrics(self._rows[client])) for client in clients]
+        pooled = self._compute_metrics([rows for client in clients for rows in self._rows[client]])
+        self._rows.clear()
+        result = RecordEvaluation(request.step, *pooled, per_client, request.missing_clients)
+        return messages.EvaluationFinished(request.evaluation_id, result)
+
+    def _compute_metrics(self, parts: list[_Rows]) -> tuple[int, dict[str, float]]:
+        if not parts:
+            return 0, {}
+        outputs, labels = (torch.cat(tensors) for tensors in zip(*parts, strict=True))
+        metrics = {
+            "loss": self._task.compute_loss(outputs, labels),
+            **self._task.compute_metrics(outputs, labels),
+        }
+        values = {str(name): float(value) for name, value in metrics.items()}
+        return len(labels), {name: value for name, value in values.items() if math.isfinite(value)}

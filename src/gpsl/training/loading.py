@@ -1,0 +1,121 @@
+"""Imports a Task, builds its models, and turns its exceptions into short errors."""
+
+import hashlib
+import importlib
+import os
+import sys
+import traceback
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import torch
+
+from gpsl.errors import ConfigurationError, GpslError, TaskError
+from gpsl.settings import RunSettings
+from gpsl.training.batch_norm import check_batch_independence
+from gpsl.training.randomness import seed_generators
+from gpsl.training.task import Task
+
+_LIBRARY_DIRECTORIES = (str(Path(__file__).parents[1]), str(Path(torch.__file__).parent), "<")
+
+
+def describe_exception(error: BaseException) -> str:
+    """Return the exception's type and message, and the innermost line of user code that it passed."""
+    if isinstance(error, GpslError):
+        return str(error)
+    frames = traceback.extract_tb(error.__traceback__)
+    frames_of_user = [
+        frame
+        for frame in frames
+        if not frame.filename.startswith((*_LIBRARY_DIRECTORIES, sys.base_prefix))
+        and "site-packages" not in frame.filename
+    ]
+    location = f" ({frames_of_user[-1].filename}, line {frames_of_user[-1].lineno})" if frames_of_user else ""
+    return f"{type(error).__name__}: {error}{location}"
+
+
+@contextmanager
+def convert_task_errors(action: str) -> Iterator[None]:
+    """Raise `TaskError` for any exception in the block, which runs user code."""
+    try:
+        yield
+    except TaskError:
+        raise
+    except (Exception, SystemExit) as error:
+        raise TaskError(f"{action} failed: {describe_exception(error)}") from error
+
+
+def import_task_class(name: str) -> type[Task]:
+    """Import `module:Class` from the Python path or the current directory."""
+    module_name, _, class_name = name.partition(":")
+    if not module_name or not class_name:
+        raise TaskError(f"training.task = {name!r} must have the form 'module:Class'")
+    if os.getcwd() not in sys.path:
+        sys.path.append(os.getcwd())
+    with convert_task_errors(f"importing task {name!r}"):
+        task_class = getattr(importlib.import_module(module_name), class_name)
+    if not (isinstance(task_class, type) and issubclass(task_class, Task)):
+        raise TaskError(f"training.task = {name!r} is not a subclass of gpsl.Task")
+    return task_class
+
+
+def load_task(settings: RunSettings) -> Task:
+    task_class = import_task_class(settings.training.task)
+    with convert_task_errors(f"constructing task {settings.training.task!r}"):
+        task = task_class.__new__(task_class)
+        task.config = settings.task
+        task.__init__()  # type: ignore[misc]
+    return task
+
+
+def build_client_model(task: Task, seed: int, device: torch.device) -> torch.nn.Module:
+    seed_generators(device, seed, "client model")
+    with convert_task_errors("build_client_model"):
+        model = _check_module(task.build_client_model(), "build_client_model").to(device).train()
+    check_batch_independence(model)
+    return model
+
+
+def build_server_model(task: Task, seed: int, device: torch.device) -> torch.nn.Module:
+    seed_generators(device, seed, "server model")
+    with convert_task_errors("build_server_model"):
+        return _check_module(task.build_server_model(), "build_server_model").to(device).train()
+
+
+def get_trainable_parameters(model: torch.nn.Module) -> list[torch.nn.Parameter]:
+    return [parameter for parameter in model.parameters() if parameter.requires_grad]
+
+
+def compute_fingerprint(task_name: str, client_model: torch.nn.Module) -> bytes:
+    """Hash what a client and a replica must agree on: the task's name and the client model's structure."""
+    structure = (
+        task_name,
+        [(name, type(module).__name__) for name, module in client_model.named_modules()],
+        [
+            (name, str(tensor.dtype), tuple(tensor.shape))
+            for name, tensor in client_model.state_dict().items()
+        ],
+        [parameter.requires_grad for parameter in client_model.parameters()],
+    )
+    return hashlib.sha256(repr(structure).encode()).digest()
+
+
+def select_device(name: str) -> torch.device:
+    """Return the device `name` after checking that it works, and choose deterministic CUDA kernels."""
+    try:
+        device = torch.device(name)
+        torch.zeros(1, device=device)
+    except (RuntimeError, AssertionError) as error:
+        raise ConfigurationError(f"--device {name} is not usable: {str(error).splitlines()[0]}") from error
+    if device.type == "cuda":
+        if device.index is not None:
+            torch.cuda.set_device(device)
+        torch.backends.cudnn.deterministic = True
+    return device
+
+
+def _check_module(model: object, method_name: str) -> torch.nn.Module:
+    if not isinstance(model, torch.nn.Module):
+        raise TaskError(f"{method_name} returned {type(model).__name__}, not a torch.nn.Module")
+    return model

@@ -1,0 +1,128 @@
+"""The messages between the coordinator and the trainer. This module does not import torch."""
+
+from gpsl.coordinator.commands import RecordEvaluation
+from gpsl.settings import PipelineSettings, RunSettings
+from gpsl.transport.framing import Message
+from gpsl.transport.layout import Layout
+
+
+class Prepare(Message):
+    """Import the Task and build its models. Followers do this too, so that a failover finds them warm."""
+
+    run_id: bytes
+    settings: RunSettings
+
+
+class Initialize(Message):
+    attempt: int
+    pipeline: PipelineSettings
+    total_steps: int
+    initial_weights: memoryview | None
+
+
+class Restore(Message):
+    """Discard all speculative work and continue from a committed state."""
+
+    attempt: int
+    pipeline: PipelineSettings
+    total_steps: int
+    layout: Layout
+    state: memoryview
+
+
+class TrainWindow(Message):
+    """Run a window's server-side steps. Rows are in slot order."""
+
+    attempt: int
+    window: int
+    completed_steps: int
+    activations: memoryview
+    labels: memoryview
+
+
+class ApplyGradient(Message):
+    """Run a window's client-side step with the float32 mean of its steps' gradients."""
+
+    attempt: int
+    window: int
+    gradient: memoryview
+
+
+class BeginEvaluation(Message):
+    evaluation_id: int
+    layout: Layout
+    state: memoryview
+
+
+class EvaluateRows(Message):
+    evaluation_id: int
+    client: int
+    activations: memoryview
+    labels: memoryview
+
+
+class FinishEvaluation(Message):
+    evaluation_id: int
+    step: int
+    missing_clients: list[int]
+
+
+class Prepared(Message):
+    run_id: bytes
+    fingerprint: bytes
+    weights_bytes: int
+    gradient_bytes: int
+    state_bytes: int
+    has_validation: bool
+
+
+class Initialized(Message):
+    attempt: int
+    weights: memoryview
+    state: memoryview
+
+
+class WindowTrained(Message):
+    attempt: int
+    window: int
+    activation_gradients: memoryview
+
+
+class WindowFinished(Message):
+    attempt: int
+    window: int
+    mean_loss: float
+    weights: memoryview
+    state: memoryview
+
+
+class TrainerFailed(Message):
+    attempt: int | None
+    """None if `Prepare` failed."""
+    detail: str
+
+
+class EvaluationBegun(Message):
+    evaluation_id: int
+    weights: memoryview
+
+
+class RowsEvaluated(Message):
+    evaluation_id: int
+    client: int
+
+
+class EvaluationFinished(Message):
+    evaluation_id: int
+    result: RecordEvaluation
+
+
+class EvaluationFailed(Message):
+    evaluation_id: int
+    detail: str
+
+
+EvaluationRequest = BeginEvaluation | EvaluateRows | FinishEvaluation
+EvaluationReply = EvaluationBegun | RowsEvaluated | EvaluationFinished | EvaluationFailed
+TrainerRequest = Prepare | Initialize | Restore | TrainWindow | ApplyGradient | EvaluationRequest
+TrainerReply = Prepared | Initialized | WindowTrained | WindowFinished | TrainerFailed | EvaluationReply

@@ -1,0 +1,39 @@
+"""Keys the global random generators, so that dropout and augmentation repeat after a restart."""
+
+import hashlib
+import random
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import numpy as np
+import torch
+
+
+def derive_seed(*keys: int | str) -> int:
+    return int.from_bytes(hashlib.blake2b(repr(keys).encode(), digest_size=4).digest(), "little")
+
+
+def seed_torch(device: torch.device, seed: int) -> None:
+    """Seed the CPU and `device`. `torch.manual_seed` visits every backend and costs far more."""
+    torch.default_generator.manual_seed(seed)
+    if device.type != "cpu":
+        torch.get_device_module(device).manual_seed(seed)
+
+
+def seed_generators(device: torch.device, *keys: int | str) -> None:
+    """Seed the global generators of PyTorch, NumPy and Python."""
+    seed = derive_seed(*keys)
+    seed_torch(device, seed)
+    np.random.seed(seed)
+    random.seed(seed)
+
+
+@contextmanager
+def preserve_generators() -> Iterator[None]:
+    """Restore NumPy's and Python's generators after the block. PyTorch's is seeded before every step."""
+    numpy_state, python_state = np.random.get_state(), random.getstate()
+    try:
+        yield
+    finally:
+        np.random.set_state(numpy_state)
+        random.setstate(python_state)

@@ -1,0 +1,145 @@
+"""Both halves of the model with their optimizers, as the leader's trainer holds them."""
+
+from collections.abc import Callable, Iterable
+from typing import Any
+
+import safetensors.torch
+import torch
+
+from gpsl.errors import TaskError
+from gpsl.settings import PipelineSettings
+from gpsl.training.loading import (
+    build_client_model,
+    build_server_model,
+    convert_task_errors,
+    get_trainable_parameters,
+)
+from gpsl.training.state_codec import Snapshot, decode_state
+from gpsl.training.task import Task
+from gpsl.training.tensors import WeightsCodec
+
+OptimizerBuilder = Callable[[Iterable[torch.nn.Parameter]], torch.optim.Optimizer]
+
+
+class ModelHalf:
+    """One half with its optimizer and scheduler. A half without trainable parameters has neither."""
+
+    def __init__(
+        self, name: str, model: torch.nn.Module, task: Task, build_optimizer: OptimizerBuilder
+    ) -> None:
+        self.name = name
+        self.model = model
+        self.parameters = get_trainable_parameters(model)
+        self.optimizer: torch.optim.Optimizer | None = None
+        self.scheduler: torch.optim.lr_scheduler.LRScheduler | None = None
+        self._task = task
+        self._build_optimizer = build_optimizer
+
+    def reset_optimizer(self, total_steps: int) -> None:
+        if not self.parameters:
+            return
+        with convert_task_errors(f"building the {self.name}-side optimizer and scheduler"):
+            self.optimizer = self._build_optimizer(self.parameters)
+            if not isinstance(self.optimizer, torch.optim.Optimizer):
+                raise TaskError(f"build_optimizer returned {type(self.optimizer).__name__}, not an Optimizer")
+            self.scheduler = self._task.build_scheduler(self.optimizer, total_steps)
+
+    def advance_scheduler(self, step_count: int) -> None:
+        if self.scheduler:
+            for _ in range(step_count):
+                self.scheduler.step()
+
+    def save_state(self, snapshot: Snapshot) -> None:
+        """Add this half to `snapshot`. Raise `TaskError` if a weight or an optimizer value is not finite."""
+        model_state = self.model.state_dict()
+        optimizer_state = self.optimizer.state_dict() if self.optimizer else {"state": {}}
+        tensors = [
+            *self.parameters,
+            *(v for state in optimizer_state["state"].values() for v in state.values()),
+        ]
+        # An infinite buffer may be a constant attention mask, so buffers are checked for NaN only.
+        if not _are_finite(tensors) or any(buffer.isnan().any() for buffer in self.model.buffers()):
+            raise TaskError(f"the {self.name}-side weights, buffers or optimizer state are not finite")
+        tree = {
+            "model": model_state,
+            "buffers": {
+                name: buffer for name, buffer in self.model.named_buffers() if name not in model_state
+            },
+            "optimizer": optimizer_state,
+            "scheduler": self.scheduler.state_dict() if self.scheduler else None,
+        }
+        snapshot.add_tree(self.name, tree)
+
+    def load_state(self, tree: dict[str, Any]) -> None:
+        load_model_state(self.model, tree)
+        if self.optimizer:
+            self.optimizer.load_state_dict(tree["optimizer"])
+        if self.scheduler:
+            self.scheduler.load_state_dict(tree["scheduler"])
+
+
+class SplitModel:
+    def __init__(self, task: Task, seed: int, device: torch.device) -> None:
+        self.task = task
+        self.client = ModelHalf(
+            "client", build_client_model(task, seed, device), task, task.build_client_optimizer
+        )
+        self.server = ModelHalf("server", build_server_model(task, seed, device), task, task.build_optimizer)
+        self.weights_codec = WeightsCodec(self.client.model)
+
+    def reset_optimizers(self, pipeline: PipelineSettings, total_steps: int) -> None:
+        self.task.pipeline = pipeline
+        self.client.reset_optimizer(total_steps)
+        self.server.reset_optimizer(total_steps)
+
+    def load_initial_weights(self, content: bytes) -> None:
+        """Load a safetensors file whose keys have the prefixes `client.` and `server.`, or none at all."""
+        tensors = safetensors.torch.load(content)
+        has_prefixes = all(key.startswith(("client.", "server.")) for key in tensors)
+        unused_keys = set(tensors)
+        for half in (self.client, self.server):
+            keys = {key: f"{half.name}.{key}" if has_prefixes else key for key in half.model.state_dict()}
+            if missing_keys := [key for key in keys.values() if key not in unused_keys]:
+                raise TaskError(
+                    f"the initial weights lack {len(missing_keys)} tensors, such as {missing_keys[0]!r}"
+                )
+            half.model.load_state_dict({key: tensors[file_key] for key, file_key in keys.items()})
+            unused_keys -= set(keys.values())
+        if unused_keys:
+            raise TaskError(
+                f"the initial weights have {len(unused_keys)} unknown tensors, such as {min(unused_keys)!r}"
+            )
+
+    def load_state(self, state: memoryview) -> None:
+        trees = decode_state(state)
+        self.client.load_state(trees["client"])
+        self.server.load_state(trees["server"])
+
+    def step_client_optimizer(self, gradient: torch.Tensor, step_count: int) -> None:
+        """Take the one client-side step of a window of `step_count` steps, at its last step's rate."""
+        half = self.client
+        if half.optimizer is None:
+            return
+        sizes = [parameter.numel() for parameter in half.parameters]
+        for parameter, values in zip(half.parameters, gradient.split(sizes), strict=True):
+            parameter.grad = torch.empty_like(parameter).copy_(values.view(parameter.shape))
+        half.advance_scheduler(step_count - 1)
+        rates = [group["lr"] for group in half.optimizer.param_groups]
+        for group in half.optimizer.param_groups:
+            group["lr"] = group["lr"] * step_count**self.task.pipeline.client_lr_power
+        half.optimizer.step()
+        for group, rate in zip(half.optimizer.param_groups, rates, strict=True):
+            group["lr"] = rate
+        half.advance_scheduler(1)
+
+
+def load_model_state(model: torch.nn.Module, tree: dict[str, Any]) -> None:
+    model.load_state_dict(tree["model"])
+    for name, buffer in tree["buffers"].items():
+        model.get_buffer(name).copy_(buffer)
+
+
+def _are_finite(values: list[Any]) -> bool:
+    tensors = [value.detach() for value in values if isinstance(value, torch.Tensor) and value.numel()]
+    extremes = [torch.stack(tensor.aminmax()).double().cpu() for tensor in tensors]  # NaN propagates.
+    return not extremes or bool(torch.cat(extremes).isfinite().all())

@@ -1,0 +1,207 @@
+"""The protocol between a client and a gateway.
+
+A client connects to every replica and sends `Hello`. The leader sends `Announcement`, and the client answers
+with `Join`, which opens a session. Requests flow only within a session. Every request may be repeated, and a
+repetition names the same samples.
+"""
+
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta
+
+from gpsl.settings import RunSettings
+from gpsl.transport.framing import Message
+from gpsl.transport.layout import Layout
+
+PROTOCOL_VERSION = 1
+MAX_DETAIL_CHARACTERS = 2000
+MAX_CONTROL_FRAME_BYTES = 2**20
+
+Digest = Annotated[bytes, Meta(min_length=32, max_length=32)]
+Detail = Annotated[str, Meta(max_length=MAX_DETAIL_CHARACTERS)]
+Count = Annotated[int, Meta(ge=0, lt=2**32)]
+
+
+class Share(msgspec.Struct, frozen=True, array_like=True):
+    """A client's committed part of one epoch. With the seed, it determines the client's sample order."""
+
+    epoch: int
+    sample_count: int
+    digest: bytes
+    """The digest of the client's sample list."""
+    head_count: int = 0
+    excluded: tuple[int, ...] = ()
+    """Indices in the sample list that the head must avoid: the previous epoch's tail, and unreadable ones."""
+
+
+class WindowSpec(msgspec.Struct, frozen=True, array_like=True):
+    attempt: int
+    """Increases whenever speculative work is discarded; unique across leaders."""
+    window: int
+    completed_steps: int
+    """The number of steps before this window."""
+    weights_version: int
+    weights_digest: bytes
+
+
+class Echo(msgspec.Struct, array_like=True):
+    """Identifies the request that a reply answers."""
+
+    attempt: int
+    window: int
+    weights_digest: Digest
+    positions: memoryview
+
+
+class Heartbeat(Message):
+    """Sent by both sides, so that each detects a silently dead connection."""
+
+
+# From the client.
+
+
+class Hello(Message):
+    protocol_version: int
+
+
+class Join(Message):
+    term: int
+    run_id: bytes
+    fingerprint: Digest
+    link_count: Count
+    chain_hash: bytes
+
+
+class Inventory(Message):
+    request_id: int
+    sample_count: Count
+    digest: Digest
+    excluded: tuple[Count, ...]
+    layout: Layout | None
+    """None if the client has no samples."""
+
+
+class ForwardReply(Message):
+    echo: Echo
+    activations: memoryview
+    labels: memoryview
+
+
+class BackwardReply(Message):
+    echo: Echo
+    gradient: memoryview
+    """The float32 gradients of the trainable parameters, summed over the window and concatenated."""
+
+
+class UnreadableSamples(Message):
+    echo: Echo
+    rows: list[Count]
+    """Indices into the request's positions."""
+    detail: Detail
+
+
+class ValidationReply(Message):
+    evaluation_id: int
+    first_row: Count
+    total_rows: Count
+    activations: memoryview
+    labels: memoryview
+
+
+class Leave(Message):
+    reason: Literal["announced", "sample_list_changed"]
+
+
+class ReturnRequest(Message):
+    """The answer to `ReturnOffer`: the client has the sample list and can serve again."""
+
+
+class Problem(Message):
+    """Why the client cannot serve."""
+
+    detail: Detail
+
+
+# From the gateway.
+
+
+class Announcement(Message):
+    """This replica leads `term` and trains the given run."""
+
+    term: int
+    run_id: bytes
+    settings: RunSettings
+    client_index: int
+    link_count: int
+
+
+class Refusal(Message):
+    """Why the gateway closes the connection."""
+
+    detail: str
+
+
+class ChainUpdate(Message):
+    first_index: int
+    links: bytes
+
+
+class InventoryRequest(Message):
+    request_id: int
+    epoch: int
+    previous_share: Share | None
+    tail_positions: list[int]
+    """The positions in `previous_share` that are left over for the boundary step."""
+
+
+class ForwardRequest(Message):
+    spec: WindowSpec
+    weights: memoryview
+    share: Share | None
+    head_share: Share | None
+    """In a boundary step, the next epoch's share. The last `head_count` positions refer to it."""
+    positions: memoryview
+    """uint32 positions in the client's sample order."""
+    offsets: memoryview
+    """For each position, the uint32 offset of its slot in the window."""
+
+
+class BackwardRequest(Message):
+    attempt: int
+    window: int
+    activation_gradients: memoryview
+
+
+class ValidationRequest(Message):
+    evaluation_id: int
+    weights_version: int
+    weights: memoryview
+    first_row: int
+    max_rows: int
+
+
+class ReturnOffer(Message):
+    share: Share
+
+
+class Departed(Message):
+    """The client's departure has committed."""
+
+    detail: str
+
+
+ClientEvent = Inventory | ValidationReply | Leave | ReturnRequest | Problem
+ClientMessage = Hello | Heartbeat | Join | ForwardReply | BackwardReply | UnreadableSamples | ClientEvent
+ControlRequest = InventoryRequest | ValidationRequest | ReturnOffer | Departed
+GatewayMessage = (
+    Heartbeat | Announcement | Refusal | ChainUpdate | ForwardRequest | BackwardRequest | ControlRequest
+)
+
+
+def get_heartbeat_interval_s(departure_timeout_s: float) -> float:
+    """Return the interval between heartbeats. `SILENT_HEARTBEAT_LIMIT` silent intervals end a connection."""
+    return min(10.0, departure_timeout_s / 12)
+
+
+SILENT_HEARTBEAT_LIMIT = 4

@@ -1,0 +1,196 @@
+"""The protocol between an operator and a replica. After `Hello`, each request gets one reply."""
+
+from typing import Literal
+
+import msgspec
+
+from gpsl.consensus.interface import Entry
+from gpsl.coordinator.commands import DepartureReason, RecordEvaluation
+from gpsl.coordinator.state import PastRun
+from gpsl.settings import PipelineSettings, RunSettings
+from gpsl.transport.client_messages import Heartbeat, Hello, Refusal
+from gpsl.transport.framing import Message
+
+RunPhase = Literal["starting", "training", "paused", "finished", "stopped"]
+
+
+class DepartureStatus(msgspec.Struct):
+    client: str
+    reason: DepartureReason
+    step: int
+    dropped_samples: int
+    detail: str
+
+
+class RunStatus(msgspec.Struct):
+    run_id: str
+    phase: RunPhase
+    error: str
+    committed_steps: int
+    total_steps: int | None
+    epoch: int | None
+    mean_loss: float | None
+    pipeline: PipelineSettings | None
+    dropped_samples: int
+    departures: list[DepartureStatus]
+    """The clients that are departed now."""
+    unreadable_samples: dict[str, int]
+    """By client, in this epoch."""
+    dropped_by_size_decile: list[int]
+    """In this epoch, smallest clients first."""
+    checkpoint_steps: list[int]
+    evaluation: RecordEvaluation | None
+    """The latest evaluation, without its per-client metrics."""
+
+
+class AwaitedClient(msgspec.Struct):
+    client: str
+    waiting_s: float
+
+
+class LeaderStatus(msgspec.Struct):
+    connected_clients: int
+    awaited_count: int
+    awaited: list[AwaitedClient]
+    """The clients that the next commit has waited for longest."""
+    blocked_reason: str
+    """Why training cannot continue until clients return or an operator acts; empty if it can."""
+    timed_out_clients: list[str]
+    """The clients that the drop guard keeps in the pool."""
+    client_problems: dict[str, str]
+    is_evaluating: bool
+
+
+class ReplicaStatus(Message):
+    replica_id: int
+    role: str
+    term: int
+    leader_id: int | None
+    problem: str
+    applied_index: int
+    registered_clients: int
+    run: RunStatus | None
+    leader: LeaderStatus | None
+
+
+class ClientStatus(msgspec.Struct):
+    name: str
+    state: Literal["member", "departed", "revoked", "not_member"]
+    is_connected: bool
+    sample_count: int
+    used_samples: int
+    dropped_samples: int
+
+
+# Requests that every replica answers.
+
+
+class GetStatus(Message):
+    pass
+
+
+class WaitForStep(Message):
+    """Answered with the status once this replica has applied `step` steps, or the run has ended."""
+
+    step: int
+
+
+class OverrideRecovery(Message):
+    pass
+
+
+# Requests that only the leader answers. Those that change the state are answered after their commit.
+
+
+class ListClients(Message):
+    pass
+
+
+class ListRuns(Message):
+    pass
+
+
+class ReadLedger(Message):
+    first_index: int
+
+
+class ReadBlob(Message):
+    digest: bytes
+
+
+class StartRun(Message):
+    run_id: bytes
+    settings: RunSettings
+    initial_weights: memoryview | None = None
+    pause_step: int | None = None
+
+
+class PauseRun(Message):
+    step: int | None = None
+    """Pause after the window that contains this step. None pauses at once."""
+
+
+class ResumeRun(Message):
+    pass
+
+
+class StopRun(Message):
+    pass
+
+
+class RegisterClients(Message):
+    certificates: list[tuple[str, int]]
+    revokes_others: bool = False
+    """Whether the clients' earlier certificates become invalid."""
+
+
+class RevokeClient(Message):
+    name: str
+
+
+class DropClients(Message):
+    names: list[str]
+
+
+# Replies.
+
+
+class Done(Message):
+    pass
+
+
+class Failed(Message):
+    detail: str
+
+
+class NotLeader(Message):
+    pass
+
+
+class ClientList(Message):
+    clients: list[ClientStatus]
+
+
+class RunList(Message):
+    runs: list[PastRun]
+    """Oldest first, including the current run."""
+    evaluation: RecordEvaluation | None
+    """The current run's latest evaluation."""
+
+
+class LedgerPage(Message):
+    entries: list[Entry]
+    last_index: int
+    """The index of the last committed entry."""
+
+
+class Blob(Message):
+    content: memoryview
+
+
+ChangeRequest = StartRun | PauseRun | ResumeRun | StopRun | RegisterClients | RevokeClient | DropClients
+ReadRequest = ListClients | ListRuns | ReadLedger | ReadBlob
+OperatorRequest = GetStatus | WaitForStep | OverrideRecovery | ReadRequest | ChangeRequest
+OperatorReply = Done | Failed | NotLeader | ReplicaStatus | ClientList | RunList | LedgerPage | Blob
+FromOperator = Hello | Heartbeat | OperatorRequest
+ToOperator = Refusal | OperatorReply
