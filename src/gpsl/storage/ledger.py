@@ -125,8 +125,8 @@ class LogWriter:
         self._offset = 0
         self._next_index: int | None = None
 
-    def truncate(self, next_index: int) -> None:
-        """Remove every byte from the record of `next_index` on."""
+    def truncate(self, next_index: int) -> str | None:
+        """Remove every byte from record `next_index` on. Return its segment's path if there were any."""
         self._next_index = None
         segments = list_segments(self._file_system)
         self._segment = _find_segment(segments, next_index)
@@ -140,6 +140,8 @@ class LogWriter:
             self._file_system.truncate(get_segment_path(self._segment), self._offset)
             self._file_system.sync(get_segment_path(self._segment))
         self._next_index = next_index
+        has_removed_data = len(content) > self._offset or max(segments, default=1) > self._segment
+        return get_segment_path(self._segment) if has_removed_data else None
 
     def append(self, entries: Sequence[Entry], commit_index: int) -> None:
         """Write `entries` with one fsync, in place of any records from the first entry's index on."""

@@ -1,0 +1,70 @@
+"""What the consensus core needs from its caller. No method blocks or calls back before it returns."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, Protocol
+
+from gpsl.consensus.interface import ConsensusOutput
+from gpsl.consensus.messages import PeerMessage
+
+
+class Network(Protocol):
+    def send_control(self, peer_id: int, message: PeerMessage) -> None: ...
+
+    def send_data(self, peer_id: int, message: PeerMessage) -> None: ...
+
+    def can_send_data(self, peer_id: int) -> bool: ...
+
+
+class Application(Protocol):
+    def send_output(self, output: ConsensusOutput) -> None: ...
+
+    def can_send_output(self) -> bool: ...
+
+
+class Executor(Protocol):
+    def submit(self, job: Callable[[], Any], on_done: Callable[[Any], None]) -> None:
+        """Run `job` concurrently, then call `on_done` with its result or its exception."""
+
+
+@dataclass(frozen=True)
+class Limits:
+    batch_entries: int = 512
+    batch_bytes: int = 2**20
+    chunk_bytes: int = 2**19
+    in_flight_bytes: int = 32 * 2**20
+    """Per follower: sent, but not yet durable there. One batch may exceed it."""
+    cache_entries: int = 2048
+    cache_bytes: int = 16 * 2**20
+    retained_garbage_bytes: int = 2 * 2**30
+    """Released blobs that a leader keeps for followers that are catching up."""
+
+
+class Clock:
+    """Logical time in election timeouts.
+
+    One tick advances it by at most one heartbeat interval, so a process that was paused or starved of CPU
+    reads its pending messages before any of its timeouts expires.
+    """
+
+    HEARTBEAT_INTERVAL = 0.1
+
+    def __init__(self) -> None:
+        self.now = 0.0
+
+    def advance(self, elapsed_timeouts: float) -> None:
+        self.now += min(elapsed_timeouts, self.HEARTBEAT_INTERVAL)
+
+
+class PeriodicTimer:
+    def __init__(self, clock: Clock, interval: float) -> None:
+        self._clock = clock
+        self._interval = interval
+        self._deadline = clock.now
+
+    def poll_expiry(self) -> bool:
+        """Return whether the timer has expired, and restart it if so."""
+        if self._clock.now < self._deadline:
+            return False
+        self._deadline = self._clock.now + self._interval
+        return True

@@ -1,0 +1,221 @@
+"""The replicated log: a bounded tail in memory, in front of the segment files.
+
+    stable_index <= durable_index <= written_index <= last_index,  stable_index <= commit_index <= last_index
+
+An entry is written when its record is fsynced, durable when the blobs that came with it are too, and stable
+when it is durable and committed. An uncommitted entry is accepted only together with its blobs. A committed
+entry is accepted without them, since they may be collected everywhere; the ones that still have a
+reference become `BlobStore.missing`.
+"""
+
+import logging
+from bisect import bisect_right
+from collections.abc import Iterable
+from functools import partial
+
+from gpsl.consensus.blob_store import BlobStore
+from gpsl.consensus.disk_queue import DiskQueue
+from gpsl.consensus.environment import Limits
+from gpsl.consensus.interface import Entry
+from gpsl.consensus.messages import LogPosition
+from gpsl.consensus.stored_state import StoredState
+from gpsl.storage.files import FileSystem, StorageError
+from gpsl.storage.ledger import CorruptLogError, scan_log
+from gpsl.storage.metadata import Checkpoint, store_metadata
+
+logger = logging.getLogger(__name__)
+
+MAX_READ_RESULTS = 8
+
+
+class ReplicatedLog:
+    def __init__(self, file_system: FileSystem, disk: DiskQueue, state: StoredState, limits: Limits) -> None:
+        self.blobs = BlobStore(file_system, disk, state)
+        self.limits = limits
+        self._file_system = file_system
+        self._disk = disk
+        self._writer = state.log_writer
+        self._term_starts = state.committed.term_starts
+        self._entries: dict[int, Entry] = {}
+        self._cached_bytes = 0
+        self._read_results: dict[int, list[Entry] | None] = {}
+        self._pending_write_index: int | None = None
+        self._is_checkpoint_pending = False
+        self.corruption: CorruptLogError | None = None
+        self.checkpoint_index = state.checkpoint_index
+        self.last_index = self.commit_index = self.stable_index = state.committed.index
+        for entry in state.uncommitted_entries:
+            self.append_entry(entry)
+        self.written_index = self.durable_index = self.last_index
+
+    def get_position(self, index: int) -> LogPosition:
+        assert 0 <= index <= self.last_index
+        first_index, term = self._term_starts[-1]
+        if index < first_index:
+            term = self._term_starts[bisect_right(self._term_starts, (index + 1, 0)) - 1][1]
+        return term, index
+
+    def get_last_position(self) -> LogPosition:
+        return self._term_starts[-1][1], self.last_index
+
+    def has_position(self, position: LogPosition) -> bool:
+        return position[1] <= self.last_index and self.get_position(position[1]) == position
+
+    def append_entry(self, entry: Entry) -> None:
+        assert entry.index == self.last_index + 1 and entry.term >= self._term_starts[-1][1]
+        if entry.term != self._term_starts[-1][1]:
+            self._term_starts.append((entry.index, entry.term))
+        self._entries[entry.index] = entry
+        self._cached_bytes += len(entry.payload)
+        self.last_index = entry.index
+        self.blobs.add_entry(entry)
+
+    def conflicts_with_commit(self, entries: list[Entry]) -> bool:
+        return any(
+            entry.index <= self.commit_index and not self.has_position((entry.term, entry.index))
+            for entry in entries
+        )
+
+    def merge_entries(self, previous_index: int, entries: list[Entry], commit_index: int) -> int:
+        """Adopt another log's entries after the matching `previous_index`. Return the last matching index."""
+        match_index = previous_index
+        for entry in entries:
+            if not self.has_position((entry.term, entry.index)):
+                if entry.index > commit_index and not all(blob in self.blobs for blob in entry.added_blobs):
+                    break
+                self._truncate_after(match_index)
+                self.append_entry(entry)
+            match_index = entry.index
+        self.commit_through(min(commit_index, match_index))
+        return match_index
+
+    def commit_through(self, index: int) -> None:
+        assert index <= self.last_index
+        self.commit_index = max(self.commit_index, index)
+
+    def poll_batch(self, first_index: int, last_index: int) -> list[Entry] | None:
+        """Return a bounded batch from `first_index` on, or None while it is being read or repaired."""
+        if first_index in self._entries:
+            return self._take_batch(self._entries[index] for index in range(first_index, last_index + 1))
+        if first_index in self._read_results:
+            if (entries := self._read_results[first_index]) is None:
+                return None
+            del self._read_results[first_index]
+            return entries[: last_index - first_index + 1]
+        if self.corruption is None or self.corruption.index > first_index:
+            self._start_read(first_index, min(last_index, self.stable_index))
+        return None
+
+    def repair_records(self, entries: list[Entry]) -> None:
+        """Overwrite the corrupt record, if it is among the committed `entries`."""
+        if self.corruption is not None:
+            first_index = self.corruption.index
+            entries = [entry for entry in entries if first_index <= entry.index <= self.stable_index]
+            if entries and entries[0].index == first_index:
+                logger.warning("repairing log record %d with another replica's copy", first_index)
+                self.corruption = None
+                job = partial(self._writer.repair, entries)
+                self._disk.submit("log", job, on_corruption=self._record_corruption)
+
+    def advance(self) -> None:
+        """Start the next group commit, and update the durable and stable indices."""
+        entries = self._entries
+        if self._pending_write_index is None and self.written_index < self.last_index:
+            batch = self._take_batch(entries[i] for i in range(self.written_index + 1, self.last_index + 1))
+            self._pending_write_index = batch[-1].index
+            self._disk.submit(
+                "log", partial(self._writer.append, batch, self.commit_index), self._finish_write
+            )
+        while self.durable_index < self.written_index and self._are_blobs_written(
+            entries[self.durable_index + 1]
+        ):
+            self.durable_index += 1
+        while self.stable_index < self.commit_index and self.stable_index < self.durable_index:
+            self.stable_index += 1
+            self.blobs.commit_entry(entries[self.stable_index])
+        while len(entries) > self.limits.cache_entries or self._cached_bytes > self.limits.cache_bytes:
+            oldest_index = self.last_index - len(entries) + 1
+            if oldest_index > self.stable_index:
+                break
+            self._cached_bytes -= len(entries.pop(oldest_index).payload)
+
+    def write_checkpoint(self) -> None:
+        index = self.stable_index
+        if self._is_checkpoint_pending or index == self.checkpoint_index:
+            return
+
+        def finish_checkpoint(_: None) -> None:
+            self._is_checkpoint_pending = False
+            self.checkpoint_index = index
+
+        term_starts = [start for start in self._term_starts if start[0] <= index]
+        checkpoint = Checkpoint(index, term_starts, dict(self.blobs.reference_counts))
+        self._is_checkpoint_pending = True
+        self._disk.submit(
+            "checkpoint", partial(store_metadata, self._file_system, checkpoint), finish_checkpoint
+        )
+
+    def _are_blobs_written(self, entry: Entry) -> bool:
+        return self.blobs.pending_writes.keys().isdisjoint(entry.added_blobs)
+
+    def _finish_write(self, _: None) -> None:
+        assert self._pending_write_index is not None
+        self.written_index, self._pending_write_index = self._pending_write_index, None
+
+    def _truncate_after(self, index: int) -> None:
+        if index == self.last_index:
+            return
+        assert index >= self.commit_index, (
+            f"entry {index + 1} is committed, but another log conflicts with it"
+        )
+        while self.last_index > index:
+            entry = self._entries.pop(self.last_index)
+            self._cached_bytes -= len(entry.payload)
+            self.blobs.remove_entry(entry)
+            self.last_index -= 1
+        while self._term_starts[-1][0] > index:
+            self._term_starts.pop()
+        self.written_index = min(self.written_index, index)
+        self.durable_index = min(self.durable_index, index)
+        if self._pending_write_index is not None:
+            self._pending_write_index = min(self._pending_write_index, index)
+
+    def _take_batch(self, entries: Iterable[Entry]) -> list[Entry]:
+        batch = []
+        byte_count = 0
+        for entry in entries:
+            batch.append(entry)
+            byte_count += len(entry.payload)
+            if len(batch) >= self.limits.batch_entries or byte_count >= self.limits.batch_bytes:
+                break
+        return batch
+
+    def _start_read(self, first_index: int, last_index: int) -> None:
+        def read_batch() -> list[Entry]:
+            try:
+                return self._take_batch(e for e, _ in scan_log(self._file_system, first_index, last_index))
+            except CorruptLogError as error:
+                if error.index <= first_index:
+                    raise
+                # Another replica may need the valid entries before the corrupt one for its own repair.
+                return [entry for entry, _ in scan_log(self._file_system, first_index, error.index - 1)]
+
+        def finish_read(entries: list[Entry]) -> None:
+            del self._read_results[first_index]
+            unclaimed_indices = [index for index, result in self._read_results.items() if result]
+            if len(unclaimed_indices) >= MAX_READ_RESULTS:
+                del self._read_results[unclaimed_indices[0]]
+            self._read_results[first_index] = entries
+
+        def fail_read(error: StorageError) -> None:
+            del self._read_results[first_index]
+            self._record_corruption(error)
+
+        self._read_results[first_index] = None
+        self._disk.submit("read", read_batch, finish_read, fail_read)
+
+    def _record_corruption(self, error: StorageError) -> None:
+        if not isinstance(error, CorruptLogError):
+            raise error
+        logger.error("%s; it will be fetched from the other replicas", error)
+        self.corruption = error

@@ -1,0 +1,126 @@
+"""The messages between replicas. Safety holds if any of them is lost, duplicated, delayed or reordered.
+
+`Append`, `LogReply` and `BlobChunk` use the data channel. All others use the control channel, so they
+never queue behind large messages.
+"""
+
+from gpsl.consensus.interface import Entry
+from gpsl.transport.framing import Message
+
+LogPosition = tuple[int, int]
+"""The term and the index of an entry. Tuple order is Raft's "more up-to-date" relation."""
+
+
+class TermMessage(Message):
+    """A message with the sender's current term, which the receiver adopts if it is higher."""
+
+    term: int
+
+
+class VoteRequest(TermMessage):
+    """A pre-vote asks whether the receiver would grant its vote in the term after `term`."""
+
+    is_pre_vote: bool
+    last_position: LogPosition
+
+
+class VoteReply(TermMessage):
+    is_pre_vote: bool
+    is_granted: bool
+
+
+class Heartbeat(TermMessage):
+    commit_index: int
+    rejoin: tuple[int, int] | None
+    """The receiver's recovery nonce, and the index of a committed entry created after the leader saw it."""
+
+
+class Resignation(TermMessage):
+    """The leader stepped down, so its followers need not wait for the election timeout."""
+
+
+class Append(TermMessage):
+    stream_id: int
+    """Changes whenever the leader restarts replication to the receiver; replies echo it."""
+    previous_position: LogPosition
+    entries: list[Entry]
+    commit_index: int
+
+
+class AppendReply(TermMessage):
+    """The follower's state, sent on every change and in reply to every heartbeat."""
+
+    stream_id: int
+    durable_index: int
+    recovery_nonce: int | None
+    has_all_blobs: bool
+    is_disk_writable: bool
+
+
+class AppendRejection(TermMessage):
+    stream_id: int
+    retry_index: int
+    """The index to use in the next `previous_position`."""
+
+
+class RecoveryRequest(TermMessage):
+    nonce: int
+    round_number: int
+
+
+class RecoveryReply(TermMessage):
+    request_nonce: int
+    round_number: int
+    nonce: int
+    durable_position: LogPosition
+
+
+class LogRequest(TermMessage):
+    """Asks any replica for its entries after `previous_index`, for recovery or for a repair."""
+
+    previous_index: int
+
+
+class LogReply(TermMessage):
+    previous_position: LogPosition
+    entries: list[Entry]
+    commit_index: int
+    last_position: LogPosition
+
+
+class BlobRequest(Message):
+    digest: bytes
+
+
+class BlobUnavailable(Message):
+    """`commit_position` can prove to the receiver that the blob was released."""
+
+    digest: bytes
+    commit_position: LogPosition
+
+
+class BlobChunk(Message):
+    digest: bytes
+    entry_index: int
+    """The receiver keeps the blob, even without a reference, until this index is committed."""
+    total_bytes: int
+    offset: int
+    data: memoryview
+
+
+PeerMessage = (
+    VoteRequest
+    | VoteReply
+    | Heartbeat
+    | Resignation
+    | Append
+    | AppendReply
+    | AppendRejection
+    | RecoveryRequest
+    | RecoveryReply
+    | LogRequest
+    | LogReply
+    | BlobRequest
+    | BlobUnavailable
+    | BlobChunk
+)

@@ -1,0 +1,157 @@
+"""The consensus process: runs a `Replica` on real sockets, files, threads and time."""
+
+import asyncio
+import socket
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
+from random import Random
+from typing import Any
+
+import msgspec
+
+from gpsl.consensus.environment import Limits
+from gpsl.consensus.interface import ApplicationMessage, ConsensusOutput
+from gpsl.consensus.network import FlowControlledConnection, PeerNetwork
+from gpsl.consensus.replica import Replica
+from gpsl.consensus.stored_state import StoredState, load_stored_state
+from gpsl.storage.blobs import BLOB_DIRECTORY
+from gpsl.storage.files import LocalFileSystem, StorageError, lock_directory
+from gpsl.storage.ledger import LOG_DIRECTORY
+from gpsl.transport.connection import attach_local_socket
+from gpsl.transport.framing import FrameError
+from gpsl.transport.tls import Credentials
+
+TICKS_PER_ELECTION_TIMEOUT = 40
+DISK_THREAD_COUNT = 16
+
+
+class ConsensusConfig(msgspec.Struct):
+    replica_id: int
+    peer_addresses: list[tuple[str, int]]
+    """Indexed by replica id, this replica's own included."""
+    listen_address: tuple[str, int]
+    directory: str
+    bundle_directory: str
+    election_timeout_ms: int
+
+
+async def serve_consensus(config: ConsensusConfig, application_socket: socket.socket) -> None:
+    """Replicate for the application at the other end of `application_socket`, until that socket closes."""
+    directory = Path(config.directory)
+    with ExitStack() as stack:
+        try:
+            for name in (LOG_DIRECTORY, BLOB_DIRECTORY):
+                (directory / name).mkdir(parents=True, exist_ok=True)
+            stack.enter_context(lock_directory(directory))
+            LocalFileSystem(directory.parent).sync("")
+            has_peers = len(config.peer_addresses) > 1
+            state = await asyncio.to_thread(load_stored_state, LocalFileSystem(directory), has_peers)
+        except OSError as error:
+            raise StorageError(f"cannot open the replica directory {directory}: {error}") from error
+        threads = stack.enter_context(ThreadPoolExecutor(DISK_THREAD_COUNT, "disk"))
+        await _ReplicaDriver(config, state, threads).serve(application_socket)
+
+
+class _ReplicaDriver:
+    """The replica's executor and application link. An exception in any event ends `serve`."""
+
+    def __init__(self, config: ConsensusConfig, state: StoredState, threads: ThreadPoolExecutor) -> None:
+        self._config = config
+        self._threads = threads
+        self._loop = asyncio.get_running_loop()
+        self._finished: asyncio.Future[None] = self._loop.create_future()
+        self._is_advance_scheduled = False
+        self._election_timeout_s = config.election_timeout_ms / 1000
+        self._application = FlowControlledConnection(
+            msgspec.msgpack.Decoder(ApplicationMessage),
+            lambda message: self._run_event(self._replica.handle_application_message, message),
+            lambda error: self._finish(error if isinstance(error, FrameError) else None),
+        )
+        self._application.on_resume = self._schedule_advance
+        self._network = PeerNetwork(
+            config.replica_id,
+            config.peer_addresses,
+            Credentials.from_directory(Path(config.bundle_directory)),
+            self._election_timeout_s,
+            lambda peer_id, message: self._run_event(self._replica.handle_peer_message, peer_id, message),
+            lambda peer_id: self._run_event(self._replica.handle_disconnect, peer_id),
+            self._schedule_advance,
+        )
+        self._replica: Replica = Replica(
+            config.replica_id,
+            len(config.peer_addresses),
+            state,
+            LocalFileSystem(Path(config.directory)),
+            self,
+            self._network,
+            self,
+            Random(),
+            Limits(),
+        )
+
+    async def serve(self, application_socket: socket.socket) -> None:
+        try:
+            await self._network.start(self._config.listen_address)
+            await attach_local_socket(application_socket, self._application)
+            self._tick(time.monotonic())
+            await self._finished
+        finally:
+            self._finish(None)
+            self._network.close()
+            self._application.close()
+
+    def submit(self, job: Callable[[], Any], on_done: Callable[[Any], None]) -> None:
+        def run_job() -> None:
+            try:
+                outcome = job()
+            except Exception as error:
+                outcome = error
+            self._loop.call_soon_threadsafe(self._run_event, on_done, outcome)
+
+        self._threads.submit(run_job)
+
+    def send_output(self, output: ConsensusOutput) -> None:
+        self._application.send(output)
+
+    def can_send_output(self) -> bool:
+        return self._application.can_send()
+
+    def _tick(self, previous_time: float) -> None:
+        if not self._finished.done():
+            now = time.monotonic()
+            self._loop.call_later(self._election_timeout_s / TICKS_PER_ELECTION_TIMEOUT, self._tick, now)
+            elapsed_timeouts = (now - previous_time) / self._election_timeout_s
+            self._run_event(self._network.tick, elapsed_timeouts)
+            self._run_event(self._replica.tick, elapsed_timeouts)
+
+    def _run_event(self, handler: Callable[..., None], *arguments: Any) -> None:
+        self._call_handler(handler, *arguments)
+        self._schedule_advance()
+
+    def _schedule_advance(self) -> None:
+        """Advance once for all events of this event loop iteration, which batches writes and replies."""
+        if not self._is_advance_scheduled:
+            self._is_advance_scheduled = True
+            self._loop.call_soon(self._advance)
+
+    def _advance(self) -> None:
+        self._is_advance_scheduled = False
+        self._call_handler(self._replica.advance)
+
+    def _call_handler(self, handler: Callable[..., None], *arguments: Any) -> None:
+        if not self._finished.done():
+            try:
+                handler(*arguments)
+            except Exception as error:
+                self._finish(error)
+
+    def _finish(self, error: Exception | None) -> None:
+        if self._finished.done():
+            return
+        if error is None:
+            self._finished.set_result(None)
+        else:
+            self._finished.set_exception(error)

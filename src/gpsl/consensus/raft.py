@@ -1,0 +1,334 @@
+"""Raft's terms, elections and follower rules, without I/O. Times are in election timeouts.
+
+- A vote, and a candidate's request for votes, leaves only after the vote is durable.
+- A replica starts an election only after a majority grants its pre-vote. A replica that has recently heard
+  from a leader refuses pre-votes (leader stickiness).
+- A leader steps down when it has not heard from a majority (check-quorum), cannot write to its disk or has
+  lost a blob.
+- A follower acknowledges only durable entries. The leader counts the acknowledgement only if the follower
+  has recovered (see `recovery`) and holds every referenced blob.
+"""
+
+import logging
+from collections.abc import Callable
+from random import Random
+
+from gpsl.consensus.disk_queue import DiskQueue
+from gpsl.consensus.environment import Clock, Network
+from gpsl.consensus.leader import Leader
+from gpsl.consensus.log import ReplicatedLog
+from gpsl.consensus.messages import (
+    Append,
+    AppendRejection,
+    AppendReply,
+    Heartbeat,
+    LogReply,
+    RecoveryReply,
+    RecoveryRequest,
+    Resignation,
+    TermMessage,
+    VoteReply,
+    VoteRequest,
+)
+from gpsl.consensus.recovery import Recovery
+from gpsl.consensus.transfer import Outbox
+from gpsl.storage.metadata import Vote
+
+logger = logging.getLogger(__name__)
+
+STICKINESS_TIMEOUT = 0.8
+CAMPAIGN_STAGGER = 0.1
+CAMPAIGN_RETRY_RANGE = (0.25, 0.6)
+
+
+class Raft:
+    def __init__(
+        self,
+        replica_id: int,
+        vote: Vote,
+        store_vote: Callable[[Vote], None],
+        log: ReplicatedLog,
+        disk: DiskQueue,
+        network: Network,
+        outboxes: dict[int, Outbox],
+        clock: Clock,
+        random: Random,
+    ) -> None:
+        self.replica_id = replica_id
+        self._store_vote = store_vote
+        self._log = log
+        self._disk = disk
+        self._network = network
+        self._outboxes = outboxes
+        self._clock = clock
+        self._random = random
+        self._replica_count = len(outboxes) + 1
+        self._nonce = random.getrandbits(63)
+        self.recovery: Recovery | None = Recovery(
+            replica_id, list(outboxes), self._nonce, log, network, clock
+        )
+        self.leader: Leader | None = None
+        self.leader_id: int | None = None
+        # A follower acknowledges entries without waiting for its vote file, so the log's term can be higher.
+        self.term = max(vote.term, log.get_last_position()[0])
+        self._voted_id: int | None = replica_id
+        self._durable_vote = vote
+        self._is_vote_write_pending = False
+        self._held_messages: dict[tuple[int, type, bool], VoteRequest | VoteReply] = {}
+        self._votes: set[int] = set()
+        self._pre_votes: set[int] = set()
+        self._leader_contact_time = 0.0
+        self._campaign_deadline = 0.0
+        self._match_index = 0
+        self._stream_id = 0
+        self._last_reply: AppendReply | None = None
+
+    def is_candidate(self) -> bool:
+        return bool(self._votes or self._pre_votes)
+
+    def tick(self) -> None:
+        if self.leader is not None:
+            if not self.leader.has_quorum():
+                self._resign("no majority has replied within the check-quorum timeout")
+            else:
+                self.leader.send_heartbeats()
+            return
+        if self._clock.now > self._leader_contact_time + 1:
+            self.leader_id = None
+        if self.recovery is not None:
+            self.recovery.send_requests(self.term)
+        elif self._clock.now >= self._campaign_deadline and self._can_campaign():
+            self._start_pre_vote()
+
+    def handle_message(self, peer_id: int, message: TermMessage) -> None:
+        if message.term > self.term:
+            self._enter_term(message.term)
+        match message:
+            case AppendReply() if self.leader is not None and message.term == self.term:
+                self.leader.handle_reply(peer_id, message)
+            case AppendRejection() if self.leader is not None and message.term == self.term:
+                self.leader.handle_rejection(peer_id, message)
+            case Heartbeat() | Append() if message.term < self.term:
+                self._network.send_control(peer_id, AppendRejection(self.term, 0, 0))
+            case Heartbeat():
+                self._handle_heartbeat(peer_id, message)
+            case Append():
+                self._handle_append(peer_id, message)
+            case VoteRequest():
+                self._handle_vote_request(peer_id, message)
+            case VoteReply() if message.is_granted and message.term == self.term:
+                self._count_vote(peer_id, message.is_pre_vote)
+            case Resignation() if message.term == self.term:
+                self.suspect_leader(peer_id)
+            case RecoveryRequest():
+                self._handle_recovery_request(peer_id, message)
+            case RecoveryReply() if self.recovery is not None:
+                self.recovery.handle_reply(peer_id, message)
+            case LogReply() if self.recovery is not None and self.leader_id is None:
+                self._match_index = self._stream_id = 0
+                self.recovery.handle_entries(message)
+
+    def suspect_leader(self, peer_id: int) -> None:
+        """Campaign soon if `peer_id` is the leader. If it is healthy, the others refuse the pre-vote."""
+        if peer_id == self.leader_id:
+            self._campaign_deadline = self._clock.now + self._get_stagger(peer_id)
+            self.leader_id = None
+
+    def advance(self) -> None:
+        """Act on the state changes since the last call."""
+        if self.term != self._durable_vote.term or self._voted_id != self._durable_vote.candidate_id:
+            self._write_vote()
+        elif self._held_messages:
+            for (peer_id, _, _), message in self._held_messages.items():
+                self._network.send_control(peer_id, message)
+            self._held_messages.clear()
+        if self.recovery is not None:
+            self._advance_recovery(self.recovery)
+        if self.leader is None:
+            if self.leader_id is not None:
+                self._acknowledge_entries(self.leader_id)
+        elif not self._disk.is_writable():
+            self._resign(self._disk.describe_problem())
+        elif self._log.blobs.missing:
+            self._resign("a referenced blob is corrupt or missing")
+        else:
+            self.leader.advance()
+
+    # Terms and votes
+
+    def _enter_term(self, term: int) -> None:
+        self._stop_leading()
+        self.term = term
+        self._voted_id = None if self.recovery is None else self.replica_id
+        self._votes = set()
+        self._pre_votes = set()
+        self._match_index = self._stream_id = 0
+
+    def _is_vote_durable(self) -> bool:
+        return self._durable_vote == Vote(self.term, self._voted_id)
+
+    def _write_vote(self) -> None:
+        if self._is_vote_write_pending:
+            return
+        vote = Vote(self.term, self._voted_id)
+
+        def finish_write(_: None) -> None:
+            self._is_vote_write_pending = False
+            self._durable_vote = vote
+            if self.recovery is None:
+                # An election's timeout starts after the fsync, however slow that is.
+                self._campaign_deadline = max(self._campaign_deadline, self._get_retry_deadline())
+                if vote == Vote(self.term, self.replica_id):
+                    self._count_vote(self.replica_id, is_pre_vote=False)
+
+        self._is_vote_write_pending = True
+        self._disk.submit("vote", lambda: self._store_vote(vote), finish_write)
+
+    def _send_when_vote_is_durable(self, peer_id: int, message: VoteRequest | VoteReply) -> None:
+        self._held_messages[peer_id, type(message), message.is_pre_vote] = message
+
+    # Elections
+
+    def _get_stagger(self, leader_id: int) -> float:
+        """Followers campaign in the order of their ids after the leader's, which avoids split votes."""
+        rank = (self.replica_id - leader_id - 1) % self._replica_count
+        return CAMPAIGN_STAGGER * (rank + self._random.uniform(0.1, 0.4))
+
+    def _get_retry_deadline(self) -> float:
+        return self._clock.now + self._random.uniform(*CAMPAIGN_RETRY_RANGE)
+
+    def _can_campaign(self) -> bool:
+        log = self._log
+        is_log_complete = log.durable_index == log.last_index and not log.blobs.missing
+        return is_log_complete and self._is_vote_durable() and self._disk.is_writable()
+
+    def _can_vote(self) -> bool:
+        return self.recovery is None
+
+    def _start_pre_vote(self) -> None:
+        self._campaign_deadline = self._get_retry_deadline()
+        self.leader_id = None
+        self._pre_votes.add(self.replica_id)
+        self._request_votes(is_pre_vote=True)
+        self._count_vote(self.replica_id, is_pre_vote=True)
+
+    def _request_votes(self, is_pre_vote: bool) -> None:
+        request = VoteRequest(self.term, is_pre_vote, self._log.get_last_position())
+        for peer_id in self._outboxes:
+            self._send_when_vote_is_durable(peer_id, request)
+
+    def _handle_vote_request(self, peer_id: int, request: VoteRequest) -> None:
+        last_position = self._log.get_last_position()
+        is_granted = self._can_vote() and request.term == self.term and request.last_position >= last_position
+        if request.is_pre_vote:
+            is_recent = self._clock.now < self._leader_contact_time + STICKINESS_TIMEOUT
+            is_granted &= self.leader is None and not (self.leader_id is not None and is_recent)
+            if is_granted and (request.last_position, -peer_id) > (last_position, -self.replica_id):
+                self._pre_votes = set()
+        else:
+            is_granted &= self._voted_id in (None, peer_id)
+            if is_granted:
+                self._voted_id = peer_id
+                self._pre_votes = set()
+                self._campaign_deadline = self._get_retry_deadline() + 0.5
+        self._send_when_vote_is_durable(peer_id, VoteReply(self.term, request.is_pre_vote, is_granted))
+
+    def _count_vote(self, voter_id: int, is_pre_vote: bool) -> None:
+        votes = self._pre_votes if is_pre_vote else self._votes
+        if not votes:
+            return
+        votes.add(voter_id)
+        if len(votes) <= self._replica_count // 2:
+            return
+        if is_pre_vote:
+            self._enter_term(self.term + 1)
+            self._voted_id = self.replica_id
+            self._votes = {self.replica_id}
+            self._request_votes(is_pre_vote=False)
+        else:
+            logger.info("replica %d leads term %d", self.replica_id, self.term)
+            self._votes, self._pre_votes = set(), set()
+            self.leader_id = self.replica_id
+            self.leader = Leader(self.term, self._log, self._network, self._outboxes, self._clock)
+            self.leader.send_heartbeats()
+
+    def _resign(self, reason: str) -> None:
+        logger.warning("replica %d stops leading term %d: %s", self.replica_id, self.term, reason)
+        self._stop_leading()
+        for peer_id in self._outboxes:
+            self._network.send_control(peer_id, Resignation(self.term))
+
+    def _stop_leading(self) -> None:
+        if self.leader is not None:
+            self._campaign_deadline = self._get_retry_deadline()
+            for outbox in self._outboxes.values():
+                outbox.items.clear()
+        self.leader = self.leader_id = None
+
+    # Following
+
+    def _follow_leader(self, leader_id: int) -> None:
+        assert self.leader is None, f"replicas {self.replica_id} and {leader_id} both lead term {self.term}"
+        self.leader_id = leader_id
+        self._votes, self._pre_votes = set(), set()
+        self._leader_contact_time = self._clock.now
+        self._campaign_deadline = self._clock.now + 1 + self._get_stagger(leader_id)
+
+    def _handle_heartbeat(self, leader_id: int, heartbeat: Heartbeat) -> None:
+        self._follow_leader(leader_id)
+        self._log.commit_through(min(heartbeat.commit_index, self._match_index))
+        if self.recovery is not None and heartbeat.rejoin is not None and heartbeat.rejoin[0] == self._nonce:
+            self.recovery.rejoin_index = self.recovery.rejoin_index or heartbeat.rejoin[1]
+        self._last_reply = None
+
+    def _handle_append(self, leader_id: int, append: Append) -> None:
+        # Only heartbeats postpone a campaign: data can arrive long after its leader has resigned or died.
+        log, previous_index = self._log, append.previous_position[1]
+        if not self._disk.is_writable():
+            return
+        if self.recovery is not None and log.conflicts_with_commit(append.entries):
+            return  # The sender is a deposed leader, and this replica has not yet recovered the newer term.
+        if log.has_position(append.previous_position):
+            retry_index = log.merge_entries(previous_index, append.entries, append.commit_index)
+            self._match_index = max(self._match_index, retry_index)
+            self._stream_id = max(self._stream_id, append.stream_id)
+            if retry_index == previous_index + len(append.entries):
+                return
+        elif previous_index > log.last_index:
+            retry_index = log.last_index
+        else:
+            retry_index = max(log.commit_index, self._match_index)
+        self._network.send_control(leader_id, AppendRejection(self.term, append.stream_id, retry_index))
+
+    def _acknowledge_entries(self, leader_id: int) -> None:
+        reply = AppendReply(
+            self.term,
+            self._stream_id,
+            min(self._match_index, self._log.durable_index),
+            None if self.recovery is None else self._nonce,
+            not self._log.blobs.missing,
+            self._disk.is_writable(),
+        )
+        if reply != self._last_reply:
+            self._last_reply = reply
+            self._network.send_control(leader_id, reply)
+
+    # Recovery
+
+    def _handle_recovery_request(self, peer_id: int, request: RecoveryRequest) -> None:
+        if self.leader is not None:
+            self.leader.handle_restart(peer_id, request.nonce)
+        position = self._log.get_position(self._log.durable_index)
+        reply = RecoveryReply(self.term, request.nonce, request.round_number, self._nonce, position)
+        self._network.send_control(peer_id, reply)
+
+    def _advance_recovery(self, recovery: Recovery) -> None:
+        if recovery.is_log_recovered() and not self._log.blobs.missing and self._is_vote_durable():
+            logger.info(
+                "replica %d recovered at term %d, index %d", self.replica_id, self.term, self._log.last_index
+            )
+            self.recovery = None
+            if self.leader_id is None:
+                self._campaign_deadline = self._clock.now + CAMPAIGN_STAGGER + self._get_stagger(-1)
+        elif self.leader_id is None:
+            recovery.request_entries(self.term)

@@ -1,0 +1,180 @@
+"""One replica without I/O: Raft, the log, data transfer and delivery to the application.
+
+The caller passes in events (`tick`, the `handle_*` methods, the executor's callbacks) and calls `advance`
+after them, and whenever the network or the application can accept more data.
+"""
+
+import logging
+from functools import partial
+from random import Random
+
+from gpsl.consensus.disk_queue import DiskQueue
+from gpsl.consensus.environment import Application, Clock, Executor, Limits, Network, PeriodicTimer
+from gpsl.consensus.interface import (
+    ApplicationMessage,
+    Committed,
+    ConsensusStatus,
+    OverrideRecovery,
+    Propose,
+    Subscribe,
+)
+from gpsl.consensus.log import ReplicatedLog
+from gpsl.consensus.messages import BlobChunk, BlobRequest, BlobUnavailable, LogReply, LogRequest, PeerMessage
+from gpsl.consensus.raft import Raft
+from gpsl.consensus.stored_state import StoredState
+from gpsl.consensus.transfer import BlobReceiver, Outbox
+from gpsl.storage.files import FileSystem
+from gpsl.storage.metadata import store_metadata
+
+logger = logging.getLogger(__name__)
+
+MAINTENANCE_INTERVAL = 1.0
+
+
+class Replica:
+    def __init__(
+        self,
+        replica_id: int,
+        replica_count: int,
+        state: StoredState,
+        file_system: FileSystem,
+        executor: Executor,
+        network: Network,
+        application: Application,
+        random: Random,
+        limits: Limits,
+    ) -> None:
+        self._peer_ids = [peer_id for peer_id in range(replica_count) if peer_id != replica_id]
+        self._network = network
+        self._application = application
+        self._random = random
+        self.clock = Clock()
+        self._disk = DiskQueue(executor)
+        self.log = ReplicatedLog(file_system, self._disk, state, limits)
+        self._outboxes = {peer_id: Outbox(peer_id, network, self.log) for peer_id in self._peer_ids}
+        self._receiver = BlobReceiver(self._peer_ids, network, self.log, self.clock)
+        store_vote = partial(store_metadata, file_system)
+        self.raft = Raft(
+            replica_id,
+            state.vote,
+            store_vote,
+            self.log,
+            self._disk,
+            network,
+            self._outboxes,
+            self.clock,
+            random,
+        )
+        self._maintenance_timer = PeriodicTimer(self.clock, MAINTENANCE_INTERVAL)
+        self._log_requests: dict[int, int] = {}
+        self._delivered_index: int | None = None
+        self._status: ConsensusStatus | None = None
+
+    def tick(self, elapsed_timeouts: float) -> None:
+        """Advance time by a fraction of the election timeout, at least once per heartbeat interval."""
+        self.clock.advance(elapsed_timeouts)
+        self.raft.tick()
+        self._receiver.request_missing_blobs()
+        if self._maintenance_timer.poll_expiry():
+            self._run_maintenance()
+
+    def handle_peer_message(self, peer_id: int, message: PeerMessage) -> None:
+        if isinstance(message, BlobChunk):
+            if self._disk.is_writable():
+                self._receiver.handle_chunk(peer_id, message)
+        elif isinstance(message, BlobRequest):
+            self._outboxes[peer_id].handle_blob_request(message)
+        elif isinstance(message, BlobUnavailable):
+            self._receiver.handle_unavailable(peer_id, message)
+        else:
+            self.raft.handle_message(peer_id, message)
+            if isinstance(message, LogRequest) and not self._outboxes[peer_id].items:
+                self._log_requests[peer_id] = message.previous_index
+            elif isinstance(message, LogReply):
+                self.log.repair_records([e for e in message.entries if e.index <= message.commit_index])
+
+    def handle_disconnect(self, peer_id: int) -> None:
+        """A connection from `peer_id` has closed."""
+        self._receiver.discard_partial_blob(peer_id)
+        self.raft.suspect_leader(peer_id)
+
+    def handle_application_message(self, message: ApplicationMessage) -> None:
+        match message:
+            case Propose() if self.raft.leader is not None and message.term == self.raft.term:
+                self.raft.leader.append_entry(message.payload, message.added_blobs, message.released_blobs)
+            case Subscribe():
+                self._delivered_index = message.applied_index
+                self._status = None
+            case OverrideRecovery() if self.raft.recovery is not None:
+                logger.warning("the operator overrides recovery: unreachable replicas are not polled")
+                self.raft.recovery.is_overridden = True
+
+    def advance(self) -> None:
+        # The first call starts disk writes before any network work; the second applies a new commit index.
+        self.log.advance()
+        self.raft.advance()
+        self.log.advance()
+        self._deliver_entries()
+        if self._log_requests:
+            self._serve_log_requests()
+        for outbox in self._outboxes.values():
+            if outbox.items:
+                outbox.send_items()
+        if self._delivered_index is not None and (status := self.get_status()) != self._status:
+            self._status = status
+            self._application.send_output(status)
+
+    def get_status(self) -> ConsensusStatus:
+        raft, problem = self.raft, self._describe_problem()
+        if raft.leader is not None:
+            if (self._delivered_index or 0) >= raft.leader.first_index:
+                return ConsensusStatus("leader", raft.term, raft.leader_id, problem)
+            return ConsensusStatus("candidate", raft.term, None, problem)
+        if raft.recovery is not None:
+            return ConsensusStatus("recovering", raft.term, raft.leader_id, problem)
+        return ConsensusStatus(
+            "candidate" if raft.is_candidate() else "follower", raft.term, raft.leader_id, problem
+        )
+
+    def _describe_problem(self) -> str:
+        if not self._disk.is_writable():
+            return self._disk.describe_problem()
+        if self.raft.recovery is not None:
+            return self.raft.recovery.describe_problem()
+        if self.log.corruption is not None:
+            return f"{self.log.corruption}; requesting it from the other replicas"
+        if self.log.blobs.missing:
+            return "referenced blobs are missing or corrupt; requesting them from the other replicas"
+        return ""
+
+    def _deliver_entries(self) -> None:
+        index, stable_index = self._delivered_index, self.log.stable_index
+        while index is not None and index < stable_index and self._application.can_send_output():
+            if (entries := self.log.poll_batch(index + 1, stable_index)) is None:
+                return
+            index = self._delivered_index = entries[-1].index
+            self._application.send_output(Committed(entries))
+
+    def _serve_log_requests(self) -> None:
+        log = self.log
+        for peer_id, requested_index in list(self._log_requests.items()):
+            index = min(requested_index, log.last_index)
+            entries = log.poll_batch(index + 1, log.last_index) if index < log.last_index else []
+            if entries is not None:
+                del self._log_requests[peer_id]
+                outbox = self._outboxes[peer_id]
+                entries, _ = outbox.push_blobs(entries, log.commit_index)
+                position, last_position = log.get_position(index), log.get_last_position()
+                outbox.items.append(
+                    LogReply(self.raft.term, position, entries, log.commit_index, last_position)
+                )
+
+    def _run_maintenance(self) -> None:
+        log, leader = self.log, self.raft.leader
+        self._disk.retry_failed_jobs()
+        retention_index = log.last_index if leader is None else leader.get_retention_index()
+        log.blobs.collect_garbage(log.checkpoint_index, retention_index, log.limits.retained_garbage_bytes)
+        log.write_checkpoint()
+        if log.corruption is not None and self._peer_ids:
+            request = LogRequest(self.raft.term, log.corruption.index - 1)
+            self._network.send_control(self._random.choice(self._peer_ids), request)

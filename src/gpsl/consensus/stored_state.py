@@ -1,0 +1,116 @@
+"""Reads and verifies a replica's directory at start, in time independent of the log's length."""
+
+import logging
+from collections import deque
+from dataclasses import dataclass
+
+from gpsl.consensus.interface import Entry
+from gpsl.storage.blobs import BLOB_DIRECTORY, BlobError, get_blob_path, list_blobs, load_blob
+from gpsl.storage.files import FileSystem, StorageError
+from gpsl.storage.ledger import CorruptLogError, LogWriter, scan_log
+from gpsl.storage.metadata import Checkpoint, Vote, load_metadata
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass
+class StoredState:
+    vote: Vote
+    checkpoint_index: int
+    committed: Checkpoint
+    """The stored checkpoint, advanced to the highest commit index in the log's records."""
+    uncommitted_entries: list[Entry]
+    blob_sizes: dict[bytes, int]
+    """The referenced blobs that passed verification."""
+    blob_files: list[bytes]
+    log_writer: LogWriter
+
+
+def apply_references(reference_counts: dict[bytes, int], entry: Entry) -> None:
+    for digest in entry.added_blobs:
+        reference_counts[digest] = reference_counts.get(digest, 0) + 1
+    for digest in entry.released_blobs:
+        if (count := reference_counts.pop(digest, 0)) > 1:
+            reference_counts[digest] = count - 1
+        elif count == 0:
+            logger.error("entry %d releases blob %s, which has no reference", entry.index, digest.hex())
+
+
+def load_stored_state(file_system: FileSystem, has_peers: bool) -> StoredState:
+    """Return the valid part of the directory's content, made durable, and remove the rest of the log.
+
+    Without peers nothing can restore lost committed data, so such a loss raises `StorageError`.
+    """
+    file_system.sync("")
+    committed = _load_checkpoint(file_system, has_peers)
+    checkpoint_index = committed.index
+    entries = _replay_log(file_system, committed)
+    log_writer = LogWriter(file_system)
+    next_index = committed.index + len(entries) + 1
+    if path := log_writer.truncate(next_index):
+        logger.warning(
+            "log record %d in %s is torn or corrupt; discarded the log from there on", next_index, path
+        )
+
+    blob_sizes: dict[bytes, int] = {}
+    for digest in committed.reference_counts:
+        if (error := _verify_blob(file_system, digest, blob_sizes)) is not None:
+            if not has_peers:
+                raise BlobError(f"{error}; no other replica exists, so restore the directory from a backup")
+            logger.error("%s; it will be fetched from the other replicas", error)
+    for position, entry in enumerate(entries):
+        errors = [
+            error for blob in entry.added_blobs if (error := _verify_blob(file_system, blob, blob_sizes))
+        ]
+        if errors:
+            logger.warning("discarding the log from index %d on: %s", entry.index, errors[0])
+            log_writer.truncate(entry.index)
+            del entries[position:]
+            break
+    file_system.sync(BLOB_DIRECTORY)
+
+    vote = load_metadata(file_system, Vote)
+    return StoredState(
+        vote, checkpoint_index, committed, entries, blob_sizes, list_blobs(file_system), log_writer
+    )
+
+
+def _load_checkpoint(file_system: FileSystem, has_peers: bool) -> Checkpoint:
+    checkpoint = load_metadata(file_system, Checkpoint)
+    try:
+        next(scan_log(file_system, max(checkpoint.index, 1), checkpoint.index), None)
+    except CorruptLogError as error:
+        if not has_peers:
+            raise StorageError(
+                f"{error}; no other replica exists, so restore the directory from a backup"
+            ) from error
+        logger.error("%s; the log from there on will be fetched from the other replicas", error)
+        file_system.delete(Checkpoint.file_name)
+        file_system.sync("")
+        return Checkpoint()
+    return checkpoint
+
+
+def _replay_log(file_system: FileSystem, committed: Checkpoint) -> list[Entry]:
+    """Advance `committed` over the entries known to be committed, and return the others."""
+    entries: deque[Entry] = deque()
+    for scanned_entry, commit_index in scan_log(file_system, committed.index + 1, None):
+        entries.append(scanned_entry)
+        while committed.index < commit_index:
+            entry = entries.popleft()
+            committed.index = entry.index
+            apply_references(committed.reference_counts, entry)
+            if entry.term != committed.term_starts[-1][1]:
+                committed.term_starts.append((entry.index, entry.term))
+    return list(entries)
+
+
+def _verify_blob(file_system: FileSystem, digest: bytes, blob_sizes: dict[bytes, int]) -> BlobError | None:
+    if digest not in blob_sizes:
+        try:
+            blob_sizes[digest] = len(load_blob(file_system, digest))
+        except BlobError as error:
+            return error
+        # A killed process can leave content that is only in the page cache.
+        file_system.sync(get_blob_path(digest))
+    return None

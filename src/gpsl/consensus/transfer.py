@@ -1,0 +1,153 @@
+"""The data channel: entries and chunked blobs out, blobs in, and requests for missing blobs."""
+
+from collections import deque
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from itertools import islice
+
+from gpsl.consensus.environment import Clock, Network
+from gpsl.consensus.interface import Entry
+from gpsl.consensus.log import ReplicatedLog
+from gpsl.consensus.messages import Append, BlobChunk, BlobRequest, BlobUnavailable, LogReply
+from gpsl.storage.files import Buffer
+
+MAX_BLOB_REQUESTS = 4
+BLOB_REQUEST_TIMEOUT = 1.0
+ENTRY_OVERHEAD_BYTES = 256
+
+
+@dataclass
+class _OutgoingBlob:
+    digest: bytes
+    entry_index: int
+    is_read_started: bool = False
+    chunks: Iterator[BlobChunk] | None = None
+
+
+class Outbox:
+    """One peer's data messages in order. They leave only as fast as the network accepts them."""
+
+    def __init__(self, peer_id: int, network: Network, log: ReplicatedLog) -> None:
+        self._peer_id = peer_id
+        self._network = network
+        self._log = log
+        self.items: deque[_OutgoingBlob | Append | LogReply] = deque()
+
+    def push_blobs(self, entries: list[Entry], skip_through_index: int) -> tuple[list[Entry], int]:
+        """Queue the blobs of a prefix of `entries` of bounded size. Return that prefix and its size."""
+        byte_count = 0
+        for position, entry in enumerate(entries):
+            if byte_count >= self._log.limits.batch_bytes * 2:
+                return entries[:position], byte_count
+            byte_count += len(entry.payload) + ENTRY_OVERHEAD_BYTES
+            if entry.index > skip_through_index:
+                for digest in entry.added_blobs:
+                    self.items.append(_OutgoingBlob(digest, entry.index))
+                    byte_count += self._log.blobs.get_size(digest)
+        return entries, byte_count
+
+    def handle_blob_request(self, request: BlobRequest) -> None:
+        if request.digest not in self._log.blobs:
+            commit_position = self._log.get_position(self._log.commit_index)
+            self._network.send_control(self._peer_id, BlobUnavailable(request.digest, commit_position))
+        elif not any(
+            isinstance(item, _OutgoingBlob) and item.digest == request.digest for item in self.items
+        ):
+            self.items.append(_OutgoingBlob(request.digest, 0))
+
+    def send_items(self) -> None:
+        while self.items and self._network.can_send_data(self._peer_id):
+            item = self.items[0]
+            if not isinstance(item, _OutgoingBlob):
+                self._network.send_data(self._peer_id, item)
+                self.items.popleft()
+            elif not item.is_read_started:
+                self._start_read(item)
+            elif item.chunks is None:
+                return
+            elif (chunk := next(item.chunks, None)) is not None:
+                self._network.send_data(self._peer_id, chunk)
+            else:
+                self.items.popleft()
+
+    def _start_read(self, blob: _OutgoingBlob) -> None:
+        digest, entry_index, chunk_bytes = blob.digest, blob.entry_index, self._log.limits.chunk_bytes
+
+        def finish_read(buffers: Sequence[Buffer] | None) -> None:
+            blob.chunks = (
+                iter(()) if buffers is None else _split_blob(digest, entry_index, buffers, chunk_bytes)
+            )
+
+        blob.is_read_started = True
+        self._log.blobs.read_blob(digest, finish_read)
+
+
+def _split_blob(
+    digest: bytes, index: int, buffers: Sequence[Buffer], chunk_bytes: int
+) -> Iterator[BlobChunk]:
+    total_bytes = sum(map(len, buffers))
+    offset = 0
+    for buffer in buffers:
+        for start in range(0, max(len(buffer), 1), chunk_bytes):
+            data = memoryview(buffer)[start : start + chunk_bytes]
+            yield BlobChunk(digest, index, total_bytes, offset, data)
+            offset += len(data)
+
+
+class BlobReceiver:
+    """Assembles one blob at a time from each peer, and requests the missing blobs from one peer at a time."""
+
+    def __init__(self, peer_ids: list[int], network: Network, log: ReplicatedLog, clock: Clock) -> None:
+        self._network = network
+        self._log = log
+        self._clock = clock
+        self._sources = deque(peer_ids)
+        self._source_deadline = 0.0
+        self._request_deadlines: dict[bytes, float] = {}
+        self._partial_blobs: dict[int, list[BlobChunk]] = {}
+
+    def handle_chunk(self, peer_id: int, chunk: BlobChunk) -> None:
+        if peer_id == self._sources[0]:
+            self._source_deadline = self._clock.now + BLOB_REQUEST_TIMEOUT
+        if chunk.digest in self._request_deadlines:
+            self._request_deadlines[chunk.digest] = self._clock.now + BLOB_REQUEST_TIMEOUT
+        if chunk.offset == 0:
+            chunks = self._partial_blobs[peer_id] = []
+        else:
+            chunks = self._partial_blobs.get(peer_id, [])
+            if not chunks or (chunks[-1].digest, _get_end(chunks[-1])) != (chunk.digest, chunk.offset):
+                return
+        chunks.append(chunk)
+        if _get_end(chunk) == chunk.total_bytes:
+            del self._partial_blobs[peer_id]
+            self._log.blobs.write_blob(chunk.digest, [part.data for part in chunks], chunk.entry_index)
+
+    def handle_unavailable(self, peer_id: int, message: BlobUnavailable) -> None:
+        if self._log.has_position(message.commit_position):
+            self._log.commit_through(message.commit_position[1])
+        if peer_id == self._sources[0] and message.digest in self._log.blobs.missing:
+            self._source_deadline = self._clock.now
+
+    def discard_partial_blob(self, peer_id: int) -> None:
+        self._partial_blobs.pop(peer_id, None)
+
+    def request_missing_blobs(self) -> None:
+        blobs, now = self._log.blobs, self._clock.now
+        if not blobs.missing or not self._sources:
+            self._request_deadlines.clear()
+            return
+        if now >= self._source_deadline:
+            self._sources.rotate(-1)
+            self._source_deadline = now + BLOB_REQUEST_TIMEOUT
+            self._request_deadlines.clear()
+        deadlines = {}
+        for digest in islice(blobs.missing, MAX_BLOB_REQUESTS):
+            deadlines[digest] = self._request_deadlines.get(digest, now)
+            if now >= deadlines[digest] and digest not in blobs:
+                deadlines[digest] = now + BLOB_REQUEST_TIMEOUT
+                self._network.send_control(self._sources[0], BlobRequest(digest))
+        self._request_deadlines = deadlines
+
+
+def _get_end(chunk: BlobChunk) -> int:
+    return chunk.offset + len(chunk.data)
