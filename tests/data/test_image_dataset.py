@@ -20,7 +20,7 @@ def load_dataset(directory, text, class_names=("Edema", "Pleural Effusion"), **o
     "text",
     [
         "path,Edema,Pleural Effusion\na/1.dcm,1,0\nb.png,,-1\n",
-        "pleural_effusion,age,Filename,EDEMA\n-1.0,40,./b.png,NaN\n0.0,50,a\\1.dcm,1.0\n",
+        "pleural_effusion,age,Filename,EDEMA\n-1.0,40,./b.png,NaN\n0E+00,50,a\\1.dcm,1.0\n",
         "path;Edema;Pleural Effusion\nb.png;N/A;\N{MINUS SIGN}1,0\n{directory}/a//1.dcm;TRUE;no\n",
     ],
 )

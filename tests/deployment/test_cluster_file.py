@@ -68,14 +68,21 @@ def test_unsafe_client_names_are_refused(name):
         validate_client_name(name)
 
 
-@pytest.mark.parametrize("names", [["North", "NORTH"], ["Zu\u0308rich", "Zürich"], ["a b", " a\u00a0 b"]])
+@pytest.mark.parametrize(
+    "names", [["North", "NORTH"], ["a's", "a\u2019s"], ["Zu\u0308rich", "Zürich"], ["a b", " a\u00a0 b"]]
+)
 def test_equivalent_client_names_are_duplicates(names):
     with pytest.raises(ConfigurationError, match="duplicate client name"):
         validate_client_names(names)
 
 
 @pytest.mark.parametrize(
-    "text", ["name\nNorth\nSt. Mary's\n", "Clinics\nCity;Clinic Name\nx;North\ny;St. Mary's"]
+    "text",
+    [
+        "name\nNorth\nSt. Mary's\n",
+        "Client,Network\nname,type\nNorth,clinic\nSt. Mary's,clinic",
+        "Clinics\nCity;Clinic Name\nx;North\ny;St. Mary's",
+    ],
 )
 def test_client_names_come_from_the_name_column(tmp_path, text):
     assert read_client_names(write_file(tmp_path, text)) == ["North", "St. Mary's"]
@@ -87,6 +94,7 @@ def test_client_names_come_from_the_name_column(tmp_path, text):
         ("name\nNorth\n\n=1+1\n", r"line 4: client name '=1\+1'"),
         ("name,city\n,Oslo\n", "line 2: client name ''"),
         ("name\nNorth\nnorth\n", "'north' equals 'North'"),
+        ("Name,Export\nname,city\nNorth,Oslo\n", "lines 1 and 2 could both be the header"),
         ("name\n", "lists no clients"),
         ("North\nSouth\n", "no header row with the column 'name'"),
     ],

@@ -1,7 +1,7 @@
 """Reads named columns from a CSV file as people and spreadsheets save it.
 
-The separator is a comma, semicolon, tab or vertical bar. The header is the first line that names every
-requested column; lines above it, empty rows and other columns are ignored.
+The separator is a comma, semicolon, tab or vertical bar. The header is the line that names every requested
+column; lines above it, empty rows and other columns are ignored.
 """
 
 import csv
@@ -27,9 +27,8 @@ class _Header:
     separator: str
     cells: list[str]
     indices: list[int | None]
-
-    def count_matches(self) -> int:
-        return sum(index is not None for index in self.indices)
+    score: tuple[int, int]
+    """The number of matched columns, then the negated sum of the matched names' positions in their Column."""
 
 
 def fold_column_name(name: str) -> str:
@@ -41,46 +40,58 @@ def read_csv_rows(path: Path, columns: Sequence[Column]) -> Iterator[tuple[int, 
     """Yield the line number of each data row, and its stripped values in the order of `columns`."""
     try:
         with path.open(encoding="utf-8-sig", newline="") as file:
-            header = _find_header(path, file, columns)
-            yield from _read_data_rows(path, file, header)
+            first_lines = list(itertools.islice(file, MAX_TITLE_LINES + 1))
+            header = _find_header(path, first_lines, columns)
+            yield from _read_data_rows(path, itertools.chain(first_lines[header.line_number :], file), header)
     except OSError as error:
         raise ConfigurationError(f"cannot read {path}: {error.strerror}") from error
     except UnicodeDecodeError as error:
         raise ConfigurationError(f"{path} is not UTF-8 text; save it as 'CSV UTF-8' ({error})") from error
 
 
-def _find_header(path: Path, lines: Iterator[str], columns: Sequence[Column]) -> _Header:
-    """Consume `lines` up to and including the header."""
-    closest: _Header | None = None
-    for line_number, line in enumerate(itertools.islice(lines, MAX_TITLE_LINES + 1), 1):
-        if not line.strip():
-            continue
+def _find_header(path: Path, lines: list[str], columns: Sequence[Column]) -> _Header:
+    candidates = [
+        _match_header(path, number, line, columns) for number, line in enumerate(lines, 1) if line.strip()
+    ]
+    if not candidates:
+        raise ConfigurationError(f"{path} is empty")
+    header = max(candidates, key=lambda candidate: candidate.score)
+    missing = [column[0] for column, index in zip(columns, header.indices, strict=True) if index is None]
+    if missing:
+        raise ConfigurationError(
+            f"{path} has no header row with the column {' and '.join(map(repr, missing))}; "
+            f"line {header.line_number} has {', '.join(map(repr, header.cells))[:400]}"
+        )
+    for candidate in candidates:
+        if candidate.score == header.score and candidate.cells != header.cells:
+            raise ConfigurationError(
+                f"{path}: lines {header.line_number} and {candidate.line_number} could both be the header; "
+                "remove or change the one that is not"
+            )
+    return header
+
+
+def _match_header(path: Path, line_number: int, line: str, columns: Sequence[Column]) -> _Header:
+    """Return `line` as a header, with the separator that matches best and then gives the most cells."""
+    candidates = []
+    for separator in SEPARATORS:
         try:
-            candidates = [_match_header(line_number, line, separator, columns) for separator in SEPARATORS]
+            cells = [
+                cell.strip() for cell in next(csv.reader([line], delimiter=separator, skipinitialspace=True))
+            ]
         except csv.Error as error:
             raise ConfigurationError(f"{path}, line {line_number}: invalid CSV: {error}") from error
-        header = max(candidates, key=lambda candidate: (candidate.count_matches(), len(candidate.cells)))
-        if header.count_matches() == len(columns):
-            return header
-        if closest is None or header.count_matches() > closest.count_matches():
-            closest = header
-    if closest is None:
-        raise ConfigurationError(f"{path} is empty")
-    missing = [column[0] for column, index in zip(columns, closest.indices, strict=True) if index is None]
-    raise ConfigurationError(
-        f"{path} has no header row with the column {' and '.join(map(repr, missing))}; "
-        f"line {closest.line_number} has {', '.join(map(repr, closest.cells))[:400]}"
-    )
-
-
-def _match_header(line_number: int, line: str, separator: str, columns: Sequence[Column]) -> _Header:
-    cells = [cell.strip() for cell in next(csv.reader([line], delimiter=separator, skipinitialspace=True))]
-    index_by_key = {fold_column_name(cell): index for index, cell in enumerate(cells)}
-    indices = [
-        next((index_by_key[key] for key in map(fold_column_name, column) if key in index_by_key), None)
-        for column in columns
-    ]
-    return _Header(line_number, separator, cells, indices)
+        index_by_key = {fold_column_name(cell): index for index, cell in enumerate(cells)}
+        indices: list[int | None] = []
+        ranks = []
+        for column in columns:
+            keys = [fold_column_name(name) for name in column]
+            key = next((key for key in keys if key in index_by_key), None)
+            indices.append(None if key is None else index_by_key[key])
+            if key is not None:
+                ranks.append(keys.index(key))
+        candidates.append(_Header(line_number, separator, cells, indices, (len(ranks), -sum(ranks))))
+    return max(candidates, key=lambda candidate: (candidate.score, len(candidate.cells)))
 
 
 def _read_data_rows(path: Path, lines: Iterator[str], header: _Header) -> Iterator[tuple[int, list[str]]]:

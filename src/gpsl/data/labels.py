@@ -4,9 +4,9 @@ Policy: 1 is positive and 0 is negative. A blank cell and -1 both mean unknown. 
 which adds nothing to the loss or the metrics; the row's other classes still count.
 """
 
+import contextlib
 import functools
 import posixpath
-import re
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -18,11 +18,9 @@ from gpsl.training.metrics import MASKED_LABEL
 
 PATH_COLUMN = ("path", "file_path", "image_path", "file_name", "file", "image", "image_index")
 
-_LABEL_PATTERNS = {
-    1: re.compile(r"\+?1([.,]0+)?|true|yes"),
-    0: re.compile(r"[+-]?0([.,]0+)?|false|no"),
-    MASKED_LABEL: re.compile(r"([-\N{MINUS SIGN}]1([.,]0+)?|na|#?n/a|nan|null)?"),
-}
+_LABEL_BY_WORD = {"true": 1, "yes": 1, "false": 0, "no": 0} | dict.fromkeys(
+    ("", "na", "n/a", "#n/a", "nan", "null"), MASKED_LABEL
+)
 
 
 def read_labels(
@@ -72,7 +70,10 @@ def _normalize_path(text: str, directory_prefix: str) -> str:
 
 @functools.lru_cache(maxsize=4096)
 def _parse_label(text: str, class_name: str) -> int:
-    for label, pattern in _LABEL_PATTERNS.items():
-        if pattern.fullmatch(text.lower()):
-            return label
+    if text.lower() in _LABEL_BY_WORD:
+        return _LABEL_BY_WORD[text.lower()]
+    with contextlib.suppress(ValueError):
+        value = float(text.replace(",", ".").replace("\N{MINUS SIGN}", "-"))
+        if value in (1, 0, MASKED_LABEL):
+            return int(value)
     raise ValueError(f"the column {class_name!r} has the value {text!r}; expected 1, 0, -1 or a blank cell")

@@ -6,14 +6,15 @@ from collections.abc import Iterable
 from gpsl.errors import ConfigurationError
 
 MAX_NAME_BYTES = 200
-ALLOWED_PUNCTUATION = " .,-_'()&+#\N{RIGHT SINGLE QUOTATION MARK}\N{EN DASH}"
+ALLOWED_PUNCTUATION = " .,-_'()&+#"
+_ASCII_PUNCTUATION = str.maketrans("\N{RIGHT SINGLE QUOTATION MARK}\N{EN DASH}\N{EM DASH}", "'--")
 
 
 def validate_client_name(name: str) -> str:
-    """Return `name` in canonical form (Unicode NFC, single spaces), or raise ConfigurationError."""
+    """Return `name` normalized (NFC, single spaces, ASCII punctuation), or raise ConfigurationError."""
     if any(unicodedata.category(character) in ("Cc", "Cs") for character in name):
         raise ConfigurationError(f"client name {name!r} contains a control character or invalid Unicode")
-    name = " ".join(unicodedata.normalize("NFC", name).split())
+    name = " ".join(unicodedata.normalize("NFC", name).translate(_ASCII_PUNCTUATION).split())
     if len(name.encode()) > MAX_NAME_BYTES:
         raise ConfigurationError(f"client name {name[:40]!r}... exceeds {MAX_NAME_BYTES} bytes in UTF-8")
     if not name[:1].isalnum():

@@ -122,6 +122,10 @@ def _stage_directory(output_dir: Path) -> Iterator[Path]:
             raise
     except OSError as error:
         raise ConfigurationError(f"cannot write {output_dir}: {error.strerror}") from error
+    except UnicodeEncodeError as error:
+        raise ConfigurationError(
+            f"cannot create {error.object!r} in this locale; set PYTHONUTF8=1"
+        ) from error
 
 
 def _create_private_directory(path: Path) -> Path:
