@@ -51,6 +51,7 @@ class BlobStore:
         def handle_corruption(error: BlobError) -> None:
             logger.error("%s; it will be fetched from the other replicas", error)
             self._durable_sizes.pop(digest, None)
+            self._mark_garbage(digest, 0)
             if self._is_needed(digest):
                 self.missing[digest] = None
             on_done(None)
@@ -89,7 +90,8 @@ class BlobStore:
         retained_bytes = 0
         for digest, index in reversed(list(self._garbage.items())):
             if self._is_needed(digest):
-                del self._garbage[digest]
+                if digest in self:  # Otherwise its release would not mark the invalid file again.
+                    del self._garbage[digest]
             elif index <= checkpoint_index and digest not in self.pending_writes:
                 retained_bytes += self.get_size(digest)
                 if index <= retain_after_index or retained_bytes > max_retained_bytes:

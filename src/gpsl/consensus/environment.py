@@ -38,6 +38,8 @@ class Limits:
     cache_bytes: int = 16 * 2**20
     retained_garbage_bytes: int = 2 * 2**30
     """Released blobs that a leader keeps for followers that are catching up."""
+    scrub_interval: float = 25.0
+    """Election timeouts between the verifications of consecutive batches of old log records."""
 
 
 class Clock:

@@ -41,6 +41,7 @@ class ReplicatedLog:
         self._read_results: dict[int, list[Entry] | None] = {}
         self._pending_write_index: int | None = None
         self._is_checkpoint_pending = False
+        self._scrub_index = 1
         self.corruption: CorruptLogError | None = None
         self.checkpoint_index = state.checkpoint_index
         self.last_index = self.commit_index = self.stable_index = state.committed.index
@@ -83,11 +84,36 @@ class ReplicatedLog:
             if not self.has_position((entry.term, entry.index)):
                 if entry.index > commit_index and not all(blob in self.blobs for blob in entry.added_blobs):
                     break
-                self._truncate_after(match_index)
+                self.truncate_after(match_index)
                 self.append_entry(entry)
             match_index = entry.index
         self.commit_through(min(commit_index, match_index))
         return match_index
+
+    def truncate_after(self, index: int) -> None:
+        if index == self.last_index:
+            return
+        assert index >= self.commit_index, (
+            f"entry {index + 1} is committed, but another log conflicts with it"
+        )
+        while self.last_index > index:
+            entry = self._entries.pop(self.last_index)
+            self._cached_bytes -= len(entry.payload)
+            self.blobs.remove_entry(entry)
+            self.last_index -= 1
+        while self._term_starts[-1][0] > index:
+            self._term_starts.pop()
+        self.written_index = min(self.written_index, index)
+        self.durable_index = min(self.durable_index, index)
+        if self._pending_write_index is not None:
+            self._pending_write_index = min(self._pending_write_index, index)
+
+    def find_incomplete_entry(self) -> int | None:
+        """Return the index of the first uncommitted entry that has lost a blob to corruption."""
+        for index in range(self.commit_index + 1, self.last_index + 1) if self.blobs.missing else ():
+            if any(digest not in self.blobs for digest in self._entries[index].added_blobs):
+                return index
+        return None
 
     def commit_through(self, index: int) -> None:
         assert index <= self.last_index
@@ -113,9 +139,8 @@ class ReplicatedLog:
             entries = [entry for entry in entries if first_index <= entry.index <= self.stable_index]
             if entries and entries[0].index == first_index:
                 logger.warning("repairing log record %d with another replica's copy", first_index)
-                self.corruption = None
                 job = partial(self._writer.repair, entries)
-                self._disk.submit("log", job, on_corruption=self._record_corruption)
+                self._disk.submit("log", job, self._finish_repair, self._record_corruption)
 
     def advance(self) -> None:
         """Start the next group commit, and update the durable and stable indices."""
@@ -155,6 +180,17 @@ class ReplicatedLog:
             "checkpoint", partial(store_metadata, self._file_system, checkpoint), finish_checkpoint
         )
 
+    def scrub_batch(self) -> None:
+        """Verify the next batch of records on disk, cyclically, to repair corruption while copies exist."""
+
+        def finish_read(entries: list[Entry]) -> None:
+            self._scrub_index = entries[-1].index % last_index + 1
+
+        last_index = self.stable_index
+        if self.corruption is None and self._scrub_index <= last_index:
+            job = partial(self._read_batch, self._scrub_index, last_index)
+            self._disk.submit("read", job, finish_read, self._record_corruption)
+
     def _are_blobs_written(self, entry: Entry) -> bool:
         return self.blobs.pending_writes.keys().isdisjoint(entry.added_blobs)
 
@@ -162,23 +198,8 @@ class ReplicatedLog:
         assert self._pending_write_index is not None
         self.written_index, self._pending_write_index = self._pending_write_index, None
 
-    def _truncate_after(self, index: int) -> None:
-        if index == self.last_index:
-            return
-        assert index >= self.commit_index, (
-            f"entry {index + 1} is committed, but another log conflicts with it"
-        )
-        while self.last_index > index:
-            entry = self._entries.pop(self.last_index)
-            self._cached_bytes -= len(entry.payload)
-            self.blobs.remove_entry(entry)
-            self.last_index -= 1
-        while self._term_starts[-1][0] > index:
-            self._term_starts.pop()
-        self.written_index = min(self.written_index, index)
-        self.durable_index = min(self.durable_index, index)
-        if self._pending_write_index is not None:
-            self._pending_write_index = min(self._pending_write_index, index)
+    def _finish_repair(self, _: None) -> None:
+        self.corruption = None
 
     def _take_batch(self, entries: Iterable[Entry]) -> list[Entry]:
         batch = []
@@ -190,16 +211,19 @@ class ReplicatedLog:
                 break
         return batch
 
-    def _start_read(self, first_index: int, last_index: int) -> None:
-        def read_batch() -> list[Entry]:
-            try:
-                return self._take_batch(e for e, _ in scan_log(self._file_system, first_index, last_index))
-            except CorruptLogError as error:
-                if error.index <= first_index:
-                    raise
-                # Another replica may need the valid entries before the corrupt one for its own repair.
-                return [entry for entry, _ in scan_log(self._file_system, first_index, error.index - 1)]
+    def _read_batch(self, first_index: int, last_index: int) -> list[Entry]:
+        """A disk job: it must not use mutable state."""
+        try:
+            return self._take_batch(
+                entry for entry, _ in scan_log(self._file_system, first_index, last_index)
+            )
+        except CorruptLogError as error:
+            if error.index <= first_index:
+                raise
+            # Another replica may need the valid entries before the corrupt one for its own repair.
+            return self._read_batch(first_index, error.index - 1)
 
+    def _start_read(self, first_index: int, last_index: int) -> None:
         def finish_read(entries: list[Entry]) -> None:
             del self._read_results[first_index]
             unclaimed_indices = [index for index, result in self._read_results.items() if result]
@@ -212,7 +236,7 @@ class ReplicatedLog:
             self._record_corruption(error)
 
         self._read_results[first_index] = None
-        self._disk.submit("read", read_batch, finish_read, fail_read)
+        self._disk.submit("read", partial(self._read_batch, first_index, last_index), finish_read, fail_read)
 
     def _record_corruption(self, error: StorageError) -> None:
         if not isinstance(error, CorruptLogError):

@@ -63,15 +63,12 @@ class Raft:
         self._clock = clock
         self._random = random
         self._replica_count = len(outboxes) + 1
-        self._nonce = random.getrandbits(63)
-        self.recovery: Recovery | None = Recovery(
-            replica_id, list(outboxes), self._nonce, log, network, clock
-        )
+        self.recovery: Recovery | None = None
         self.leader: Leader | None = None
         self.leader_id: int | None = None
         # A follower acknowledges entries without waiting for its vote file, so the log's term can be higher.
         self.term = max(vote.term, log.get_last_position()[0])
-        self._voted_id: int | None = replica_id
+        self._voted_id: int | None = None
         self._durable_vote = vote
         self._is_vote_write_pending = False
         self._held_messages: dict[tuple[int, type, bool], VoteRequest | VoteReply] = {}
@@ -82,6 +79,16 @@ class Raft:
         self._match_index = 0
         self._stream_id = 0
         self._last_reply: AppendReply | None = None
+        self.start_recovery()
+
+    def start_recovery(self) -> None:
+        """Act as a newly started replica, whose log may lack entries that it has acknowledged."""
+        self._nonce = self._random.getrandbits(63)
+        peer_ids = list(self._outboxes)
+        self.recovery = Recovery(
+            self.replica_id, peer_ids, self._nonce, self._log, self._network, self._clock
+        )
+        self._enter_term(self.term)
 
     def is_candidate(self) -> bool:
         return bool(self._votes or self._pre_votes)

@@ -29,6 +29,7 @@ from gpsl.storage.metadata import store_metadata
 logger = logging.getLogger(__name__)
 
 MAINTENANCE_INTERVAL = 1.0
+INCOMPLETE_ENTRY_TIMEOUT = 8.0
 
 
 class Replica:
@@ -66,6 +67,8 @@ class Replica:
             random,
         )
         self._maintenance_timer = PeriodicTimer(self.clock, MAINTENANCE_INTERVAL)
+        self._scrub_timer = PeriodicTimer(self.clock, limits.scrub_interval)
+        self._complete_log_time = 0.0
         self._log_requests: dict[int, int] = {}
         self._delivered_index: int | None = None
         self._status: ConsensusStatus | None = None
@@ -77,6 +80,8 @@ class Replica:
         self._receiver.request_missing_blobs()
         if self._maintenance_timer.poll_expiry():
             self._run_maintenance()
+        if self._scrub_timer.poll_expiry():
+            self.log.scrub_batch()
 
     def handle_peer_message(self, peer_id: int, message: PeerMessage) -> None:
         if isinstance(message, BlobChunk):
@@ -175,6 +180,19 @@ class Replica:
         retention_index = log.last_index if leader is None else leader.get_retention_index()
         log.blobs.collect_garbage(log.checkpoint_index, retention_index, log.limits.retained_garbage_bytes)
         log.write_checkpoint()
+        self._discard_incomplete_entries()
         if log.corruption is not None and self._peer_ids:
             request = LogRequest(self.raft.term, log.corruption.index - 1)
             self._network.send_control(self._random.choice(self._peer_ids), request)
+
+    def _discard_incomplete_entries(self) -> None:
+        """An uncommitted entry may have had the only copy of a corrupt blob, and would block recoveries."""
+        index = self.log.find_incomplete_entry()
+        if index is None:
+            self._complete_log_time = self.clock.now
+        elif self.clock.now > self._complete_log_time + INCOMPLETE_ENTRY_TIMEOUT:
+            logger.error(
+                "no replica supplied a blob of uncommitted entry %d; discarding it and recovering", index
+            )
+            self.raft.start_recovery()
+            self.log.truncate_after(index - 1)

@@ -1,0 +1,79 @@
+"""Applications that exercise the consensus layer alone."""
+
+import hashlib
+
+from gpsl.consensus.interface import Committed, Propose, Subscribe
+from tests.deterministic.checker import SafetyViolation
+
+
+class ManualApplication:
+    """Proposes only when a test tells it to."""
+
+    def __init__(self, process):
+        self.process = process
+        self.payloads = []
+        process.send_message(Subscribe(0))
+
+    def handle_output(self, output):
+        if isinstance(output, Committed):
+            self.payloads += [entry.payload for entry in output.entries if entry.payload]
+
+    def propose(self, payload, contents=(), released_blobs=()):
+        blobs = [(hashlib.sha256(content).digest(), memoryview(content)) for content in contents]
+        self.process.send_message(Propose(self.process.status.term, payload, blobs, list(released_blobs)))
+        return [digest for digest, _ in blobs]
+
+
+class BlobWorkload(ManualApplication):
+    """As leader, proposes numbered entries that add and release blobs, some with equal content."""
+
+    def __init__(self, process, is_active=lambda: True, mean_interval=0.25):
+        super().__init__(process)
+        self._is_active = is_active
+        self._mean_interval = mean_interval
+        self._references = []
+        self._entry_count = 0
+        self._leader_term = None
+
+    def handle_output(self, output):
+        if isinstance(output, Committed):
+            for entry in output.entries:
+                self._apply_entry(entry)
+        elif output.role != "leader":
+            self._leader_term = None
+        elif output.term != self._leader_term:
+            self._leader_term = output.term
+            self._propose_entries(output.term, self._entry_count, list(self._references))
+
+    def _apply_entry(self, entry):
+        self._references += entry.added_blobs
+        for digest in entry.released_blobs:
+            self._references.remove(digest)
+        if entry.payload:
+            if int(entry.payload) != self._entry_count:
+                raise SafetyViolation(
+                    f"proposal {int(entry.payload)} committed in place of {self._entry_count}"
+                )
+            self._entry_count += 1
+
+    def _propose_entries(self, term, number, references):
+        random = self.process.random
+        if term != self._leader_term or not self._is_active():
+            return
+        for _ in range(random.choice([1, 1, 1, 3])):
+            if number >= self._entry_count + 12:
+                break
+            released_blobs = []
+            while len(references) > random.randint(1, 4):
+                released_blobs.append(references.pop(random.randrange(len(references))))
+            contents = [self._draw_content() for _ in range(random.choice([0, 1, 1, 2]))]
+            references += self.propose(b"%d" % number, contents, released_blobs)
+            number += 1
+        delay = random.expovariate(1 / self._mean_interval)
+        self.process.schedule(delay, self._propose_entries, term, number, references)
+
+    def _draw_content(self):
+        random = self.process.random
+        return (
+            b"x" * random.randrange(3) if random.random() < 0.2 else random.randbytes(random.randint(8, 80))
+        )

@@ -1,0 +1,66 @@
+"""Safety properties, checked on what each replica delivers to its application."""
+
+from collections import Counter
+
+from gpsl.consensus.interface import Committed
+from gpsl.storage.blobs import BlobError, load_blob
+
+
+class SafetyViolation(AssertionError):
+    pass
+
+
+class LivenessViolation(AssertionError):
+    pass
+
+
+class HistoryChecker:
+    def __init__(self):
+        self.committed_entries = []
+        self.leader_names = {}
+        self.max_proposed_index = 0
+        self._ready_terms = set()
+
+    def check_output(self, process, output):
+        if isinstance(output, Committed):
+            for entry in output.entries:
+                self._check_entry(process, entry)
+        elif output.role == "leader" and output.term not in self._ready_terms:
+            self._ready_terms.add(output.term)
+            self._check_ready_leader(process, output.term)
+
+    def check_election(self, process, term):
+        """Election Safety. A restarted replica is another process, and must not lead the term again."""
+        self.max_proposed_index = max(self.max_proposed_index, process.replica.log.last_index)
+        if self.leader_names.setdefault(term, process.name) != process.name:
+            raise SafetyViolation(f"{self.leader_names[term]} and {process.name} both lead term {term}")
+
+    def get_referenced_blobs(self, last_index=None):
+        counts = Counter()
+        for entry in self.committed_entries[:last_index]:
+            counts.update(entry.added_blobs)
+            counts.subtract(entry.released_blobs)
+        return {digest for digest, count in counts.items() if count > 0}
+
+    def _check_entry(self, process, entry):
+        """State Machine Safety, and delivery without gaps."""
+        if entry.index != process.delivered_index + 1:
+            raise SafetyViolation(
+                f"{process.name} delivered index {entry.index} after {process.delivered_index}"
+            )
+        process.delivered_index = entry.index
+        if entry.index > len(self.committed_entries):
+            self.committed_entries.append(entry)
+        elif entry != (expected_entry := self.committed_entries[entry.index - 1]):
+            raise SafetyViolation(f"{process.name} delivered {entry}, but {expected_entry} was committed")
+
+    def _check_ready_leader(self, process, term):
+        index = process.delivered_index
+        if index == 0 or self.committed_entries[index - 1].term != term:
+            raise SafetyViolation(f"{process.name} is ready before an entry of its term {term} was delivered")
+        if not process.node.has_corruption():
+            for digest in self.get_referenced_blobs(index):
+                try:
+                    load_blob(process.node.file_system, digest)
+                except BlobError as error:
+                    raise SafetyViolation(f"{process.name} leads term {term}, but {error}") from error

@@ -1,0 +1,302 @@
+"""The real consensus and storage code on a simulated clock, network and file system, in one thread.
+
+The application is pluggable. `build_application(process)` is called at every start of a replica, and returns
+an object with `handle_output(output)`. It must send `Subscribe` first, and can use these members of `Process`:
+
+- `replica_id` and `random`;
+- `send_message(message)`, for `Subscribe`, `Propose` and `OverrideRecovery`;
+- `schedule(delay, callback, *arguments)`, for events that pause and die with the process;
+- `read_blob(digest)`, whose error stops the process if the simulation has corrupted its disk.
+"""
+
+from random import Random
+
+from gpsl.consensus.environment import Limits
+from gpsl.consensus.interface import ConsensusStatus, Subscribe
+from gpsl.consensus.replica import Replica
+from gpsl.consensus.stored_state import load_stored_state
+from gpsl.storage.blobs import BLOB_DIRECTORY, list_blobs, load_blob
+from gpsl.storage.files import StorageError
+from gpsl.storage.ledger import scan_log
+from gpsl.storage.records import RECORD_HEADER, iterate_records
+from tests.deterministic.checker import HistoryChecker, LivenessViolation
+from tests.deterministic.file_system import SimulatedCrash, SimulatedFileSystem
+from tests.deterministic.network import SimulatedNetwork
+from tests.deterministic.scheduler import Scheduler
+
+TICK_INTERVAL = 0.1
+MAX_PENDING_OUTPUTS = 4
+SMALL_LIMITS = Limits(
+    batch_entries=8,
+    batch_bytes=2**16,
+    chunk_bytes=2**16,
+    in_flight_bytes=2**18,
+    cache_entries=8,
+    scrub_interval=1.0,
+)
+
+
+class Process:
+    """One run of a replica and its application, from a start to a crash."""
+
+    def __init__(self, node, state):
+        self.node = node
+        self.replica_id = node.replica_id
+        self.name = f"replica {node.replica_id} (start {node.start_count})"
+        self._cluster = cluster = node.cluster
+        self._scheduler = cluster.scheduler
+        self.random = cluster.random
+        self.delivered_index = 0
+        self.status = None
+        self._pending_outputs = 0
+        self._output_time = self._input_time = 0.0
+        self._paused_events = None
+        self.replica = Replica(
+            node.replica_id,
+            len(cluster.nodes),
+            state,
+            node.file_system,
+            self,
+            self,
+            self,
+            self.random,
+            cluster.limits,
+        )
+
+    def start(self):
+        self.schedule(self.random.random() * TICK_INTERVAL, self._tick)
+        self.application = self._cluster.build_application(self)
+
+    def pause(self):
+        if self._paused_events is None:
+            self._paused_events = []
+
+    def resume(self):
+        events, self._paused_events = self._paused_events or [], None
+        for event in events:
+            self.run_event(*event)
+
+    def schedule(self, delay, callback, *arguments):
+        self._scheduler.schedule_at(self._scheduler.now + delay, self.run_event, callback, arguments)
+
+    def run_event(self, callback, arguments):
+        node = self.node
+        if node.process is not self:
+            return
+        if self._paused_events is not None:
+            self._paused_events.append((callback, arguments))
+            return
+        try:
+            callback(*arguments)
+            self.replica.advance()
+        except SimulatedCrash:
+            node.crash_and_restart()
+        except StorageError:
+            if not node.has_corruption():
+                raise
+            node.crash_and_restart()
+        if (leader := self.replica.raft.leader) is not None:
+            self._cluster.checker.check_election(self, leader.term)
+
+    def send_message(self, message):
+        if isinstance(message, Subscribe):
+            self.delivered_index = message.applied_index
+        self._input_time = max(self._input_time, self._scheduler.now + self.random.random() * 0.005)
+        handler = self.replica.handle_application_message
+        self._scheduler.schedule_at(self._input_time, self.run_event, handler, (message,))
+
+    def read_blob(self, digest):
+        return load_blob(self.node.file_system, digest)
+
+    # The replica's `Executor`, `Network` and `Application`.
+
+    def submit(self, job, on_done):
+        self.schedule(self.node.draw_disk_delay(), self._run_job, job, on_done)
+
+    def send_control(self, peer_id, message):
+        self._cluster.network.send_message(self.replica_id, peer_id, message, False)
+
+    def send_data(self, peer_id, message):
+        self._cluster.network.send_message(self.replica_id, peer_id, message, True)
+
+    def can_send_data(self, peer_id):
+        return self._cluster.network.can_send_data(self.replica_id, peer_id)
+
+    def send_output(self, output):
+        self._cluster.checker.check_output(self, output)
+        if isinstance(output, ConsensusStatus):
+            self._cluster.write_trace(self.name, output)
+        self._pending_outputs += 1
+        self._output_time = max(self._output_time, self._scheduler.now + self.random.random() * 0.005)
+        self._scheduler.schedule_at(self._output_time, self.run_event, self._deliver_output, (output,))
+
+    def can_send_output(self):
+        return self._pending_outputs < MAX_PENDING_OUTPUTS
+
+    def _deliver_output(self, output):
+        self._pending_outputs -= 1
+        if isinstance(output, ConsensusStatus):
+            self.status = output
+        self.application.handle_output(output)
+
+    def _tick(self):
+        self.schedule(TICK_INTERVAL, self._tick)
+        self.replica.tick(TICK_INTERVAL)
+
+    def _run_job(self, job, on_done):
+        try:
+            outcome = job()
+        except (OSError, StorageError) as error:
+            outcome = error
+        if self.random.random() < 0.25:
+            self.schedule(self.node.draw_disk_delay(), on_done, outcome)
+        else:
+            on_done(outcome)
+
+
+class Node:
+    """A machine: its disk, and the process that runs on it, if any."""
+
+    def __init__(self, cluster, replica_id):
+        self.cluster = cluster
+        self.replica_id = replica_id
+        self.file_system = SimulatedFileSystem(cluster.random)
+        self.process = None
+        self.start_count = 0
+        self.max_disk_delay = 0.01
+        self._has_lost_data = False
+
+    def start(self):
+        if self.process is not None:
+            return
+        try:
+            state = load_stored_state(self.file_system, len(self.cluster.nodes) > 1)
+        except SimulatedCrash:
+            self.crash_and_restart()
+            return
+        state.log_writer.max_segment_entries = 2 * self.cluster.limits.batch_entries
+        self.start_count += 1
+        self.process = Process(self, state)
+        self.process.start()
+
+    def kill(self, loses_power=False, resets_connections=False):
+        self.cluster.write_trace(f"replica {self.replica_id}", "loses power" if loses_power else "is killed")
+        self.is_damaged()
+        self.process = None
+        if loses_power:
+            self.file_system.lose_power()
+        if resets_connections:
+            for node in self.cluster.nodes:
+                if node.process is not None:
+                    node.process.schedule(0.01, node.process.replica.handle_disconnect, self.replica_id)
+
+    def crash_and_restart(self):
+        random = self.cluster.random
+        self.kill(loses_power=random.random() < 0.7, resets_connections=random.random() < 0.5)
+        self.cluster.scheduler.schedule(random.expovariate(1.0) * random.choice([0.02, 0.3, 2.0]), self.start)
+
+    def replace_disk(self, snapshot=None):
+        """Kill the process, and leave an old copy of the disk or an empty one."""
+        self.kill()
+        self._has_lost_data = True
+        if snapshot is None:
+            self.file_system.wipe()
+        else:
+            self.file_system.restore_snapshot(snapshot)
+
+    def receive_message(self, sender_id, message):
+        if (process := self.process) is not None:
+            process.run_event(process.replica.handle_peer_message, (sender_id, message))
+
+    def advance_replica(self):
+        if self.process is not None:
+            self.process.run_event(lambda: None, ())
+
+    def draw_disk_delay(self):
+        return self.cluster.random.random() * self.max_disk_delay
+
+    def get_role(self):
+        return self.process.status.role if self.process is not None and self.process.status else None
+
+    def is_damaged(self):
+        """Return whether this replica counts toward the minority that may have lost data."""
+        if self.process is not None and self.process.replica.raft.recovery is None:
+            self._has_lost_data = self.has_corruption()
+        return self._has_lost_data
+
+    def corrupt_file(self, path, offset=None):
+        self._has_lost_data = True
+        self.file_system.corrupt_file(path, offset)
+
+    def has_corruption(self):
+        for directory, files in self.file_system.directories.items():
+            for file in files.values():
+                if file.is_corrupt and directory != BLOB_DIRECTORY:
+                    sizes = [
+                        RECORD_HEADER.size + len(payload) for payload in iterate_records(file.synced_content)
+                    ]
+                    file.is_corrupt = sum(sizes) != len(file.synced_content)
+                if file.is_corrupt:
+                    return True
+        return False
+
+
+class Cluster:
+    def __init__(self, seed, replica_count, build_application, limits=SMALL_LIMITS, is_tracing=False):
+        self.random = Random(seed)
+        self.scheduler = Scheduler()
+        self.checker = HistoryChecker()
+        self.build_application = build_application
+        self.limits = limits
+        self.is_tracing = is_tracing
+        self.nodes = [Node(self, replica_id) for replica_id in range(replica_count)]
+        self.network = SimulatedNetwork(self.scheduler, self.random, self.nodes)
+
+    def start(self):
+        for node in self.nodes:
+            node.start()
+
+    def write_trace(self, *values):
+        if self.is_tracing:
+            print(f"{self.scheduler.now:8.3f}", *values)
+
+    def get_leader(self):
+        """Return the node that leads the highest term, or None."""
+        leaders = [node for node in self.nodes if node.get_role() == "leader"]
+        return max(leaders, key=lambda node: node.process.status.term, default=None)
+
+    def wait_until(self, condition, timeout=60.0):
+        if not self.scheduler.run_until(condition, timeout):
+            states = [
+                node.process and (node.process.status, node.process.delivered_index) for node in self.nodes
+            ]
+            raise LivenessViolation(f"{condition.__qualname__} is false after {timeout} timeouts: {states}")
+
+    def wait_for_convergence(self):
+        """Wait until there is a leader, and every replica has recovered and delivered what is committed now."""
+
+        def has_converged():
+            return self.get_leader() is not None and all(
+                node.get_role() in ("leader", "follower")
+                and not node.process.status.problem
+                and node.process.delivered_index >= index
+                for node in self.nodes
+            )
+
+        index = len(self.checker.committed_entries)
+        self.wait_until(has_converged)
+
+    def check_disks(self):
+        """After the last proposal, every disk must reach the committed log and exactly its referenced blobs."""
+
+        def are_disks_settled():
+            referenced_blobs = self.checker.get_referenced_blobs()
+            return all(
+                set(list_blobs(node.file_system)) == referenced_blobs
+                and [entry for entry, _ in scan_log(node.file_system, 1, None)]
+                == self.checker.committed_entries
+                for node in self.nodes
+            )
+
+        if not self.scheduler.run_until(are_disks_settled, timeout=200.0, interval=1.0):
+            raise LivenessViolation("the disks do not converge to the committed log and its referenced blobs")

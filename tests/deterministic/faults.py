@@ -1,0 +1,111 @@
+"""Random faults within the fault model: at most a minority of the replicas has lost data at any time."""
+
+
+class FaultInjector:
+    def __init__(self, cluster):
+        self._cluster = cluster
+        self._random = random = cluster.random
+        self._snapshots = {node: [] for node in cluster.nodes}
+        self._is_active = True
+        self._mean_interval = random.choice([0.4, 1.0, 2.5])
+        faults = [
+            self._crash_replica,
+            self._crash_at_write,
+            self._cut_all_power,
+            self._pause_replica,
+            self._partition_network,
+            self._block_links,
+            self._replace_disk,
+            self._corrupt_file,
+            self._fill_disk,
+            self._delay_disk,
+        ]
+        # Each seed has its own subset of faults, so that one kind does not always mask another.
+        self._faults = random.sample(faults, random.randint(2, len(faults)))
+        cluster.network.max_delay = random.choice([0.002, 0.02, 0.1])
+        cluster.network.fault_probability = random.choice([0.0, 0.0, 0.01, 0.05])
+        for node in cluster.nodes:
+            node.max_disk_delay = random.choice([0.005, 0.03, 0.15])
+        cluster.scheduler.schedule(random.uniform(0, 3), self._inject_fault)
+
+    def heal(self):
+        self._is_active = False
+        self._cluster.network.heal()
+        for node in self._cluster.nodes:
+            node.file_system.is_full = False
+            node.file_system.operations_before_crash = None
+            node.max_disk_delay = min(node.max_disk_delay, 0.05)
+            if node.process is not None:
+                node.process.resume()
+            node.start()
+
+    def _inject_fault(self):
+        if not self._is_active:
+            return
+        random, cluster = self._random, self._cluster
+        cluster.scheduler.schedule(random.expovariate(1 / self._mean_interval), self._inject_fault)
+        node = random.choice(cluster.nodes)
+        self._snapshots[node].append(node.file_system.take_snapshot())
+        node = (random.random() < 0.4 and cluster.get_leader()) or random.choice(cluster.nodes)
+        fault = random.choice(self._faults)
+        cluster.write_trace(f"replica {node.replica_id}", fault.__name__)
+        fault(node)
+
+    def _schedule_undo(self, callback, *arguments):
+        self._cluster.scheduler.schedule(self._random.expovariate(1 / 2.0), callback, *arguments)
+
+    def _can_damage(self, node):
+        nodes = self._cluster.nodes
+        return 1 + sum(other.is_damaged() for other in nodes if other is not node) <= (len(nodes) - 1) // 2
+
+    def _crash_replica(self, node):
+        node.crash_and_restart()
+
+    def _crash_at_write(self, node):
+        node.file_system.operations_before_crash = self._random.randrange(12)
+
+    def _cut_all_power(self, _):
+        for node in self._cluster.nodes:
+            node.kill(loses_power=True)
+            self._cluster.scheduler.schedule(self._random.random() * 0.5, node.start)
+
+    def _pause_replica(self, node):
+        if node.process is not None:
+            node.process.pause()
+            self._schedule_undo(node.process.resume)
+
+    def _partition_network(self, node):
+        replica_ids = range(len(self._cluster.nodes))
+        group = {node.replica_id, *(index for index in replica_ids if self._random.random() < 0.2)}
+        self._cluster.network.partition(group, set(replica_ids) - group)
+        self._schedule_undo(self._cluster.network.blocked_links.clear)
+
+    def _block_links(self, _):
+        replica_ids = range(len(self._cluster.nodes))
+        links = {
+            (sender, receiver)
+            for sender in replica_ids
+            for receiver in replica_ids
+            if self._random.random() < 0.35
+        }
+        self._cluster.network.blocked_links = links
+        self._schedule_undo(links.clear)
+
+    def _replace_disk(self, node):
+        if self._can_damage(node):
+            node.replace_disk(self._random.choice([None, *self._snapshots[node][-2:]]))
+            self._cluster.scheduler.schedule(self._random.random() * 0.2, node.start)
+
+    def _corrupt_file(self, node):
+        directory, files = self._random.choice(list(node.file_system.directories.items()))
+        names = [name for name, file in files.items() if file.content and not file.is_corrupt]
+        if names and self._can_damage(node):
+            node.corrupt_file(f"{directory}/{self._random.choice(names)}")
+
+    def _fill_disk(self, node):
+        node.file_system.is_full = True
+        self._schedule_undo(setattr, node.file_system, "is_full", False)
+
+    def _delay_disk(self, node):
+        node.max_disk_delay = self._random.choice([0.5, 2.0])
+        self._schedule_undo(setattr, node, "max_disk_delay", 0.03)

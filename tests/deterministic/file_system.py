@@ -1,0 +1,123 @@
+"""An in-memory `FileSystem` in which a power loss drops or tears whatever was not synced."""
+
+import errno
+from dataclasses import dataclass, replace
+
+from gpsl.storage.blobs import BLOB_DIRECTORY
+from gpsl.storage.ledger import LOG_DIRECTORY
+
+
+class SimulatedCrash(BaseException):
+    """The process dies in the middle of a file operation."""
+
+
+@dataclass(eq=False)
+class File:
+    content: bytes = b""
+    synced_content: bytes = b""
+    is_corrupt: bool = False
+
+
+class SimulatedFileSystem:
+    def __init__(self, random):
+        self.random = random
+        self.is_full = False
+        self.operations_before_crash = None
+        self.wipe()
+
+    def wipe(self):
+        self.restore_snapshot({"": {}, LOG_DIRECTORY: {}, BLOB_DIRECTORY: {}})
+
+    def take_snapshot(self):
+        return {
+            directory: {name: replace(file, synced_content=file.content) for name, file in files.items()}
+            for directory, files in self.directories.items()
+        }
+
+    def restore_snapshot(self, snapshot):
+        self.directories = {
+            directory: {name: replace(file) for name, file in files.items()}
+            for directory, files in snapshot.items()
+        }
+        self._synced_directories = {directory: dict(files) for directory, files in self.directories.items()}
+
+    def lose_power(self):
+        """Keep the old or the new version of each unsynced name, and of each part of unsynced content."""
+        for directory, files in self.directories.items():
+            synced_files = self._synced_directories[directory]
+            for name in sorted(files.keys() | synced_files.keys()):
+                if files.get(name) is not synced_files.get(name) and self.random.random() < 0.5:
+                    files.pop(name, None)
+                    if name in synced_files:
+                        files[name] = synced_files[name]
+            for file in files.values():
+                if file.content != file.synced_content:
+                    file.content = file.synced_content = self._tear_content(file.synced_content, file.content)
+            self._synced_directories[directory] = dict(files)
+
+    def corrupt_file(self, path, offset=None):
+        file = self._get_file(path)
+        content = bytearray(file.content)
+        content[self.random.randrange(len(content)) if offset is None else offset] ^= 0x55
+        file.content = file.synced_content = bytes(content)
+        file.is_corrupt = True
+
+    def read(self, path):
+        return self._get_file(path).content
+
+    def list_directory(self, path):
+        return list(self.directories[path])
+
+    def write(self, path, offset, chunks):
+        self._count_operation()
+        directory, _, name = path.rpartition("/")
+        file = self.directories[directory].setdefault(name, File())
+        data = b"".join(chunks)
+        if self.is_full:
+            data = data[: self.random.randint(0, len(data))]
+        file.content = file.content[:offset].ljust(offset, b"\0") + data + file.content[offset + len(data) :]
+        if self.is_full:
+            raise OSError(errno.ENOSPC, "No space left on device")
+
+    def truncate(self, path, size):
+        self._count_operation()
+        file = self._get_file(path)
+        file.content = file.content[:size]
+
+    def rename(self, source_path, target_path):
+        self._count_operation()
+        self.directories[""][target_path] = self.directories[""].pop(source_path)
+
+    def delete(self, path):
+        self._count_operation()
+        directory, _, name = path.rpartition("/")
+        self.directories[directory].pop(name, None)
+
+    def sync(self, path):
+        self._count_operation()
+        if path in self.directories:
+            self._synced_directories[path] = dict(self.directories[path])
+        else:
+            file = self._get_file(path)
+            file.synced_content = file.content
+
+    def _get_file(self, path):
+        directory, _, name = path.rpartition("/")
+        if name not in self.directories[directory]:
+            raise FileNotFoundError(errno.ENOENT, "No such file or directory", path)
+        return self.directories[directory][name]
+
+    def _count_operation(self):
+        if self.operations_before_crash is not None:
+            self.operations_before_crash -= 1
+            if self.operations_before_crash < 0:
+                self.operations_before_crash = None
+                raise SimulatedCrash
+
+    def _tear_content(self, old_content, new_content):
+        if self.random.random() < 0.4:
+            return old_content
+        size = self.random.randint(*sorted([len(old_content), len(new_content)]))
+        versions = [old_content.ljust(size, b"\0"), new_content + old_content[len(new_content) :]]
+        sectors = [self.random.choice(versions)[start : start + 64] for start in range(0, size, 64)]
+        return b"".join(sectors)[:size]

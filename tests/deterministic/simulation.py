@@ -1,0 +1,41 @@
+"""One seed: a workload under random faults, then healing and the liveness checks."""
+
+from random import Random
+
+from gpsl.consensus.environment import Limits
+from tests.deterministic.applications import BlobWorkload
+from tests.deterministic.cluster import Cluster
+from tests.deterministic.faults import FaultInjector
+
+FAULT_DURATION = 20.0
+
+
+def run_seed(seed, is_tracing=False):
+    """Raise on a violation. Return the `HistoryChecker`."""
+    random = Random(f"settings {seed}")
+    limits = Limits(
+        batch_entries=random.choice([1, 4, 16]),
+        chunk_bytes=random.choice([40, 1000]),
+        in_flight_bytes=random.choice([2000, 100_000]),
+        cache_entries=random.choice([0, 8, 64]),
+        retained_garbage_bytes=random.choice([0, 10_000]),
+        scrub_interval=1.0,
+    )
+    is_active = True
+    replica_count = random.choices([1, 3, 5], [1, 24, 15])[0]
+    cluster = Cluster(
+        seed, replica_count, lambda process: BlobWorkload(process, lambda: is_active), limits, is_tracing
+    )
+    faults = FaultInjector(cluster)
+    cluster.start()
+    cluster.scheduler.run_for(FAULT_DURATION)
+
+    cluster.write_trace("healing")
+    faults.heal()
+    entries = cluster.checker.committed_entries
+    entry_count = cluster.checker.max_proposed_index
+    cluster.wait_until(lambda: any(entry.payload for entry in entries[entry_count:]))
+    cluster.wait_for_convergence()
+    is_active = False
+    cluster.check_disks()
+    return cluster.checker
