@@ -139,7 +139,7 @@ class ClientProtocol:
         )
         if announcement.link_count < self._link_count:
             raise ChainError(
-                f"replica {replica} has {announcement.link_count} commits, but this client saw {self._link_count}"
+                f"replica {replica} has {announcement.link_count} commits; this client saw {self._link_count}"
             )
         self._has_failed = False
         self._send(

@@ -101,7 +101,8 @@ class ClientWorker:
 
     def run_forward(self, work: Work) -> Generator[None, None, wire.ForwardReply | wire.UnreadableSamples]:
         request, chunks = work.request, self._split_request(work.request)
-        activation_parts, label_parts = [], []
+        activation_parts: list[memoryview] = []
+        label_parts = []
         try:
             for key, chunk in self._iterate_chunks(work, chunks):
                 if activation_parts:

@@ -14,6 +14,7 @@ from gpsl.transport.layout import is_finite
 
 MAX_REPLY_BYTES = 16 * 2**20
 MAX_REPLY_ROWS = 4096
+MAX_IDLE_S = 45.0
 MEMORY_FRACTION = 0.125
 """The replies in flight take at most this fraction of `max_in_flight_bytes`, or one row for each client."""
 
@@ -33,7 +34,7 @@ class Evaluation:
         self._environment = environment
         self._sessions = sessions
         self._layout = run.initialization.layout
-        self._timeout_s = run.settings.cluster.departure_timeout_s
+        self._timeout_s = min(run.settings.cluster.departure_timeout_s, MAX_IDLE_S)
         self._last_progress_at = environment.get_time()
         members = [client for client, share in enumerate(run.epoch.shares) if share]
         self._missing_clients = [client for client in members if client in run.departures]

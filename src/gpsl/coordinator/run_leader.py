@@ -28,6 +28,9 @@ from gpsl.training import messages as trainer
 from gpsl.transport import client_messages as wire
 from gpsl.transport.layout import Layout, is_finite
 
+MIN_EVALUATION_INTERVAL_S = 60.0
+"""Evaluations share the trainer with training, so checkpoints that come faster than this are passed over."""
+
 
 class RunLeader:
     def __init__(self, proposer: Proposer, prepared: trainer.Prepared, environment: Environment) -> None:
@@ -42,11 +45,13 @@ class RunLeader:
         self._environment = environment
         self._committed = proposer.committed.run
         self._run = run = proposer.proposed.run
+        self._next_evaluation_at = 0.0
         self._ids = itertools.count(proposer.term << 32)
         self._initializing: tuple[int, Layout, PipelineSettings, int] | None = None
         self.membership = Membership(
             run, proposer, self.sessions, self.discard_speculation, environment.get_time()
         )
+        environment.open_chain(run.run_id)  # The gateways open it too, and cannot create it.
         fingerprint = run.initialization.fingerprint if run.initialization else prepared.fingerprint
         broadcast_command(
             environment,
@@ -261,16 +266,17 @@ class RunLeader:
         self._environment.send_to_trainer(trainer.Initialize(attempt, settings, total_steps, initial_weights))
 
     def _advance_evaluation(self) -> None:
+        run, now = self._committed, self._environment.get_time()
         if self.evaluation:
             self.evaluation.advance()
-        elif self._prepared.has_validation and (checkpoint := find_unevaluated_checkpoint(self._run)):
-            if (
-                checkpoint.step <= self._committed.step_count
-                and self._run.is_finished == self._committed.is_finished
-            ):
-                self.evaluation = Evaluation(
-                    next(self._ids), self._committed, checkpoint, self._environment, self.sessions
-                )
+        elif (
+            self._prepared.has_validation
+            and self._proposer.is_idle
+            and (now >= self._next_evaluation_at or run.is_paused or run.is_finished)
+            and (checkpoint := find_unevaluated_checkpoint(run))
+        ):
+            self._next_evaluation_at = now + MIN_EVALUATION_INTERVAL_S
+            self.evaluation = Evaluation(next(self._ids), run, checkpoint, self._environment, self.sessions)
 
     def _open_session(self, gateway: int, client: int) -> None:
         self.sessions.open_session(client, gateway)

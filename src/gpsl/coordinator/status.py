@@ -110,7 +110,8 @@ def describe_command(state: ClusterState, command: commands.Command) -> Iterator
             yield f"client {state.clients[command.client].name!r} returned after step {command.step}"
         case commands.DropSamples():
             yield (
-                f"client {state.clients[command.client].name!r} cannot read {len(command.positions)} of its samples "
+                f"client {state.clients[command.client].name!r} cannot read "
+                f"{len(command.positions)} of its samples "
                 f"({command.detail}); dropped after step {command.step}"
             )
         case commands.RevokeClient():

@@ -21,7 +21,7 @@ class Phase(enum.Enum):
 
 
 class Window:
-    """The trainer sees rows in slot order. Clients see them grouped by client, in slot order within a group."""
+    """The trainer sees rows in slot order. Clients see them grouped by client, each group in slot order."""
 
     def __init__(
         self,
@@ -109,4 +109,4 @@ class Window:
 
 
 def _view_bytes(array: Array) -> memoryview:
-    return memoryview(array.reshape(-1).view(np.uint8))
+    return array.reshape(-1).view(np.uint8).data

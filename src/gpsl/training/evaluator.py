@@ -74,7 +74,7 @@ class Evaluator:
         if not parts:
             return 0, {}
         outputs, labels = (torch.cat(tensors) for tensors in zip(*parts, strict=True))
-        metrics = {
+        metrics: dict[str, float | torch.Tensor] = {
             "loss": self._task.compute_loss(outputs, labels),
             **self._task.compute_metrics(outputs, labels),
         }

@@ -1,9 +1,15 @@
 """The messages between the coordinator and the trainer. This module does not import torch."""
 
+import msgspec
+
 from gpsl.coordinator.commands import RecordEvaluation
 from gpsl.settings import PipelineSettings, RunSettings
 from gpsl.transport.framing import Message
 from gpsl.transport.layout import Layout
+
+
+class TrainerConfig(msgspec.Struct):
+    device: str
 
 
 class Prepare(Message):

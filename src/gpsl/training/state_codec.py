@@ -51,7 +51,7 @@ class Snapshot:
             return ["counter" if isinstance(value, Counter) else "dict", items]
         for kind, sequence_type in _SEQUENCE_TYPES.items():
             if isinstance(value, sequence_type):
-                return [kind, [self._flatten(item) for item in value]]  # type: ignore[attr-defined]
+                return [kind, [self._flatten(item) for item in value]]
         raise TaskError(
             f"a state_dict holds a {type(value).__name__}; only tensors and plain values can be saved"
         )

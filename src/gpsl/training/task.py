@@ -87,5 +87,11 @@ class Task(ABC):
         self, client_state: dict[str, torch.Tensor], server_state: dict[str, torch.Tensor]
     ) -> dict[str, torch.Tensor]:
         """Return the `state_dict` that `gpsl export` writes, for example that of the unsplit model."""
-        halves = {"client": client_state, "server": server_state}
-        return {f"{half}.{key}": tensor for half, state in halves.items() for key, tensor in state.items()}
+        return prefix_state_dicts(client_state, server_state)
+
+
+def prefix_state_dicts(
+    client_state: dict[str, torch.Tensor], server_state: dict[str, torch.Tensor]
+) -> dict[str, torch.Tensor]:
+    halves = {"client": client_state, "server": server_state}
+    return {f"{half}.{key}": tensor for half, state in halves.items() for key, tensor in state.items()}

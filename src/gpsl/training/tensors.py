@@ -28,7 +28,7 @@ def encode_tensor(tensor: torch.Tensor) -> memoryview:
     """Return the bytes of `tensor` in row-major order. They may share its memory."""
     if tensor.dtype == torch.bfloat16:
         tensor = tensor.detach().view(torch.int16)
-    return memoryview(tensor.numpy(force=True).ravel().view(np.uint8))
+    return tensor.numpy(force=True).ravel().view(np.uint8).data
 
 
 def decode_rows(data: memoryview, row_type: RowType) -> torch.Tensor:

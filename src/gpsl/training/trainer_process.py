@@ -18,11 +18,7 @@ from gpsl.transport.connection import LOCAL_SOCKET_BUFFER_BYTES
 from gpsl.transport.framing import HEADER, encode_frames
 
 
-class TrainerConfig(msgspec.Struct):
-    device: str
-
-
-def serve_trainer(config: TrainerConfig, coordinator_socket: socket.socket) -> None:
+def serve_trainer(config: messages.TrainerConfig, coordinator_socket: socket.socket) -> None:
     """Serve until the coordinator closes the socket."""
     # The client-side scheduler advances through a window before that window's one optimizer step.
     warnings.filterwarnings("ignore", message=r"Detected call of `lr_scheduler.step\(\)` before")
@@ -56,7 +52,7 @@ def _read_requests(source: socket.socket, requests: queue.SimpleQueue[messages.T
 
 
 def _receive_exactly(source: socket.socket, length: int) -> memoryview:
-    buffer = remaining = memoryview(np.empty(length, np.uint8))
+    buffer = remaining = np.empty(length, np.uint8).data
     while remaining:
         received_bytes = source.recv_into(remaining, 0, socket.MSG_WAITALL)
         if received_bytes == 0:

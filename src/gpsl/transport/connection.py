@@ -70,6 +70,12 @@ class Connection(asyncio.Protocol):
         except FrameError as error:
             self._frame_error = error
             self.abort()
+        except Exception as error:
+            # The event loop would only close this connection, and an OSError would not even be logged.
+            asyncio.get_running_loop().call_exception_handler(
+                {"message": "handler failed", "exception": error}
+            )
+            self.abort()
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.is_open = False

@@ -1,0 +1,229 @@
+"""Runs a client on sockets and timers. It only dials out, and keeps a connection to every replica."""
+
+import asyncio
+import contextlib
+import heapq
+import itertools
+import logging
+import random
+import ssl
+import time
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import torch
+
+from gpsl.client.protocol import ClientProtocol, Priority, Worker
+from gpsl.client.worker import ClientWorker
+from gpsl.errors import ConfigurationError, GpslError
+from gpsl.settings import ClusterSettings
+from gpsl.training.client_engine import ClientEngine
+from gpsl.training.task import ClientContext
+from gpsl.transport import client_messages as wire
+from gpsl.transport.connection import Connection
+from gpsl.transport.heartbeat import HeartbeatTimer
+from gpsl.transport.tls import Credentials, build_client_context, get_peer_identity
+
+logger = logging.getLogger(__name__)
+
+TIME_SLICE_S = 0.002
+CONNECT_TIMEOUT_S = 20.0
+MIN_RETRY_DELAY_S = 0.1
+MAX_RETRY_DELAY_S = 4.0
+
+_decoder = msgspec.msgpack.Decoder(wire.GatewayMessage)
+
+
+class ComputeResources:
+    """The job queue and the model that the clients of one process share."""
+
+    def __init__(self, device: torch.device) -> None:
+        self._device = device
+        self._engine: tuple[bytes, ClientEngine] | None = None
+        self._jobs: list[tuple[Priority, int, Iterator[None]]] = []
+        self._job_numbers = itertools.count()
+        self._loop = asyncio.get_running_loop()
+
+    def get_engine(self, announcement: wire.Announcement) -> ClientEngine:
+        if self._engine is None or self._engine[0] != announcement.run_id:
+            self._engine = announcement.run_id, ClientEngine(announcement.settings, self._device)
+        return self._engine[1]
+
+    def schedule_job(self, priority: Priority, job: Iterator[None]) -> None:
+        if not self._jobs:
+            self._loop.call_soon(self._run_jobs)
+        heapq.heappush(self._jobs, (priority, next(self._job_numbers), job))
+
+    def _run_jobs(self) -> None:
+        """Run for one time slice, then let the event loop move frames and deliver more urgent requests."""
+        deadline = time.monotonic() + TIME_SLICE_S
+        while self._jobs and time.monotonic() < deadline:
+            try:
+                next(self._jobs[0][2])
+            except StopIteration:
+                heapq.heappop(self._jobs)
+        if self._jobs:
+            self._loop.call_soon(self._run_jobs)
+
+
+@dataclass(frozen=True)
+class ClientConfig:
+    context: ClientContext
+    credentials: Credentials
+    replica_addresses: Sequence[tuple[str, int]]
+    task_name: str
+    """The only Task that this client runs, whatever a coordinator asks for."""
+    state_directory: Path
+    records_directory: Path
+
+
+class Dialer:
+    """Opens a client's connections. A simulation substitutes one that delays them."""
+
+    def create_connection(
+        self, replica: int, on_message: Callable[[Any], None], on_close: Callable[[Exception | None], None]
+    ) -> Connection:
+        return Connection(_decoder, on_message, on_close)
+
+    async def open_connection(
+        self, replica: int, address: tuple[str, int], context: ssl.SSLContext, connection: Connection
+    ) -> None:
+        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+            await asyncio.get_running_loop().create_connection(lambda: connection, *address, ssl=context)
+        if get_peer_identity(connection.transport).role != "replica":
+            connection.abort()
+            raise GpslError(f"{address[0]}:{address[1]} does not have a replica's certificate")
+
+
+@dataclass
+class _ReplicaLink:
+    connection: Connection
+    received_bytes: int = 0
+    silent_intervals: int = 0
+
+
+class ClientRunner:
+    """Implements `gpsl.client.protocol.ClientEnvironment`."""
+
+    def __init__(
+        self,
+        config: ClientConfig,
+        resources: ComputeResources,
+        dialer: Dialer | None = None,
+        on_failure: Callable[[Exception], None] = lambda _: None,
+    ) -> None:
+        self.protocol = ClientProtocol(config.context.client_id, self)
+        self.has_left = asyncio.Event()
+        """Set when the departure that `protocol.announce_departure` asked for has committed."""
+        self.schedule_job = resources.schedule_job
+        self._config = config
+        self._resources = resources
+        self._dialer = dialer or Dialer()
+        self._on_failure = on_failure
+        self._last_failure = ""
+        self._tls_context = build_client_context(config.credentials)
+        self._links: dict[int, _ReplicaLink] = {}
+        interval_s = wire.get_heartbeat_interval_s(ClusterSettings().departure_timeout_s)
+        self._timer = HeartbeatTimer(interval_s, self._handle_heartbeat_timer)
+        self._tasks = [
+            asyncio.create_task(self._keep_connected(replica, address))
+            for replica, address in enumerate(config.replica_addresses)
+        ]
+
+    def stop(self) -> None:
+        """Close the connections without leaving the run."""
+        self._timer.cancel()
+        for task in self._tasks:
+            task.cancel()
+        for replica, link in list(self._links.items()):
+            self.protocol.handle_disconnected(replica)
+            link.connection.abort()
+
+    def send(self, replica: int, message: wire.ClientMessage) -> None:
+        if link := self._links.get(replica):
+            link.connection.send(message)
+
+    def reconnect(self, replica: int) -> None:
+        if link := self._links.get(replica):
+            link.connection.abort()
+
+    def open_worker(self, announcement: wire.Announcement) -> Worker:
+        config, task_name = self._config, announcement.settings.training.task
+        if task_name != config.task_name:
+            raise ConfigurationError(
+                f"the run uses task {task_name!r}, but this client is set up for {config.task_name!r}; "
+                "restart it with --task to allow the other"
+            )
+        engine = self._resources.get_engine(announcement)
+        return ClientWorker(
+            engine, announcement, config.context, config.state_directory, config.records_directory
+        )
+
+    def report_failure(self, error: Exception) -> None:
+        if str(error) != self._last_failure:
+            self._last_failure = str(error)
+            logger.error("client %s: %s", self.protocol.name, error)
+        self._on_failure(error)
+
+    async def _keep_connected(self, replica: int, address: tuple[str, int]) -> None:
+        delay_s, last_error = MIN_RETRY_DELAY_S, ""
+        while True:
+            started_at = time.monotonic()
+            error = await self._serve_connection(replica, address)
+            if error and repr(error) != last_error:
+                logger.info("client %s: no connection to %s:%d: %r", self.protocol.name, *address, error)
+            last_error = repr(error)
+            was_stable = time.monotonic() - started_at > MAX_RETRY_DELAY_S
+            delay_s = (
+                MIN_RETRY_DELAY_S
+                if was_stable
+                else min(2 * delay_s, MAX_RETRY_DELAY_S, self._timer.interval_s)
+            )
+            await asyncio.sleep(delay_s * _jitter.uniform(0.5, 1))
+
+    async def _serve_connection(self, replica: int, address: tuple[str, int]) -> Exception | None:
+        closed: asyncio.Future[Exception | None] = asyncio.get_running_loop().create_future()
+
+        def handle_message(message: wire.GatewayMessage) -> None:
+            if isinstance(message, wire.Announcement):
+                self._timer.set_interval(
+                    wire.get_heartbeat_interval_s(message.settings.cluster.departure_timeout_s)
+                )
+            self.protocol.handle_message(replica, message)
+            if self.protocol.has_left:
+                self.has_left.set()
+
+        def handle_close(error: Exception | None) -> None:
+            with contextlib.suppress(asyncio.InvalidStateError):
+                closed.set_result(error)
+
+        connection = self._dialer.create_connection(replica, handle_message, handle_close)
+        try:
+            await self._dialer.open_connection(replica, address, self._tls_context, connection)
+        except (OSError, GpslError) as error:
+            return error
+        self._links[replica] = _ReplicaLink(connection)
+        self.protocol.handle_connected(replica)
+        try:
+            return await closed
+        finally:
+            del self._links[replica]
+            self.protocol.handle_disconnected(replica)
+
+    def _handle_heartbeat_timer(self) -> None:
+        for link in list(self._links.values()):
+            is_silent = link.connection.received_bytes == link.received_bytes
+            link.received_bytes = link.connection.received_bytes
+            link.silent_intervals = link.silent_intervals + 1 if is_silent else 0
+            if link.silent_intervals >= wire.SILENT_HEARTBEAT_LIMIT:
+                link.connection.abort()
+            else:
+                link.connection.send(wire.Heartbeat())
+        self.protocol.handle_heartbeat_timer()
+
+
+_jitter = random.Random()
+"""The global generator is seeded for each request, which would make all clients retry in step."""

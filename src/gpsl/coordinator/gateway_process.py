@@ -1,0 +1,100 @@
+"""The gateway process: runs a `Gateway` on TLS connections."""
+
+import asyncio
+import functools
+import gc
+import logging
+import socket
+from pathlib import Path
+
+import msgspec
+
+from gpsl.coordinator import gateway_messages as local
+from gpsl.coordinator.gateway import Gateway, Peer
+from gpsl.coordinator.replica_files import ReplicaFiles
+from gpsl.errors import GpslError
+from gpsl.storage.chain import ChainFile
+from gpsl.transport import client_messages, operator_messages
+from gpsl.transport.connection import Connection, attach_local_socket
+from gpsl.transport.framing import MAX_FRAME_BYTES, FrameError
+from gpsl.transport.heartbeat import HeartbeatTimer
+from gpsl.transport.tls import Credentials, build_server_context, get_peer_identity
+
+logger = logging.getLogger(__name__)
+
+LISTEN_BACKLOG = 4096
+
+_client_decoder = msgspec.msgpack.Decoder(client_messages.ClientMessage)
+_operator_decoder = msgspec.msgpack.Decoder(operator_messages.FromOperator)
+
+
+class GatewayConfig(msgspec.Struct):
+    listener_descriptor: int
+    bundle_directory: str
+    state_directory: str
+
+
+async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket) -> None:
+    """Serve until the coordinator closes the socket."""
+    loop = asyncio.get_running_loop()
+    files = ReplicaFiles(Path(config.state_directory))
+    closed = asyncio.Event()
+    events: list[local.GatewayEvent] = []
+
+    def flush_events() -> None:
+        coordinator.send(local.GatewayEvents(events))
+        events.clear()
+
+    def emit_event(event: local.GatewayEvent) -> None:
+        if not events:
+            loop.call_soon(flush_events)
+        events.append(event)
+
+    def handle_command(command: local.GatewayCommand) -> None:
+        gateway.handle_command(command)
+        timer.set_interval(gateway.heartbeat_interval_s)
+
+    gateway = Gateway(emit_event, lambda run_id: ChainFile(files.get_chain_path(run_id)))
+    timer = HeartbeatTimer(gateway.heartbeat_interval_s, gateway.handle_heartbeat_timer)
+    coordinator = Connection(
+        msgspec.msgpack.Decoder(local.GatewayCommand), handle_command, lambda _: closed.set()
+    )
+    await attach_local_socket(coordinator_socket, coordinator)
+    server = await loop.create_server(
+        lambda: _accept_connection(gateway),
+        sock=socket.socket(fileno=config.listener_descriptor),
+        ssl=build_server_context(Credentials.from_directory(Path(config.bundle_directory))),
+        backlog=LISTEN_BACKLOG,
+    )
+    gc.freeze()
+    await closed.wait()
+    server.close()
+
+
+def _accept_connection(gateway: Gateway) -> Connection:
+    peer: Peer | None = None
+
+    def handle_open() -> None:
+        nonlocal peer
+        try:
+            identity = get_peer_identity(connection.transport)
+        except GpslError as error:
+            logger.warning("refused a connection: %s", error)
+            connection.abort()
+            return
+        if identity.role == "operator":
+            connection.decoder = _operator_decoder
+            connection.set_max_frame_bytes(MAX_FRAME_BYTES)
+        peer = gateway.add_peer(identity, connection)
+        connection.on_message = functools.partial(gateway.handle_peer_message, peer)
+
+    def handle_close(error: Exception | None) -> None:
+        if peer:
+            gateway.remove_peer(
+                peer, f"it sent a bad frame: {error}" if isinstance(error, FrameError) else None
+            )
+
+    connection = Connection(
+        _client_decoder, lambda _: None, handle_close, handle_open, client_messages.MAX_CONTROL_FRAME_BYTES
+    )
+    return connection

@@ -1,0 +1,68 @@
+"""Prometheus metrics, derived from the replica's status."""
+
+from collections.abc import Iterator
+
+from prometheus_client import CollectorRegistry, start_http_server
+from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.registry import Collector
+
+from gpsl.errors import ConfigurationError
+from gpsl.transport.operator_messages import ReplicaStatus
+
+
+class StatusCollector(Collector):
+    """The event loop replaces `status`, and the HTTP server's thread reads it."""
+
+    def __init__(self, status: ReplicaStatus) -> None:
+        self.status = status
+
+    def start_server(self, host: str, port: int) -> None:
+        registry = CollectorRegistry()
+        registry.register(self)
+        try:
+            start_http_server(port, host, registry)
+        except OSError as error:
+            raise ConfigurationError(f"cannot serve metrics on {host}:{port}: {error.strerror}") from error
+
+    def collect(self) -> Iterator[GaugeMetricFamily]:
+        status = self.status
+        values: list[tuple[str, str, float | None]] = [
+            ("is_leader", "1 if this replica leads", status.role == "leader"),
+            ("is_recovering", "1 if this replica may not vote yet", status.role == "recovering"),
+            ("has_problem", "1 if this replica reports a problem", bool(status.problem)),
+            ("term", "The Raft term", status.term),
+            ("applied_index", "The last applied log entry", status.applied_index),
+            ("registered_clients", "Clients in the roster", status.registered_clients),
+        ]
+        if run := status.run:
+            values += [
+                ("committed_steps", "Committed steps of the current run", run.committed_steps),
+                ("total_steps", "Planned steps of the current run", run.total_steps),
+                ("loss", "Mean loss of the last committed window", run.mean_loss),
+                ("is_paused", "1 if an operator or an error paused the run", run.phase == "paused"),
+                ("dropped_samples", "Samples dropped in the current run", run.dropped_samples),
+                ("departed_clients", "Clients that are departed now", len(run.departures)),
+            ]
+        if leader := status.leader:
+            values += [
+                ("connected_clients", "Clients with a session", leader.connected_clients),
+                ("awaited_clients", "Clients that the next commit waits for", leader.awaited_count),
+                (
+                    "waiting_seconds",
+                    "How long it has waited",
+                    max((c.waiting_s for c in leader.awaited), default=0),
+                ),
+                (
+                    "is_blocked",
+                    "1 if the drop guard or the pool size blocks training",
+                    bool(leader.blocked_reason),
+                ),
+                (
+                    "clients_with_problems",
+                    "Clients whose last reply was a failure",
+                    len(leader.client_problems),
+                ),
+            ]
+        for name, documentation, value in values:
+            if value is not None:
+                yield GaugeMetricFamily(f"gpsl_{name}", documentation, float(value))

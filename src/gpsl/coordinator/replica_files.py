@@ -1,0 +1,69 @@
+"""A replica's state directory. Everything outside `consensus/` can be rebuilt from the log.
+
+`snapshot` (format 1) is one checksummed record: a version byte and the `ClusterState` in MessagePack.
+"""
+
+import logging
+from pathlib import Path
+
+from gpsl.coordinator.state import ClusterState
+from gpsl.errors import GpslError
+from gpsl.storage.chain import ChainFile, read_link
+from gpsl.storage.files import write_file_atomically
+from gpsl.storage.ledger import read_entries
+from gpsl.storage.records import encode_record, iterate_records
+
+logger = logging.getLogger(__name__)
+
+SNAPSHOT_FORMAT_VERSION = 1
+
+
+class ReplicaFiles:
+    def __init__(self, directory: Path) -> None:
+        self.consensus_directory = directory / "consensus"
+        self.chains_directory = directory / "chains"
+        self._snapshot_path = directory / "snapshot"
+
+    def get_chain_path(self, run_id: bytes) -> Path:
+        return self.chains_directory / run_id.hex()
+
+    def save_snapshot(self, snapshot: bytes) -> None:
+        try:
+            write_file_atomically(
+                self._snapshot_path, encode_record(bytes([SNAPSHOT_FORMAT_VERSION]) + snapshot)
+            )
+        except (OSError, GpslError) as error:
+            logger.warning(
+                "cannot write %s, so the next start replays more of the log: %s", self._snapshot_path, error
+            )
+
+    def load_state(self) -> ClusterState:
+        """Return the snapshot if the log and the chain agree with it, and otherwise the empty state."""
+        try:
+            if self._snapshot_path.exists():
+                return self._read_snapshot()
+        except (OSError, GpslError) as error:
+            logger.warning(
+                "rebuilding the state from the log, because %s is unusable: %s", self._snapshot_path, error
+            )
+        for path in self.chains_directory.iterdir():
+            path.unlink()
+        return ClusterState()
+
+    def _read_snapshot(self) -> ClusterState:
+        payload = next(iterate_records(self._snapshot_path.read_bytes()), None)
+        if payload is None or payload[0] != SNAPSHOT_FORMAT_VERSION:
+            raise GpslError(f"it is corrupt or not of format {SNAPSHOT_FORMAT_VERSION}")
+        state = ClusterState.decode_snapshot(payload[1:])
+        entry = next(read_entries(self.consensus_directory, state.applied_index, state.applied_index))
+        if entry.term != state.applied_term:
+            raise GpslError(f"log entry {entry.index} has term {entry.term}, not {state.applied_term}")
+        if (run := state.run) and run.link_count:
+            chain = ChainFile(self.get_chain_path(run.run_id), is_writable=True)
+            chain.truncate_invalid_suffix(run.run_id)
+            if (
+                chain.get_link_count() < run.link_count
+                or read_link(chain, run.link_count - 1).chain_hash != run.chain_hash
+            ):
+                raise GpslError("the chain file does not reach it")
+        return state

@@ -1,0 +1,235 @@
+"""A replica's main process: runs the `Coordinator`, and starts the consensus, trainer and gateway processes.
+
+If any of them exits, the whole replica does. A restart is the only recovery path.
+"""
+
+import asyncio
+import functools
+import gc
+import signal
+import socket
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from gpsl.consensus.interface import ApplicationMessage, ConsensusOutput, Entry
+from gpsl.consensus.process import ConsensusConfig
+from gpsl.coordinator.core import TICK_INTERVAL_S, Coordinator
+from gpsl.coordinator.gateway_messages import GatewayCommand, GatewayEvents
+from gpsl.coordinator.gateway_process import LISTEN_BACKLOG, GatewayConfig
+from gpsl.coordinator.replica_files import ReplicaFiles
+from gpsl.deployment.bundle import load_bundle
+from gpsl.errors import ConfigurationError, GpslError
+from gpsl.processes import Child, count_usable_cores, start_child
+from gpsl.storage.blobs import read_blob
+from gpsl.storage.chain import ChainFile
+from gpsl.storage.files import lock_directory
+from gpsl.storage.ledger import read_entries
+from gpsl.training.messages import TrainerConfig, TrainerReply, TrainerRequest
+from gpsl.transport.connection import Connection, attach_local_socket
+
+SNAPSHOT_INTERVAL_S = 5.0
+CLIENTS_PER_GATEWAY = 128
+CORES_PER_GATEWAY = 2
+
+
+class ReplicaConfig(msgspec.Struct):
+    bundle_directory: str
+    state_directory: str
+    device: str = "cpu"
+    listen_host: str = "0.0.0.0"
+    gateway_count: int | None = None
+    """None chooses by the number of clients and cores."""
+    metrics_address: tuple[str, int] | None = None
+    ports: tuple[int, int] | None = None
+    """The client port and the peer port. None takes them from the bundle, like `peer_addresses`."""
+    peer_addresses: list[tuple[str, int]] | None = None
+
+
+async def serve_replica(config: ReplicaConfig, parent_socket: socket.socket | None = None) -> None:
+    """Serve until SIGTERM or SIGINT. Raise `GpslError` if the replica cannot continue."""
+    directory = Path(config.state_directory)
+    files = ReplicaFiles(directory)
+    with ExitStack() as stack:
+        try:
+            directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            files.chains_directory.mkdir(exist_ok=True)
+            stack.enter_context(lock_directory(directory))
+            await _ReplicaProcess(config, files, stack).serve()
+        except OSError as error:
+            raise GpslError(f"the replica in {directory} cannot continue: {error}") from error
+
+
+class _ReplicaProcess:
+    """Implements `gpsl.coordinator.environment.Environment`."""
+
+    def __init__(self, config: ReplicaConfig, files: ReplicaFiles, stack: ExitStack) -> None:
+        self._config = config
+        self._files = files
+        self._stack = stack
+        self._bundle = load_bundle(Path(config.bundle_directory), "replica")
+        self._loop = asyncio.get_running_loop()
+        self._ended: asyncio.Future[Child | None] = self._loop.create_future()
+        self._clock_offset = time.time() - time.monotonic()
+        self._is_advance_scheduled = False
+        self._chain: tuple[bytes, ChainFile] | None = None
+        self._children: list[tuple[Child, Connection]] = []
+        self._gateways: list[Connection] = []
+        automatic_count = min(
+            len(self._bundle.clients) // CLIENTS_PER_GATEWAY, count_usable_cores() // CORES_PER_GATEWAY, 16
+        )
+        self.gateway_count = config.gateway_count or max(1, automatic_count)
+
+    async def serve(self) -> None:
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            self._loop.add_signal_handler(signal_number, self._end, None)
+        state = self._files.load_state()
+        self._start_children()
+        for child, connection in self._children:
+            await attach_local_socket(child.socket, connection)
+            connection.transport.pause_reading()
+        roster = [(client.name, client.serial) for client in self._bundle.clients]
+        self._coordinator = Coordinator(int(self._bundle.identity.name), state, roster, self)
+        for _, connection in self._children:
+            connection.transport.resume_reading()
+        self._schedule_advance()
+        gc.freeze()
+        await self._run_timers()
+        if exited := self._ended.result():
+            exit_code = await asyncio.to_thread(exited.process.wait)
+            if exit_code != -signal.SIGTERM:  # A service manager may signal every process at once.
+                raise GpslError(
+                    f"the {exited.name} process exited with code {exit_code}; see the lines above"
+                )
+
+    def get_time(self) -> float:
+        return time.monotonic() + self._clock_offset
+
+    def send_to_consensus(self, message: ApplicationMessage) -> None:
+        self._consensus.send(message)
+
+    def send_to_trainer(self, request: TrainerRequest) -> None:
+        self._trainer.send(request)
+
+    def send_to_gateway(self, gateway: int, command: GatewayCommand) -> None:
+        self._gateways[gateway].send(command)
+
+    def read_blob(self, digest: bytes) -> bytes:
+        return read_blob(self._files.consensus_directory, digest)
+
+    def read_entries(self, first_index: int, last_index: int) -> Iterator[Entry]:
+        return read_entries(self._files.consensus_directory, first_index, last_index)
+
+    def open_chain(self, run_id: bytes) -> ChainFile:
+        if self._chain is None or self._chain[0] != run_id:
+            self._chain = run_id, ChainFile(self._files.get_chain_path(run_id), is_writable=True)
+        return self._chain[1]
+
+    def _start_children(self) -> None:
+        config, bundle = self._config, self._bundle
+        replica_id = int(bundle.identity.name)
+        address = bundle.replicas[replica_id]
+        client_port, peer_port = config.ports or (address.client_port, address.peer_port)
+        listeners = _open_listeners(config.listen_host, client_port, self.gateway_count)
+        consensus_config = ConsensusConfig(
+            replica_id,
+            config.peer_addresses or [(replica.host, replica.peer_port) for replica in bundle.replicas],
+            (config.listen_host, peer_port),
+            str(self._files.consensus_directory),
+            config.bundle_directory,
+            bundle.election_timeout_ms,
+        )
+        self._consensus = self._add_child(
+            start_child("consensus", "gpsl.consensus.process:serve_consensus", consensus_config),
+            ConsensusOutput,
+            lambda output: self._coordinator.handle_consensus_output(output),
+        )
+        self._trainer = self._add_child(
+            start_child(
+                "trainer", "gpsl.training.trainer_process:serve_trainer", TrainerConfig(config.device)
+            ),
+            TrainerReply,
+            lambda reply: self._coordinator.handle_trainer_reply(reply),
+        )
+        for index, listener in enumerate(listeners):
+            with listener:
+                gateway_config = GatewayConfig(
+                    listener.fileno(), config.bundle_directory, config.state_directory
+                )
+                function_name = "gpsl.coordinator.gateway_process:serve_gateway"
+                child = start_child(f"gateway-{index}", function_name, gateway_config, [listener.fileno()])
+            self._gateways.append(
+                self._add_child(child, GatewayEvents, functools.partial(self._handle_gateway_events, index))
+            )
+
+    def _add_child(self, child: Child, message_type: Any, handler: Callable[[Any], None]) -> Connection:
+        def handle_message(message: Any) -> None:
+            handler(message)
+            self._schedule_advance()
+
+        self._stack.callback(child.kill)
+        connection = Connection(
+            msgspec.msgpack.Decoder(message_type), handle_message, lambda _: self._end(child)
+        )
+        self._children.append((child, connection))
+        return connection
+
+    def _handle_gateway_events(self, gateway: int, batch: GatewayEvents) -> None:
+        self._coordinator.handle_gateway_events(gateway, batch.events)
+
+    def _schedule_advance(self) -> None:
+        if not self._is_advance_scheduled:
+            self._is_advance_scheduled = True
+            self._loop.call_soon(self._advance)
+
+    def _advance(self) -> None:
+        self._is_advance_scheduled = False
+        self._coordinator.advance()
+
+    async def _run_timers(self) -> None:
+        coordinator, collector = self._coordinator, None
+        if self._config.metrics_address:
+            from gpsl.coordinator.metrics import StatusCollector
+
+            collector = StatusCollector(coordinator.get_status())
+            collector.start_server(*self._config.metrics_address)
+        saved_index, saved_at = coordinator.state.applied_index, self.get_time()
+        saving: asyncio.Future[None] | None = None
+        while not self._ended.done():
+            await asyncio.wait([self._ended], timeout=TICK_INTERVAL_S)
+            coordinator.handle_tick()
+            self._schedule_advance()
+            if collector:
+                collector.status = coordinator.get_status()
+            is_due = (
+                coordinator.state.applied_index > saved_index
+                and self.get_time() > saved_at + SNAPSHOT_INTERVAL_S
+            )
+            if is_due and (saving is None or saving.done()):
+                saved_index, saved_at = coordinator.state.applied_index, self.get_time()
+                saving = self._loop.run_in_executor(
+                    None, self._files.save_snapshot, coordinator.state.encode_snapshot()
+                )
+
+    def _end(self, exited_child: Child | None) -> None:
+        if not self._ended.done():
+            self._ended.set_result(exited_child)
+
+
+def _open_listeners(host: str, port: int, count: int) -> list[socket.socket]:
+    """Return sockets among which the kernel balances the connections to one port."""
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    try:
+        with socket.socket(family) as probe:  # SO_REUSEPORT alone would share a port with another replica.
+            probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            probe.bind((host, port))
+        return [
+            socket.create_server((host, port), family=family, backlog=LISTEN_BACKLOG, reuse_port=True)
+            for _ in range(count)
+        ]
+    except OSError as error:
+        raise ConfigurationError(f"cannot listen on {host}:{port}: {error.strerror}") from error

@@ -1,0 +1,153 @@
+"""An operator's connection to a cluster."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncGenerator, Sequence
+from typing import Self, TypeVar
+
+import msgspec
+
+from gpsl.consensus.interface import Entry
+from gpsl.deployment.bundle import Bundle
+from gpsl.errors import GpslError
+from gpsl.transport import operator_messages as api
+from gpsl.transport.client_messages import PROTOCOL_VERSION, Hello, Refusal
+from gpsl.transport.connection import Connection
+from gpsl.transport.tls import build_client_context
+
+R = TypeVar("R", bound=api.OperatorReply)
+
+STATUS_TIMEOUT_S = 3.0
+IDLE_TIMEOUT_S = 15.0
+RETRY_DELAY_S = 0.05
+
+_decoder = msgspec.msgpack.Decoder(api.ToOperator)
+
+
+class NoLeaderError(GpslError):
+    """No leader answered in time."""
+
+
+class RequestFailedError(GpslError):
+    """A replica refused the request."""
+
+
+class Operator:
+    """Each request uses a connection of its own. Requests to the leader are repeated across failovers."""
+
+    def __init__(
+        self, bundle: Bundle, addresses: Sequence[tuple[str, int]] | None = None, timeout_s: float = 30.0
+    ) -> None:
+        self.addresses = addresses or [(replica.host, replica.client_port) for replica in bundle.replicas]
+        self._timeout_s = timeout_s
+        self._tls_context = build_client_context(bundle.credentials)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        pass
+
+    async def call_replica(
+        self, replica: int, request: api.OperatorRequest, idle_timeout_s: float = IDLE_TIMEOUT_S
+    ) -> api.OperatorReply:
+        """Return the reply of one replica. Raise `OSError` if it is unreachable or silent."""
+        loop = asyncio.get_running_loop()
+        outcomes: asyncio.Queue[api.ToOperator | Exception | None] = asyncio.Queue()
+        connection = Connection(_decoder, outcomes.put_nowait, outcomes.put_nowait)
+        async with asyncio.timeout(idle_timeout_s):
+            await loop.create_connection(lambda: connection, *self.addresses[replica], ssl=self._tls_context)
+        try:
+            connection.send(Hello(PROTOCOL_VERSION), request)
+            while True:
+                progress = connection.received_bytes, connection.get_unsent_bytes()
+                try:
+                    outcome = await asyncio.wait_for(outcomes.get(), idle_timeout_s)
+                    break
+                except TimeoutError:
+                    if progress == (connection.received_bytes, connection.get_unsent_bytes()):
+                        raise
+        finally:
+            connection.abort()
+        if isinstance(outcome, Refusal | api.Failed):
+            raise RequestFailedError(outcome.detail)
+        if outcome is None or isinstance(outcome, Exception):
+            raise ConnectionError(str(outcome or "the replica closed the connection"))
+        return outcome
+
+    async def get_statuses(self) -> list[api.ReplicaStatus | str]:
+        """Return each replica's status, or why it is unreachable."""
+        return list(
+            await asyncio.gather(*(self._get_status(replica) for replica in range(len(self.addresses))))
+        )
+
+    async def get_leader_status(self) -> api.ReplicaStatus | None:
+        """Return the status of the first replica that answers as the leader, without waiting for the rest."""
+        async with contextlib.aclosing(self._iterate_statuses(api.GetStatus(), STATUS_TIMEOUT_S)) as statuses:
+            async for status in statuses:
+                if status.role == "leader":
+                    return status
+        return None
+
+    async def wait_for_step(self, step: int) -> api.ReplicaStatus:
+        """Return the status of the first replica that has applied `step` steps or the run's end."""
+        while True:
+            async with contextlib.aclosing(
+                self._iterate_statuses(api.WaitForStep(step), STATUS_TIMEOUT_S)
+            ) as statuses:
+                async for status in statuses:
+                    return status
+            await asyncio.sleep(RETRY_DELAY_S)
+
+    async def call_leader(self, request: api.OperatorRequest, reply_type: type[R]) -> R:
+        deadline = asyncio.get_running_loop().time() + self._timeout_s
+        while asyncio.get_running_loop().time() < deadline:
+            if status := await self.get_leader_status():
+                with contextlib.suppress(OSError):
+                    if isinstance(reply := await self.call_replica(status.replica_id, request), reply_type):
+                        return reply
+            await asyncio.sleep(RETRY_DELAY_S)
+        raise NoLeaderError(
+            f"no leader answered within {self._timeout_s:g} s: {await self.describe_replicas()}"
+        )
+
+    async def describe_replicas(self) -> str:
+        return "; ".join(
+            f"replica {replica} is unreachable ({status})"
+            if isinstance(status, str)
+            else f"replica {replica} is {status.role}{status.problem and f' ({status.problem})'}"
+            for replica, status in enumerate(await self.get_statuses())
+        )
+
+    async def read_ledger(self) -> list[Entry]:
+        """Return the entries that had committed when the call began."""
+        page = await self.call_leader(api.ReadLedger(1), api.LedgerPage)
+        entries, last_index = page.entries, page.last_index
+        while len(entries) < last_index:
+            entries += (await self.call_leader(api.ReadLedger(len(entries) + 1), api.LedgerPage)).entries
+        return entries
+
+    async def _get_status(self, replica: int) -> api.ReplicaStatus | str:
+        try:
+            status = await self.call_replica(replica, api.GetStatus(), STATUS_TIMEOUT_S)
+        except OSError as error:
+            return str(error) or "no answer"
+        assert isinstance(status, api.ReplicaStatus)
+        return status
+
+    async def _iterate_statuses(
+        self, request: api.OperatorRequest, timeout_s: float
+    ) -> AsyncGenerator[api.ReplicaStatus, None]:
+        calls = [
+            asyncio.create_task(self.call_replica(replica, request, timeout_s))
+            for replica in range(len(self.addresses))
+        ]
+        try:
+            for call in asyncio.as_completed(calls):
+                with contextlib.suppress(OSError):
+                    if isinstance(status := await call, api.ReplicaStatus):
+                        yield status
+        finally:
+            for call in calls:
+                call.cancel()
+            await asyncio.gather(*calls, return_exceptions=True)

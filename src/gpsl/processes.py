@@ -1,0 +1,173 @@
+"""Starts child processes that never outlive their parent. This module is also their entry point.
+
+A child runs `function(config, parent_socket)`. The config is a `msgspec.Struct`, which travels as MessagePack
+in an unnamed file, and the socket is one end of a pair.
+"""
+
+import asyncio
+import contextlib
+import ctypes
+import importlib
+import inspect
+import logging
+import os
+import resource
+import signal
+import socket
+import ssl
+import subprocess
+import sys
+import tempfile
+import typing
+from collections.abc import Coroutine, Sequence
+from pathlib import Path
+from typing import IO, Any, NamedTuple, TypeVar
+
+import msgspec
+import uvloop
+
+from gpsl.errors import GpslError
+from gpsl.logs import configure_logging
+
+T = TypeVar("T")
+
+_PR_SET_PDEATHSIG = 1
+_PR_SET_CHILD_SUBREAPER = 36
+_CHILD_ENVIRONMENT = {
+    # Thread counts are run settings. Without this, each process starts one idle thread for each core.
+    "OPENBLAS_NUM_THREADS": "1",
+    # Reuse the memory of large frames instead of mapping and faulting in new pages for each.
+    "MALLOC_MMAP_THRESHOLD_": str(32 * 2**20),
+    "MALLOC_TRIM_THRESHOLD_": str(128 * 2**20),
+}
+
+
+class Child(NamedTuple):
+    name: str
+    process: subprocess.Popen[bytes]
+    socket: socket.socket
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+
+def start_child(
+    name: str,
+    function_name: str,
+    config: msgspec.Struct,
+    shared_descriptors: Sequence[int] = (),
+    log_file: IO[bytes] | None = None,
+) -> Child:
+    """Run `function_name`, which is `module:function`. With `log_file`, the child gets its own session."""
+    parent_socket, child_socket = socket.socketpair()
+    with child_socket, tempfile.TemporaryFile() as config_file:
+        config_file.write(msgspec.msgpack.encode(config))
+        config_file.seek(0)
+        process = subprocess.Popen(
+            [
+                sys.executable,
+                "-P",
+                "-m",
+                __name__,
+                name,
+                function_name,
+                str(child_socket.fileno()),
+                str(os.getpid()),
+            ],
+            stdin=config_file,
+            stdout=log_file,
+            stderr=log_file,
+            pass_fds=[child_socket.fileno(), *shared_descriptors],
+            env=_CHILD_ENVIRONMENT | dict(os.environ),
+            start_new_session=log_file is not None,
+        )
+    return Child(name, process, parent_socket)
+
+
+def adopt_orphans() -> None:
+    """Become the parent of descendants whose own parent dies, so that `reap_process_group` covers them."""
+    _set_process_option(_PR_SET_CHILD_SUBREAPER, 1)
+
+
+def signal_process_group(child: Child, signal_number: int) -> None:
+    """Signal a child that has its own session, and its descendants."""
+    with contextlib.suppress(ProcessLookupError):
+        os.killpg(child.process.pid, signal_number)
+
+
+def reap_process_group(child: Child) -> None:
+    """Wait until a killed child and its descendants are gone, with their locks and ports."""
+    child.process.wait()
+    with contextlib.suppress(ChildProcessError):
+        while True:
+            os.waitpid(-child.process.pid, 0)
+
+
+def count_usable_cores() -> int:
+    """Return the number of cores that this process may use, by affinity and by container quota."""
+    core_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+    with contextlib.suppress(OSError, ValueError):
+        quota, period = Path("/sys/fs/cgroup/cpu.max").read_text().split()
+        return max(1, min(core_count, int(quota) // int(period)))
+    return core_count
+
+
+def raise_descriptor_limit() -> None:
+    with contextlib.suppress(ValueError, OSError):
+        _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+
+
+def run_event_loop(main: Coroutine[Any, Any, T]) -> T:
+    """Run `main` on uvloop. An exception in any callback is a bug, so it ends `main` and is raised."""
+    errors: list[BaseException] = []
+
+    async def supervise() -> T:
+        task = asyncio.ensure_future(main)
+
+        def handle_exception(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+            error = context.get("exception")
+            if error is None or isinstance(error, ConnectionError | TimeoutError | ssl.SSLError):
+                logging.getLogger(__name__).warning("%s: %r", context["message"], error)
+            else:
+                errors.append(error)
+                task.cancel()
+
+        asyncio.get_running_loop().set_exception_handler(handle_exception)
+        return await task
+
+    try:
+        return uvloop.run(supervise())
+    except asyncio.CancelledError:
+        if errors:
+            raise errors[0] from None
+        raise
+
+
+def _set_process_option(option: int, value: int) -> None:
+    if sys.platform == "linux":
+        ctypes.CDLL(None).prctl(option, value, 0, 0, 0)
+
+
+def _run_child(name: str, function_name: str, descriptor: str, parent_id: str) -> None:
+    _set_process_option(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    if os.getppid() != int(parent_id):
+        return
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent handles Ctrl-C.
+    raise_descriptor_limit()
+    configure_logging(name)
+    module_name, _, attribute = function_name.partition(":")
+    function = getattr(importlib.import_module(module_name), attribute)
+    config = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=typing.get_type_hints(function)["config"])
+    try:
+        result = function(config, socket.socket(fileno=int(descriptor)))
+        if inspect.iscoroutine(result):
+            run_event_loop(result)
+    except GpslError as error:
+        logging.getLogger("gpsl").error("%s", error)
+        sys.exit(1)
+
+
+if __name__ == "__main__":
+    _run_child(*sys.argv[1:])

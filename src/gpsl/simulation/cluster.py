@@ -1,0 +1,273 @@
+"""The processes of a simulation on loopback: replicas, client hosts, and proxies for partitions."""
+
+import asyncio
+import contextlib
+import heapq
+import logging
+import signal
+import socket
+import time
+from collections import deque
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from gpsl.coordinator.replica_process import CLIENTS_PER_GATEWAY, ReplicaConfig
+from gpsl.deployment.bundle import ReplicaAddress, load_bundle
+from gpsl.deployment.operator import Operator
+from gpsl.deployment.provision import provision_cluster
+from gpsl.errors import GpslError, TaskError
+from gpsl.processes import (
+    Child,
+    adopt_orphans,
+    count_usable_cores,
+    reap_process_group,
+    signal_process_group,
+    start_child,
+)
+from gpsl.simulation import host_messages as messages
+from gpsl.simulation.directory import SimulationDirectory
+from gpsl.simulation.population import Population
+from gpsl.simulation.proxy import FreezableProxy
+from gpsl.simulation.workload import Workload
+from gpsl.transport.connection import Connection, attach_local_socket
+
+logger = logging.getLogger(__name__)
+
+LOOPBACK = "127.0.0.1"
+MAX_UNPLANNED_RESTARTS = 3
+MAX_HOSTS = 20
+LEADER_TIMEOUT_S = 120.0
+
+
+@dataclass(frozen=True)
+class LaunchOptions:
+    data_directories: list[Path] | None = None
+    device: str = "cpu"
+    host_count: int | None = None
+    gateway_count: int | None = None
+
+
+class _HostHandle:
+    def __init__(self, child: Child, failure: asyncio.Future[GpslError], log_path: Path) -> None:
+        self.child = child
+        self.connection = Connection(
+            msgspec.msgpack.Decoder(messages.HostEvent), self._handle_event, self._handle_close
+        )
+        self.ready = asyncio.get_running_loop().create_future()
+        self._acknowledgements = deque([self.ready])
+        self._failure = failure
+        self._log_path = log_path
+
+    def send_command(self, command: messages.HostCommand) -> asyncio.Future[None]:
+        self._acknowledgements.append(asyncio.get_running_loop().create_future())
+        self.connection.send(command)
+        return self._acknowledgements[-1]
+
+    def _handle_event(self, event: messages.HostEvent) -> None:
+        if isinstance(event, messages.TaskFailed):
+            _set_first_result(self._failure, TaskError(event.detail))
+        else:
+            _set_first_result(self._acknowledgements.popleft(), None)
+
+    def _handle_close(self, _: Exception | None) -> None:
+        _set_first_result(self._failure, _describe_exit(self.child, self._log_path))
+
+
+class LocalCluster:
+    def __init__(
+        self,
+        workload: Workload,
+        population: Population,
+        directory: SimulationDirectory,
+        options: LaunchOptions,
+    ) -> None:
+        self.directory = directory
+        self.replica_count = workload.cluster.replicas
+        self.failure: asyncio.Future[GpslError] = asyncio.get_running_loop().create_future()
+        """Set when a Task raises in a client, or a process keeps exiting."""
+        self.trace_started_at = 0.0
+        self.operator: Operator
+        self._workload = workload
+        self._options = options
+        self._stack = contextlib.ExitStack()
+        self._ports = [(self._reserve_port(), self._reserve_port()) for _ in range(self.replica_count)]
+        self._replicas: dict[int, Child] = {}
+        self._hosts: list[_HostHandle] = []
+        self._proxies: dict[tuple[int, int], tuple[FreezableProxy, tuple[str, int]]] = {}
+        self._unplanned_restarts = 0
+        core_count, client_count = count_usable_cores(), len(population.sample_counts)
+        self.gateway_count = options.gateway_count or max(
+            1, min(client_count // CLIENTS_PER_GATEWAY, core_count // 5)
+        )
+        automatic_count = min(
+            core_count - self.gateway_count - core_count // 6, MAX_HOSTS, -(-client_count // 4)
+        )
+        self.host_count = min(options.host_count or max(1, automatic_count), client_count)
+        self._host_by_client = _assign_hosts(population, self.host_count)
+
+    def close(self) -> None:
+        children = [*self._replicas.values(), *(host.child for host in self._hosts)]
+        for child in children:
+            signal_process_group(child, signal.SIGKILL)
+        for child in children:
+            reap_process_group(child)
+        self._replicas.clear()
+        self._hosts.clear()
+        self._stack.close()
+
+    def report_failure(self, error: GpslError) -> None:
+        _set_first_result(self.failure, error)
+
+    async def start(self, absent_clients: set[int], is_resumed: bool) -> None:
+        """Start every process. `absent_clients` get a certificate, but are not in the first roster."""
+        adopt_orphans()
+        self.directory.logs.mkdir(exist_ok=True)
+        addresses = [(LOOPBACK, client_port) for client_port, _ in self._ports]
+        for index in range(self.host_count):
+            await self._start_host(index, addresses)
+        if not self.directory.bundles.exists():
+            self._provision_bundles(absent_clients)
+        self.operator = Operator(
+            load_bundle(self.directory.bundles / "operator", "operator"), addresses, LEADER_TIMEOUT_S
+        )
+        if any(fault.targets_replicas and fault.action == "partition" for fault in self._workload.faults):
+            await self._start_proxies()
+        if is_resumed:  # The run's departure timeouts start with its leader.
+            await asyncio.gather(*(host.ready for host in self._hosts))
+        for replica in range(self.replica_count):
+            self.start_replica(replica)
+        await asyncio.gather(*(host.ready for host in self._hosts))
+        self.trace_started_at = time.time()
+        await self._broadcast(messages.StartTrace(time.monotonic()))
+
+    def start_replica(self, replica: int) -> None:
+        peer_addresses = [
+            self._proxies[replica, peer][1] if (replica, peer) in self._proxies else (LOOPBACK, ports[1])
+            for peer, ports in enumerate(self._ports)
+        ]
+        config = ReplicaConfig(
+            str(self.directory.bundles / "replicas" / str(replica)),
+            str(self.directory.get_replica_state(replica)),
+            self._options.device,
+            LOOPBACK,
+            self.gateway_count,
+            ports=self._ports[replica],
+            peer_addresses=peer_addresses,
+        )
+        self._replicas[replica] = self._start_child(
+            f"replica-{replica}", "gpsl.coordinator.replica_process:serve_replica", config
+        )
+
+    def signal_replica(self, replica: int, signal_number: int) -> None:
+        """Signal every process of the replica, if it runs."""
+        if child := self._replicas.get(replica):
+            signal_process_group(child, signal_number)
+
+    def kill_replica(self, replica: int) -> None:
+        self.signal_replica(replica, signal.SIGKILL)
+        if child := self._replicas.pop(replica, None):
+            reap_process_group(child)
+            child.socket.close()
+
+    def restart_exited_replicas(self) -> None:
+        """Do what a service manager would, but give up on a replica that keeps failing."""
+        for replica, child in list(self._replicas.items()):
+            if child.process.poll() is not None:
+                error = _describe_exit(child, self._get_log_path(child.name))
+                self._unplanned_restarts += 1
+                if self._unplanned_restarts > MAX_UNPLANNED_RESTARTS:
+                    raise error
+                logger.warning("%s; restarting it", error)
+                self.kill_replica(replica)
+                self.start_replica(replica)
+
+    async def set_partitioned_replicas(self, replicas: set[int]) -> None:
+        for pair, (proxy, _) in self._proxies.items():
+            proxy.set_frozen(not replicas.isdisjoint(pair))
+        await self._broadcast(messages.SetPartitionedReplicas(replicas))
+
+    def act_on_clients(
+        self, action: messages.ClientAction, clients: Iterable[int]
+    ) -> asyncio.Future[list[None]]:
+        """Send the command at once. The result completes when every host has carried it out."""
+        groups: dict[int, list[int]] = {}
+        for client in clients:
+            groups.setdefault(self._host_by_client[client], []).append(client)
+        return asyncio.gather(
+            *(
+                self._hosts[host].send_command(messages.ActOnClients(action, group))
+                for host, group in groups.items()
+            )
+        )
+
+    async def _broadcast(self, command: messages.HostCommand) -> None:
+        await asyncio.gather(*(host.send_command(command) for host in self._hosts))
+
+    def _provision_bundles(self, absent_clients: set[int]) -> None:
+        provision_cluster(
+            self.directory.bundles,
+            [ReplicaAddress(LOOPBACK, *ports) for ports in self._ports],
+            [str(client) for client in range(len(self._host_by_client)) if client not in absent_clients],
+            self._workload.training.task,
+            self._workload.cluster.election_timeout_ms,
+            [str(client) for client in sorted(absent_clients)],
+        )
+
+    async def _start_host(self, index: int, addresses: list[tuple[str, int]]) -> None:
+        data_directories = self._options.data_directories
+        config = messages.HostConfig(
+            self._workload,
+            str(self.directory.root),
+            addresses,
+            [str(path) for path in data_directories] if data_directories else None,
+            self._options.device,
+        )
+        child = self._start_child(f"host-{index}", "gpsl.simulation.host:serve_host", config)
+        self._hosts.append(_HostHandle(child, self.failure, self._get_log_path(child.name)))
+        await attach_local_socket(child.socket, self._hosts[-1].connection)
+
+    async def _start_proxies(self) -> None:
+        for source in range(self.replica_count):
+            for target in set(range(self.replica_count)) - {source}:
+                proxy = FreezableProxy((LOOPBACK, self._ports[target][1]))
+                self._proxies[source, target] = proxy, await proxy.start(LOOPBACK)
+                self._stack.callback(proxy.close)
+
+    def _start_child(self, name: str, function_name: str, config: msgspec.Struct) -> Child:
+        with self._get_log_path(name).open("ab") as log_file:
+            return start_child(name, function_name, config, log_file=log_file)
+
+    def _get_log_path(self, name: str) -> Path:
+        return self.directory.logs / f"{name}.log"
+
+    def _reserve_port(self) -> int:
+        """Bind without listening: a replica can then listen on the port, and nothing else is assigned it."""
+        reservation = self._stack.enter_context(socket.socket())
+        reservation.bind((LOOPBACK, 0))
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        return int(reservation.getsockname()[1])
+
+
+def _assign_hosts(population: Population, host_count: int) -> dict[int, int]:
+    """Balance the hosts by requests and samples, which cost about the same for a client of mean size."""
+    counts = population.sample_counts
+    loads = [(0.0, host) for host in range(host_count)]
+    host_by_client = {}
+    for client in counts.argsort()[::-1].tolist():
+        load, host_by_client[client] = heapq.heappop(loads)
+        heapq.heappush(loads, (load + 1 + counts[client] / counts.mean(), host_by_client[client]))
+    return host_by_client
+
+
+def _describe_exit(child: Child, log_path: Path) -> GpslError:
+    lines = log_path.read_text(errors="replace").splitlines()
+    return GpslError(f"{child.name} exited unexpectedly; {log_path} ends with: {' '.join(lines[-2:])[-600:]}")
+
+
+def _set_first_result(future: asyncio.Future[Any], result: object) -> None:
+    if not future.done():
+        future.set_result(result)

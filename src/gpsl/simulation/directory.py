@@ -1,0 +1,112 @@
+"""The output directory of a simulation."""
+
+import shutil
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from gpsl.errors import ConfigurationError
+from gpsl.simulation.workload import Workload
+from gpsl.storage.files import write_file_atomically
+
+MANIFEST_FORMAT_VERSION = 1
+
+
+class Manifest(msgspec.Struct):
+    """`simulation.json`: what a second invocation must match to resume."""
+
+    format_version: int
+    workload: Workload
+    data_directory: str | None
+    is_replaceable: bool = False
+    """Whether the run failed before its first step, so that a corrected one may take its directory."""
+
+
+@dataclass(frozen=True)
+class SimulationDirectory:
+    root: Path
+
+    @property
+    def bundles(self) -> Path:
+        return self.root / "bundles"
+
+    @property
+    def logs(self) -> Path:
+        return self.root / "logs"
+
+    @property
+    def records(self) -> Path:
+        """The clients' audit records. They are outside the state directories, so a wiped disk keeps them."""
+        return self.root / "records"
+
+    @property
+    def ledger(self) -> Path:
+        return self.root / "ledger"
+
+    @property
+    def model(self) -> Path:
+        return self.root / "model.safetensors"
+
+    @property
+    def summary(self) -> Path:
+        return self.root / "summary.json"
+
+    def get_replica_state(self, replica: int) -> Path:
+        return self.root / "replicas" / str(replica)
+
+    def get_client_state(self, client: int) -> Path:
+        return self.root / "clients" / str(client)
+
+    def get_old_copy(self, fault_index: int, path: Path) -> Path:
+        return self.root / "old-disks" / str(fault_index) / path.relative_to(self.root)
+
+    def claim(self, workload: Workload, data_directory: Path | None) -> bool:
+        """Make this the directory of `workload`. Return whether it holds an earlier invocation's run."""
+        manifest = Manifest(
+            MANIFEST_FORMAT_VERSION, workload, str(data_directory) if data_directory else None
+        )
+        existing = self._read_manifest()
+        if existing and not existing.is_replaceable:
+            if msgspec.json.encode(existing, order="sorted") != msgspec.json.encode(manifest, order="sorted"):
+                raise ConfigurationError(
+                    f"{self.root} holds a different run, which is never overwritten; choose another --output-dir"
+                )
+            return True
+        owned_paths = [self.bundles, self.logs, self.records, self.root / "replicas", self.root / "clients"]
+        if existing:
+            for path in owned_paths:
+                shutil.rmtree(path, ignore_errors=True)
+        elif taken := [
+            path for path in (*owned_paths, self.ledger, self.model, self.summary) if path.exists()
+        ]:
+            raise ConfigurationError(
+                f"{taken[0]} exists and is not part of a simulation; choose another --output-dir"
+            )
+        self._write_manifest(manifest)
+        return False
+
+    def mark_replaceable(self) -> None:
+        if manifest := self._read_manifest():
+            self._write_manifest(msgspec.structs.replace(manifest, is_replaceable=True))
+
+    def _write_manifest(self, manifest: Manifest) -> None:
+        write_file_atomically(
+            self.root / "simulation.json", msgspec.json.format(msgspec.json.encode(manifest))
+        )
+
+    def _read_manifest(self) -> Manifest | None:
+        path = self.root / "simulation.json"
+        try:
+            manifest = msgspec.json.decode(path.read_bytes(), type=Manifest)
+        except FileNotFoundError:
+            return None
+        except msgspec.DecodeError as error:
+            raise ConfigurationError(
+                f"{path} is not a manifest of format {MANIFEST_FORMAT_VERSION}: {error}"
+            ) from error
+        if manifest.format_version != MANIFEST_FORMAT_VERSION:
+            raise ConfigurationError(
+                f"{path} has format {manifest.format_version}; upgrade gpsl to resume it"
+            )
+        return manifest

@@ -1,0 +1,100 @@
+"""A client host: runs many real clients in one process, each with its own certificate, links and directory."""
+
+import asyncio
+import gc
+import socket
+from pathlib import Path
+
+import msgspec
+
+from gpsl.client.runner import ClientConfig, ClientRunner, ComputeResources
+from gpsl.errors import TaskError
+from gpsl.simulation import host_messages as messages
+from gpsl.simulation.directory import SimulationDirectory
+from gpsl.simulation.links import SimulatedLink
+from gpsl.simulation.population import build_population
+from gpsl.simulation.stalls import build_link_profiles
+from gpsl.training.loading import select_device
+from gpsl.training.task import ClientContext
+from gpsl.transport.connection import Connection, attach_local_socket
+from gpsl.transport.tls import Credentials
+
+
+async def serve_host(config: messages.HostConfig, launcher_socket: socket.socket) -> None:
+    """Serve until the launcher closes the socket."""
+    host = _Host(config)
+    await attach_local_socket(launcher_socket, host.launcher)
+    gc.freeze()
+    host.launcher.send(messages.Acknowledgement())
+    await host.closed.wait()
+
+
+class _Host:
+    def __init__(self, config: messages.HostConfig) -> None:
+        self.closed = asyncio.Event()
+        self.launcher = Connection(
+            msgspec.msgpack.Decoder(messages.HostCommand), self._handle_command, lambda _: self.closed.set()
+        )
+        self._config = config
+        self._directory = SimulationDirectory(Path(config.output_directory))
+        self._population = build_population(config.workload.population, config.workload.training.seed)
+        self._profiles = build_link_profiles(config.workload, self._population)
+        self._resources = ComputeResources(select_device(config.device))
+        self._trace_origin = 0.0
+        self._partitioned_replicas: set[int] = set()
+        self._links: dict[int, SimulatedLink] = {}
+        self._runners: dict[int, ClientRunner] = {}
+        self._departures: set[asyncio.Task[None]] = set()
+
+    def _handle_command(self, command: messages.HostCommand) -> None:
+        match command:
+            case messages.StartTrace():
+                self._trace_origin = command.origin
+            case messages.SetPartitionedReplicas():
+                self._partitioned_replicas.clear()
+                self._partitioned_replicas.update(command.replicas)
+            case messages.ActOnClients():
+                for client in command.clients:
+                    self._act_on_client(command.action, client)
+        self.launcher.send(messages.Acknowledgement())
+
+    def _act_on_client(self, action: messages.ClientAction, client: int) -> None:
+        if client not in self._links:
+            self._links[client] = SimulatedLink(
+                self._profiles[client], self._trace_origin, self._partitioned_replicas
+            )
+        if action in ("freeze", "unfreeze"):
+            self._links[client].freeze_count += 1 if action == "freeze" else -1
+        elif action == "depart":
+            if runner := self._runners.get(client):
+                self._departures.add(task := asyncio.create_task(_depart_client(runner)))
+                task.add_done_callback(self._departures.discard)
+        else:
+            if runner := self._runners.pop(client, None):
+                runner.stop()
+            if action == "start":
+                self._runners[client] = self._start_client(client)
+
+    def _start_client(self, client: int) -> ClientRunner:
+        config, name = self._config, str(client)
+        data_directory = Path(config.data_directories[client]) if config.data_directories else None
+        client_config = ClientConfig(
+            ClientContext(name, 0, data_directory, int(self._population.sample_counts[client])),
+            Credentials.from_directory(self._directory.bundles / "clients" / name),
+            config.replica_addresses,
+            config.workload.training.task,
+            self._directory.get_client_state(client),
+            self._directory.records / name,
+        )
+
+        def report_failure(error: Exception) -> None:
+            if isinstance(error, TaskError):
+                self.launcher.send(messages.TaskFailed(f"client {name}: {error}"))
+
+        return ClientRunner(client_config, self._resources, self._links[client], report_failure)
+
+
+async def _depart_client(runner: ClientRunner) -> None:
+    runner.protocol.announce_departure()
+    await runner.has_left.wait()
+    runner.stop()

@@ -1,0 +1,45 @@
+"""The messages between the launcher and its client hosts."""
+
+from typing import Literal
+
+import msgspec
+
+from gpsl.simulation.workload import Workload
+from gpsl.transport.framing import Message
+
+ClientAction = Literal["start", "kill", "freeze", "unfreeze", "depart"]
+
+
+class HostConfig(msgspec.Struct):
+    workload: Workload
+    output_directory: str
+    replica_addresses: list[tuple[str, int]]
+    data_directories: list[str] | None
+    device: str
+
+
+class StartTrace(Message):
+    """The first command. Time 0 of the stall traces is `origin` on this machine's monotonic clock."""
+
+    origin: float
+
+
+class ActOnClients(Message):
+    action: ClientAction
+    clients: list[int]
+
+
+class SetPartitionedReplicas(Message):
+    replicas: set[int]
+
+
+class Acknowledgement(Message):
+    """Sent once the host is ready, and after each command."""
+
+
+class TaskFailed(Message):
+    detail: str
+
+
+HostCommand = StartTrace | ActOnClients | SetPartitionedReplicas
+HostEvent = Acknowledgement | TaskFailed

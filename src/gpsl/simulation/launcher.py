@@ -1,0 +1,228 @@
+"""`gpsl simulate`: runs a workload on a local cluster, then exports, audits and summarizes it."""
+
+import asyncio
+import contextlib
+import json
+import logging
+import os
+import signal
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import torch
+
+from gpsl.audit.ledger_file import write_ledger
+from gpsl.audit.run import audit_run, format_audit
+from gpsl.consensus.interface import Entry
+from gpsl.errors import ConfigurationError, GpslError
+from gpsl.processes import count_usable_cores, run_event_loop
+from gpsl.settings import RunSettings
+from gpsl.simulation.baseline import train_centralized
+from gpsl.simulation.cluster import LaunchOptions, LocalCluster
+from gpsl.simulation.directory import SimulationDirectory
+from gpsl.simulation.faults import FaultInjector
+from gpsl.simulation.population import build_population
+from gpsl.simulation.progress import ProgressDisplay
+from gpsl.simulation.summary import summarize_ledger
+from gpsl.simulation.synthetic import SyntheticTask, build_task_config, evaluate_accuracy
+from gpsl.simulation.workload import Workload
+from gpsl.storage.files import lock_directory, write_file_atomically
+from gpsl.training.export import export_weights, read_state_dicts
+from gpsl.training.loading import (
+    build_client_model,
+    build_server_model,
+    import_task_class,
+    load_task,
+    select_device,
+)
+from gpsl.transport import operator_messages as api
+
+logger = logging.getLogger(__name__)
+
+POLL_INTERVAL_S = 0.2
+DEADLOCK_GRACE_S = 10.0
+"""How long a run may stay blocked when no fault is due to end. A simulation has no operator to unblock it."""
+
+
+@dataclass
+class _Outcome:
+    run: api.RunStatus
+    entries: list[Entry]
+    state: memoryview
+    details: dict[str, Any]
+
+
+def run_simulation(
+    workload: Workload,
+    output_directory: Path,
+    options: LaunchOptions,
+    launched_at: float,
+    is_compared: bool = False,
+) -> dict[str, Any]:
+    """Run or resume `workload` and return its summary. `is_compared` adds centralized training's accuracy."""
+    torch.set_num_threads(1)
+    device, training = select_device(options.device), workload.training
+    settings = RunSettings(training, workload.cluster, workload.task)
+    if issubclass(import_task_class(training.task), SyntheticTask):
+        settings = msgspec.structs.replace(settings, task=build_task_config(workload) | workload.task)
+    task = load_task(settings)
+    models = (
+        build_client_model(task, training.seed, device).cpu(),
+        build_server_model(task, training.seed, device).cpu(),
+    )
+    directory = SimulationDirectory(output_directory.resolve())
+    with contextlib.ExitStack() as stack:
+        try:
+            directory.root.mkdir(parents=True, exist_ok=True)
+            stack.enter_context(lock_directory(directory.root))
+        except OSError as error:
+            raise ConfigurationError(
+                f"cannot use --output-dir {output_directory}: {error.strerror}"
+            ) from error
+        is_resumed = directory.claim(
+            workload, options.data_directories[0].parent if options.data_directories else None
+        )
+        display = stack.enter_context(ProgressDisplay())
+        if is_resumed and directory.summary.exists() and directory.model.exists():
+            logger.info("the run in %s has already finished", output_directory)
+            return dict(json.loads(directory.summary.read_text()))
+        outcome = run_event_loop(_Launcher(workload, settings, directory, options, display, is_resumed).run())
+        export_weights(outcome.state, outcome.run.committed_steps, directory.model)
+        write_ledger(directory.ledger, outcome.entries)
+        summary = summarize_ledger(outcome.entries, outcome.run, launched_at) | outcome.details
+        summary["stall_trace_offset_seconds"] = (
+            launched_at + summary["startup_seconds"] - summary.pop("trace_started_at")
+        )
+        if isinstance(task, SyntheticTask):
+            for model, state_dict in zip(models, read_state_dicts(outcome.state), strict=True):
+                model.load_state_dict(state_dict)
+            summary |= evaluate_accuracy(task, *models)
+            if is_compared:
+                logger.info("training the same model centrally for comparison")
+                baseline = train_centralized(
+                    task, training.batch_size, outcome.run.committed_steps, training.seed
+                )
+                summary |= {
+                    f"centralized_{key}": value for key, value in evaluate_accuracy(task, *baseline).items()
+                }
+        audit_started_at = time.monotonic()
+        audit = audit_run(directory.ledger, directory.records)
+        logger.info("%s", format_audit(audit))
+        summary |= {"audit_passed": audit.passed, "audit_seconds": time.monotonic() - audit_started_at}
+        write_file_atomically(directory.summary, json.dumps(summary, indent=2).encode() + b"\n")
+        return summary
+
+
+@dataclass
+class _Launcher:
+    workload: Workload
+    settings: RunSettings
+    directory: SimulationDirectory
+    options: LaunchOptions
+    display: ProgressDisplay
+    is_resumed: bool
+    last_status: api.ReplicaStatus | None = None
+
+    async def run(self) -> _Outcome:
+        population = build_population(self.workload.population, self.workload.training.seed)
+        cluster = LocalCluster(self.workload, population, self.directory, self.options)
+        injector = FaultInjector(self.workload, population, cluster)
+        interruption = GpslError(f"interrupted; the same command resumes the run in {self.directory.root}")
+        for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+            asyncio.get_running_loop().add_signal_handler(signal_number, cluster.report_failure, interruption)
+        tasks: list[asyncio.Future[Any]] = [
+            asyncio.create_task(self._drive_run(cluster, injector)),
+            asyncio.create_task(_supervise_replicas(cluster)),
+            cluster.failure,
+        ]
+        try:
+            done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            outcome: _Outcome | GpslError = next(task for task in tasks if task in done).result()
+            if isinstance(outcome, GpslError):
+                raise outcome
+            return outcome
+        except GpslError as error:
+            run = self.last_status and self.last_status.run
+            if not self.is_resumed and error is not interruption and not (run and run.committed_steps):
+                self.directory.mark_replaceable()
+            raise
+        finally:
+            tasks += injector.recoveries
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+            cluster.close()
+
+    async def _drive_run(self, cluster: LocalCluster, injector: FaultInjector) -> _Outcome:
+        await cluster.start(injector.absent_clients, self.is_resumed)
+        operator = cluster.operator
+        logger.info(
+            "%d clients in %d processes, %d replicas; logs in %s",
+            self.workload.population.client_count,
+            cluster.host_count,
+            cluster.replica_count,
+            self.directory.logs,
+        )
+        run = (await operator.call_leader(api.GetStatus(), api.ReplicaStatus)).run
+        await injector.start_clients(run.committed_steps if run else 0)
+        if run:
+            logger.info("resuming after step %d", run.committed_steps)
+            await injector.resume_run()
+        else:
+            await operator.call_leader(
+                api.StartRun(os.urandom(16), self.settings, None, injector.get_pause_step()), api.Done
+            )
+        firing = asyncio.create_task(injector.fire_faults())
+        try:
+            run = await self._wait_until_finished(cluster, injector, firing)
+        finally:
+            firing.cancel()
+            await asyncio.gather(firing, return_exceptions=True)
+        if run.committed_steps == 0:
+            raise GpslError("the run ended without a step")
+        checkpoint = (await operator.call_leader(api.ListRuns(), api.RunList)).runs[-1].checkpoints[-1]
+        state = (await operator.call_leader(api.ReadBlob(checkpoint.state_digest), api.Blob)).content
+        details = {
+            "faults_fired": injector.fired_count,
+            "cores": count_usable_cores(),
+            "client_hosts": cluster.host_count,
+            "gateways": cluster.gateway_count,
+            "trace_started_at": cluster.trace_started_at,
+        }
+        return _Outcome(run, await operator.read_ledger(), state, details)
+
+    async def _wait_until_finished(
+        self, cluster: LocalCluster, injector: FaultInjector, firing: asyncio.Task[None]
+    ) -> api.RunStatus:
+        longest_stall_s = max((stall.max_ms / 1000 for stall in self.workload.stalls), default=0)
+        unblocked_at = time.monotonic()
+        while True:
+            is_done_firing = firing.done() and firing.result() is None
+            status = await cluster.operator.get_leader_status()
+            self.last_status = status or self.last_status
+            self.display.show_status(status)
+            run, leader = (status.run, status.leader) if status else (None, None)
+            if run and run.error:
+                raise GpslError(run.error)
+            if run and leader and run.phase == "finished" and is_done_firing and not leader.is_evaluating:
+                return run
+            is_blocked = (
+                bool(leader and leader.blocked_reason) if status else injector.has_permanent_replica_fault
+            )
+            if not is_blocked or injector.recoveries:
+                unblocked_at = time.monotonic()
+            elif time.monotonic() > unblocked_at + DEADLOCK_GRACE_S + (
+                longest_stall_s if leader else DEADLOCK_GRACE_S
+            ):
+                cause = leader.blocked_reason if leader else await cluster.operator.describe_replicas()
+                raise GpslError(f"the run cannot continue without an operator: {cause}")
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+
+async def _supervise_replicas(cluster: LocalCluster) -> None:
+    while True:
+        cluster.restart_exited_replicas()
+        await asyncio.sleep(POLL_INTERVAL_S)

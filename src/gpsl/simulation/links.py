@@ -1,0 +1,132 @@
+"""Delays, stalls and partitions in a simulated client's transport. The coordinator cannot see them coming."""
+
+import asyncio
+import ssl
+import time
+from collections import deque
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+
+from gpsl.client.runner import Dialer
+from gpsl.simulation.stalls import LinkProfile
+from gpsl.transport.connection import Connection
+from gpsl.transport.framing import encode_frames
+
+SEGMENT_BYTES = 256 * 2**10
+TIMER_RESOLUTION_S = 0.001
+FROZEN_POLL_INTERVAL_S = 0.02
+
+
+class SimulatedLink(Dialer):
+    """One client's link. Its connections share its bandwidth in each direction."""
+
+    def __init__(self, profile: LinkProfile, trace_origin: float, partitioned_replicas: set[int]) -> None:
+        self.freeze_count = 0
+        """The number of active pause and partition faults on this client."""
+        self._profile = profile
+        self._trace_origin = trace_origin
+        self._partitioned_replicas = partitioned_replicas
+        self._uplink_free_at = self._downlink_free_at = 0.0
+
+    def is_frozen(self, replica: int) -> bool:
+        return self.freeze_count > 0 or replica in self._partitioned_replicas
+
+    def get_arrival_time(self, now: float, byte_count: int) -> float:
+        """Return when the client reads bytes that a replica sent at `now`."""
+        self._downlink_free_at = max(now, self._downlink_free_at) + self._get_transfer_s(byte_count)
+        return self._get_resume_time(self._downlink_free_at + self._profile.one_way_delay_s)
+
+    def get_delivery_time(self, now: float, byte_count: int) -> float:
+        """Return when a replica receives bytes that the client wrote at `now`."""
+        self._uplink_free_at = self._get_resume_time(max(now, self._uplink_free_at)) + self._get_transfer_s(
+            byte_count
+        )
+        return self._uplink_free_at + self._profile.one_way_delay_s
+
+    def create_connection(
+        self, replica: int, on_message: Callable[[Any], None], on_close: Callable[[Exception | None], None]
+    ) -> Connection:
+        return _DelayedConnection(self, replica, super().create_connection(replica, on_message, on_close))
+
+    async def open_connection(
+        self, replica: int, address: tuple[str, int], context: ssl.SSLContext, connection: Connection
+    ) -> None:
+        now = time.monotonic()
+        await asyncio.sleep(
+            self._get_resume_time(now + 4 * self._profile.one_way_delay_s) - now
+        )  # TCP and TLS.
+        while self.is_frozen(replica):
+            await asyncio.sleep(FROZEN_POLL_INTERVAL_S)
+        await super().open_connection(replica, address, context, connection)
+
+    def _get_transfer_s(self, byte_count: int) -> float:
+        return byte_count / self._profile.bytes_per_s if self._profile.bytes_per_s else 0.0
+
+    def _get_resume_time(self, now: float) -> float:
+        trace_time = now - self._trace_origin
+        return now + (self._profile.get_resume_time(trace_time) - trace_time)
+
+
+class _DelayQueue:
+    """Calls functions in order, each no earlier than its due time, and none while `is_frozen()`."""
+
+    def __init__(self, is_frozen: Callable[[], bool]) -> None:
+        self._is_frozen = is_frozen
+        self._calls: deque[tuple[float, Callable[[Any], None], Any]] = deque()
+
+    def add_call(self, now: float, due_at: float, function: Callable[[Any], None], argument: Any) -> None:
+        if not self._calls:
+            if due_at <= now and not self._is_frozen():
+                function(argument)
+                return
+            asyncio.get_running_loop().call_later(due_at - now, self._run_due_calls)
+        self._calls.append((due_at, function, argument))
+
+    def _run_due_calls(self) -> None:
+        now, is_frozen = time.monotonic(), self._is_frozen()
+        while self._calls and not is_frozen and self._calls[0][0] <= now + TIMER_RESOLUTION_S / 2:
+            _, function, argument = self._calls[0]
+            function(argument)
+            self._calls.popleft()
+        if self._calls:
+            delay_s = (
+                FROZEN_POLL_INTERVAL_S if is_frozen else max(self._calls[0][0] - now, TIMER_RESOLUTION_S)
+            )
+            asyncio.get_running_loop().call_later(delay_s, self._run_due_calls)
+
+
+class _DelayedConnection(Connection):
+    def __init__(self, link: SimulatedLink, replica: int, template: Connection) -> None:
+        super().__init__(template.decoder, template.on_message, template.on_close)
+        self._link = link
+        self._inbound = _DelayQueue(lambda: link.is_frozen(replica))
+        self._outbound = _DelayQueue(lambda: link.is_frozen(replica))
+
+    def send(self, *messages: msgspec.Struct) -> None:
+        if self.is_open:
+            now, frames = time.monotonic(), memoryview(encode_frames(*messages))
+            for start in range(0, len(frames), SEGMENT_BYTES):
+                segment = frames[start : start + SEGMENT_BYTES]
+                self._outbound.add_call(
+                    now, self._link.get_delivery_time(now, len(segment)), self._write, segment
+                )
+
+    def abort(self) -> None:
+        """The client sees the connection closed at once. The replica does when the link carries the reset."""
+        self.is_open = False
+        self._outbound.add_call(0.0, 0.0, lambda _: self.transport.abort(), None)
+        self.on_close(None)
+
+    def data_received(self, data: bytes) -> None:
+        now = time.monotonic()
+        self._inbound.add_call(now, self._link.get_arrival_time(now, len(data)), super().data_received, data)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        now = time.monotonic()
+        self._inbound.add_call(now, self._link.get_arrival_time(now, 0), super().connection_lost, exc)
+
+    def _write(self, segment: memoryview) -> None:
+        if self.is_open and not self.transport.is_closing():
+            self.transport.write(segment)

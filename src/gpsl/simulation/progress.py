@@ -1,0 +1,98 @@
+"""Shows a simulation's progress: a live line on a terminal, and a line every few seconds elsewhere."""
+
+import logging
+import time
+from collections import deque
+from typing import Self
+
+from rich.console import Console
+from rich.live import Live
+from rich.text import Text
+
+from gpsl.transport.operator_messages import ReplicaStatus
+
+logger = logging.getLogger(__name__)
+
+RATE_SPAN_S = 20.0
+LINE_INTERVAL_S = 5.0
+
+
+class ProgressDisplay(logging.Handler):
+    """Also prints the simulation's log records, above the live line."""
+
+    def __init__(self) -> None:
+        super().__init__(logging.INFO)
+        self._console = Console(highlight=False, markup=False, soft_wrap=True)
+        self._live = Live(console=self._console, transient=True, auto_refresh=False)
+        self._history: deque[tuple[float, int]] = deque()
+        self._printed_at = time.monotonic()
+        self._events: set[str] = set()
+
+    def __enter__(self) -> Self:
+        logging.getLogger("gpsl").addHandler(self)
+        logging.getLogger("gpsl").setLevel(logging.INFO)
+        if self._console.is_terminal:
+            self._live.start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._live.stop()
+        logging.getLogger("gpsl").removeHandler(self)
+
+    def emit(self, record: logging.LogRecord) -> None:
+        self._console.print(record.getMessage())
+
+    def show_status(self, status: ReplicaStatus | None) -> None:
+        line, now = self._format_line(status), time.monotonic()
+        if status:
+            self._report_events(status)
+        if self._console.is_terminal:
+            self._live.update(Text(line), refresh=True)
+        elif now > self._printed_at + LINE_INTERVAL_S:
+            self._printed_at = now
+            self._console.print(line)
+
+    def _report_events(self, status: ReplicaStatus) -> None:
+        events = []
+        if run := status.run:
+            events += [
+                f"client {d.client} departed after step {d.step} ({d.reason}); {d.dropped_samples} samples dropped"
+                for d in run.departures
+            ]
+            events += [
+                f"client {name}: {count} unreadable samples dropped"
+                for name, count in run.unreadable_samples.items()
+            ]
+        if leader := status.leader:
+            events += [
+                f"client {name} cannot serve: {problem}" for name, problem in leader.client_problems.items()
+            ]
+            events += [leader.blocked_reason] if leader.blocked_reason else []
+        for event in events:
+            if event not in self._events:
+                self._events.add(event)
+                logger.warning("%s", event)
+
+    def _format_line(self, status: ReplicaStatus | None) -> str:
+        if status is None or status.run is None:
+            return "waiting for a leader"
+        run, now = status.run, time.monotonic()
+        parts = [f"step {run.committed_steps:,}/{run.total_steps:,}" if run.total_steps else "starting"]
+        if run.total_steps and run.mean_loss is not None:
+            self._history.append((now, run.committed_steps))
+            while now - self._history[0][0] > RATE_SPAN_S:
+                self._history.popleft()
+            first_time, first_step = self._history[0]
+            parts.append(f"loss {run.mean_loss:.4f}")
+            if run.committed_steps > first_step:
+                rate = (run.committed_steps - first_step) / (now - first_time)
+                minutes, seconds = divmod(round(max(0, run.total_steps - run.committed_steps) / rate), 60)
+                parts += [f"{rate:,.1f} steps/s", f"ETA {minutes}:{seconds:02}"]
+        if (leader := status.leader) and leader.awaited:
+            others = f" and {leader.awaited_count - 1} more" if leader.awaited_count > 1 else ""
+            parts.append(
+                f"waiting {leader.awaited[0].waiting_s:.1f} s for client {leader.awaited[0].client}{others}"
+            )
+        elif leader and leader.is_evaluating:
+            parts.append("evaluating")
+        return " | ".join(parts)

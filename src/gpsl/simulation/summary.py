@@ -1,0 +1,90 @@
+"""Derives the figures of `summary.json` from the ledger."""
+
+import hashlib
+import itertools
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+
+from gpsl.consensus.interface import Entry
+from gpsl.coordinator import commands
+from gpsl.sampling.draws import SLOT_DTYPE
+from gpsl.transport.operator_messages import RunStatus
+
+SUMMARY_FORMAT_VERSION = 1
+
+
+def summarize_ledger(entries: Sequence[Entry], run: RunStatus, launched_at: float) -> dict[str, Any]:
+    """Times and leader changes cover the steps since `launched_at`; everything else covers the whole run."""
+    names: dict[str, None] = {}
+    windows: list[tuple[Entry, float, commands.CommitWindow]] = []
+    events: list[dict[str, Any]] = []
+    borrowed_by_epoch: dict[int, int] = {}
+    evaluation, epochs = None, 0
+    for entry in entries:
+        if not entry.payload:
+            continue
+        record = commands.decode_record(entry.payload)
+        match command := record.command:
+            case commands.StartRun():
+                epochs = command.settings.training.epochs
+            case commands.RegisterClients():
+                names.update(dict.fromkeys(name for name, _ in command.certificates))
+            case commands.CommitWindow():
+                windows.append((entry, record.time, command))
+            case commands.OpenEpoch():
+                borrowed_by_epoch[command.epoch] = len(command.head_slots) // SLOT_DTYPE.itemsize
+            case commands.DepartClients():
+                events += [{"event": "departure", **msgspec.structs.asdict(d)} for d in command.departures]
+            case commands.ReadmitClient():
+                events.append({"event": "return", "client": command.client, "step": command.step})
+            case commands.DropSamples():
+                fields = {
+                    "client": command.client,
+                    "step": command.step,
+                    "dropped_samples": len(command.positions),
+                }
+                events.append({"event": "unreadable", **fields, "detail": command.detail})
+            case commands.RecordEvaluation():
+                evaluation = {"step": command.step, "sample_count": command.sample_count, **command.metrics}
+    roster = list(names)
+    assert run.pipeline and run.epoch is not None
+    return {
+        "format_version": SUMMARY_FORMAT_VERSION,
+        "run_id": run.run_id,
+        "committed_steps": run.committed_steps,
+        **_measure_times(
+            [window for window in windows if window[1] >= launched_at] or windows, entries, launched_at
+        ),
+        "max_staleness_steps": run.pipeline.max_staleness_steps,
+        **msgspec.structs.asdict(run.pipeline),
+        "dropped_samples": run.dropped_samples,
+        "borrowed_samples": borrowed_by_epoch.get(epochs, 0) if run.epoch >= epochs else 0,
+        "borrowed_samples_by_epoch": [borrowed_by_epoch.get(epoch + 1, 0) for epoch in range(run.epoch)],
+        "membership_events": [event | {"client": roster[event["client"]]} for event in events],
+        "batches_digest": hashlib.sha256(
+            b"".join(window.samples_digest for _, _, window in windows)
+        ).hexdigest(),
+        "final_loss": run.mean_loss,
+        "validation": evaluation,
+    }
+
+
+def _measure_times(
+    windows: list[tuple[Entry, float, commands.CommitWindow]], entries: Sequence[Entry], launched_at: float
+) -> dict[str, Any]:
+    first_entry, _, first_window = windows[0]
+    train_seconds = windows[-1][1] - first_window.requested_at
+    gaps = [
+        (later[1] - earlier[1], later[0].term != earlier[0].term)
+        for earlier, later in itertools.pairwise(windows)
+    ]
+    return {
+        "startup_seconds": max(0.0, first_window.requested_at - launched_at),
+        "train_seconds": train_seconds,
+        "steps_per_second": sum(window.step_count for _, _, window in windows) / train_seconds,
+        "max_commit_gap_seconds": max((gap for gap, _ in gaps), default=0.0),
+        "failover_gap_seconds": [gap for gap, is_failover in gaps if is_failover],
+        "leader_changes": len({entry.term for entry in entries[first_entry.index - 1 :]}) - 1,
+    }

@@ -1,0 +1,28 @@
+"""Writes a committed state as a safetensors file."""
+
+from pathlib import Path
+
+import safetensors.torch
+import torch
+
+from gpsl.storage.files import write_file_atomically
+from gpsl.training.loading import convert_task_errors
+from gpsl.training.state_codec import decode_state
+from gpsl.training.task import Task, prefix_state_dicts
+
+
+def read_state_dicts(state: bytes | memoryview) -> tuple[dict[str, torch.Tensor], dict[str, torch.Tensor]]:
+    """Return the client-side and the server-side `state_dict` of a state blob."""
+    trees = decode_state(state)
+    return trees["client"]["model"], trees["server"]["model"]
+
+
+def export_weights(state: bytes | memoryview, step: int, path: Path, task: Task | None = None) -> None:
+    """Write the weights under the keys of `task.export_state_dict`, or under `client.` and `server.`."""
+    with convert_task_errors("export_state_dict"):
+        tensors = (task.export_state_dict if task else prefix_state_dicts)(*read_state_dicts(state))
+        content = safetensors.torch.save(
+            {key: tensor.clone(memory_format=torch.contiguous_format) for key, tensor in tensors.items()},
+            metadata={"step": str(step)},
+        )
+    write_file_atomically(path, content)
