@@ -70,7 +70,7 @@ class SimulationDirectory:
         if existing and not existing.is_replaceable:
             if msgspec.json.encode(existing, order="sorted") != msgspec.json.encode(manifest, order="sorted"):
                 raise ConfigurationError(
-                    f"{self.root} holds a different run, which is never overwritten; choose another --output-dir"
+                    f"{self.root} holds a different run and is not overwritten; choose another --output-dir"
                 )
             return True
         owned_paths = [self.bundles, self.logs, self.records, self.root / "replicas", self.root / "clients"]

@@ -1,4 +1,4 @@
-"""A client host: runs many real clients in one process, each with its own certificate, links and directory."""
+"""A client host: runs many real clients in one process, each with its own certificate and directory."""
 
 import asyncio
 import gc

@@ -56,7 +56,8 @@ class ProgressDisplay(logging.Handler):
         events = []
         if run := status.run:
             events += [
-                f"client {d.client} departed after step {d.step} ({d.reason}); {d.dropped_samples} samples dropped"
+                f"client {d.client} departed after step {d.step} ({d.reason}); "
+                f"{d.dropped_samples} samples dropped"
                 for d in run.departures
             ]
             events += [
