@@ -1,0 +1,74 @@
+"""Checks P3: each client's chain against the ledger's, and the weights that the client received."""
+
+from pathlib import Path
+
+import numpy as np
+
+from gpsl.audit.history import History
+from gpsl.audit.result import Findings
+from gpsl.client.records import SampleRecord
+from gpsl.storage.chain import LINK_BYTES, MAGIC, count_valid_links, decode_links
+
+
+class ChainCheck:
+    def __init__(self, history: History, findings: Findings) -> None:
+        self.chain_count = 0
+        self.record_count = 0
+        self._findings = findings
+        self._history = history
+        self._depth = history.initialization.pipeline.pipeline_depth if history.initialization else None
+        self._links = bytes(history.chain)
+        """The ledger's chain, extended by what clients saw after the ledger was copied."""
+        self._weights_digests = [link.weights_digest for link in decode_links(self._links)]
+
+    def check_chain(self, name: str, path: Path) -> bool:
+        """Return whether `path` is a chain file."""
+        content = path.read_bytes() if path.is_file() else b""
+        if not content.startswith(MAGIC):
+            return False
+        self.chain_count += 1
+        links = content[len(MAGIC) : len(content) - (len(content) - len(MAGIC)) % LINK_BYTES]
+        if not self._links.startswith(links[: len(self._links)]):
+            self._report_difference(name, links)
+        elif len(links) > len(self._links):
+            self._extend_chain(name, links[len(self._links) :])
+        return True
+
+    def check_weights(self, name: str, records: list[SampleRecord]) -> None:
+        """Check all `records`: an obsolete attempt must not see uncommitted weights either."""
+        self.record_count += len(records)
+        digests, depth = self._weights_digests, self._depth
+        for record in records:
+            version = record.weights_version
+            if version >= record.link_count or (version >= len(digests) and self._history.is_finished):
+                problem = "before its commit"
+            elif depth and version != max(0, record.window + 1 - depth):
+                problem = f"instead of version {max(0, record.window + 1 - depth)}"
+            elif 0 <= version < len(digests) and record.weights_digest != digests[version]:
+                problem = "with other weights than the committed ones"
+            else:
+                continue
+            self._findings.add_violation(
+                "P3", f"for window {record.window}, client {name!r} received version {version} {problem}"
+            )
+
+    def _report_difference(self, name: str, links: bytes) -> None:
+        length = min(len(links), len(self._links))
+        seen = np.frombuffer(links, np.uint8, length)
+        # The file is not fsynced, so a power loss can leave zero-filled ranges.
+        offsets = np.flatnonzero((seen != np.frombuffer(self._links, np.uint8, length)) & (seen != 0))
+        if len(offsets):
+            source = "the ledger's" if offsets[0] < len(self._history.chain) else "another client's"
+            self._findings.add_violation(
+                "P3", f"the chain of client {name!r} differs from {source} at link {offsets[0] // LINK_BYTES}"
+            )
+
+    def _extend_chain(self, name: str, links: bytes) -> None:
+        valid_count = count_valid_links(self._links[-32:] or self._history.run_id, links)
+        if valid_count and self._history.is_finished:
+            self._findings.add_violation(
+                "P3", f"client {name!r} saw {valid_count} commits after the last one of the finished run"
+            )
+            return
+        self._links += links[: valid_count * LINK_BYTES]
+        self._weights_digests += [link.weights_digest for link in decode_links(links)][:valid_count]

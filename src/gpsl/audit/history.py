@@ -1,0 +1,136 @@
+"""The history of one run as the ledger alone implies it.
+
+A row is one sample of one committed step. Rows are numbered across the run, so row r belongs to step
+r // B + 1. The rows of an epoch are consecutive.
+"""
+
+import dataclasses
+import functools
+import hashlib
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+
+from gpsl.audit.epoch_replay import CLIENT_DTYPE, Array, EpochReplay
+from gpsl.audit.result import Drop, Findings
+from gpsl.consensus.interface import Entry
+from gpsl.coordinator import commands
+from gpsl.errors import GpslError
+from gpsl.settings import RunSettings
+
+DECILE_COUNT = 10
+
+
+class LoggedCommand(NamedTuple):
+    log_index: int
+    term: int
+    time: float
+    digest: bytes
+    """The SHA-256 of the payload, for the commands that the chain covers."""
+    command: commands.Command
+
+
+class RunLog(NamedTuple):
+    start: commands.StartRun
+    client_names: list[str]
+    initial_clients: set[int]
+    """The clients with a valid certificate when the run started."""
+    commands: list[LoggedCommand]
+    has_successor: bool
+
+
+class Commit(NamedTuple):
+    completed_steps: int
+    """The number of steps up to the end of this window."""
+    term: int
+    time: float
+    window: commands.CommitWindow
+
+
+class Stratum(NamedTuple):
+    """Consecutive rows that are drawn from one pool: a head, or an epoch between membership changes."""
+
+    first_row: int
+    first_slot: int
+    """`first_row` plus the slots of unreadable samples before it."""
+    pool: Array
+
+
+@dataclasses.dataclass
+class History:
+    run_id: bytes
+    settings: RunSettings
+    client_names: list[str]
+    initialization: commands.InitializeRun | None = None
+    commits: list[Commit] = dataclasses.field(default_factory=list)
+    chain: bytearray = dataclasses.field(default_factory=bytearray)
+    """The recomputed links."""
+    row_clients: Array = dataclasses.field(default_factory=lambda: np.empty(0, CLIENT_DTYPE))
+    unreadable_slots: list[tuple[int, int]] = dataclasses.field(default_factory=list)
+    """For each consumed slot of an unreadable sample, the row that follows it and its client."""
+    strata: list[Stratum] = dataclasses.field(default_factory=list)
+    epochs: list[EpochReplay] = dataclasses.field(default_factory=list)
+    drops: list[Drop] = dataclasses.field(default_factory=list)
+    evaluations: list[commands.RecordEvaluation] = dataclasses.field(default_factory=list)
+    is_finished: bool = False
+
+    @property
+    def batch_size(self) -> int:
+        return self.settings.training.batch_size
+
+    @property
+    def step_count(self) -> int:
+        return self.commits[-1].completed_steps if self.commits else 0
+
+    @functools.cached_property
+    def client_sizes(self) -> Array:
+        """Each client's largest registered sample count."""
+        sizes = np.zeros(len(self.client_names), np.int64)
+        return functools.reduce(np.maximum, (epoch.registered for epoch in self.epochs), sizes)
+
+    @functools.cached_property
+    def client_deciles(self) -> Array:
+        """Each client's size decile, from 0, or -1 for a client that never had a sample."""
+        order = np.argsort(self.client_sizes, kind="stable")
+        order = order[self.client_sizes[order] > 0]
+        deciles = np.full(len(self.client_names), -1)
+        deciles[order] = (2 * np.arange(len(order)) + 1) * DECILE_COUNT // max(1, 2 * len(order))
+        return deciles
+
+
+def extract_run(entries: Iterable[Entry], run_id: bytes | None, findings: Findings) -> RunLog:
+    """Return the commands of the run `run_id`, or of the last run."""
+    client_indices: dict[str, int] = {}
+    valid_clients: set[int] = set()
+    run: RunLog | None = None
+    previous = Entry(0, 0, b"")
+    for entry in entries:
+        if entry.index != previous.index + 1 or entry.term < previous.term:
+            findings.add_violation(
+                "P3",
+                f"ledger entry {entry.index} of term {entry.term} follows "
+                f"entry {previous.index} of term {previous.term}",
+            )
+        previous = entry
+        if not entry.payload:
+            continue
+        record = commands.decode_record(entry.payload)
+        match command := record.command:
+            case commands.RegisterClients():
+                for name, _ in command.certificates:
+                    valid_clients.add(client_indices.setdefault(name, len(client_indices)))
+            case commands.RevokeClient():
+                valid_clients.discard(command.client)
+            case commands.StartRun() if run and run.start.run_id == run_id:
+                return run._replace(client_names=list(client_indices), has_successor=True)
+            case commands.StartRun():
+                run = RunLog(command, [], set(valid_clients), [], False)
+                continue
+        if run:
+            is_link = isinstance(command, commands.InitializeRun | commands.CommitWindow)
+            digest = hashlib.sha256(entry.payload).digest() if is_link else b""
+            run.commands.append(LoggedCommand(entry.index, entry.term, record.time, digest, command))
+    if run is None or run_id not in (None, run.start.run_id):
+        raise GpslError(f"the ledger has no run {run_id.hex()}" if run_id else "the ledger has no run")
+    return run._replace(client_names=list(client_indices))

@@ -1,0 +1,261 @@
+"""Replays a run's ledger by the sampling rules, and checks everything that needs no client's records."""
+
+import hashlib
+import struct
+
+import numpy as np
+
+from gpsl.audit.epoch_replay import CLIENT_DTYPE, UINT32, Array, EpochReplay, ReplayError, Slots
+from gpsl.audit.history import Commit, History, LoggedCommand, RunLog, Stratum
+from gpsl.audit.result import Drop, DropKind, Findings, format_names
+from gpsl.coordinator import commands
+
+MAX_RETURN_FRACTION = 0.01
+
+
+def replay_run(log: RunLog, findings: Findings) -> History:
+    replay = _RunReplay(log, findings)
+    try:
+        for logged in log.commands:
+            replay.apply_command(logged)
+        replay.finish_run(log.has_successor)
+    except ReplayError as error:
+        step_count = replay.history.step_count
+        findings.add_violation(error.promise, f"after step {step_count}, {error}")
+        findings.add_missing_evidence(f"the ledger cannot be replayed after step {step_count}")
+    return replay.build_history()
+
+
+class _RunReplay:
+    def __init__(self, log: RunLog, findings: Findings) -> None:
+        self.history = History(log.start.run_id, log.start.settings, log.client_names)
+        self._findings = findings
+        self._row_parts: list[Array] = [np.empty(0, CLIENT_DTYPE)]
+        self._row_count = 0
+        self._pending_windows: list[tuple[LoggedCommand, commands.CommitWindow]] = []
+        self._opening: commands.OpenEpoch | None = None
+        self._expected_members = set(log.initial_clients)
+        self._departed_clients: set[int] = set()
+        self._has_new_pool = True
+        self._is_stopped = False
+
+    def apply_command(self, logged: LoggedCommand) -> None:
+        command = logged.command
+        if isinstance(command, commands.CommitWindow):
+            self._add_window(logged, command)
+            return
+        self._replay_pending_windows()
+        match command:
+            case commands.InitializeRun():
+                if self.history.initialization:
+                    raise ReplayError("P3", "the run is initialized a second time")
+                self.history.initialization = command
+                self._append_link(0, command.weights_digest, logged.digest)
+            case commands.OpenEpoch():
+                self._open_epoch(command)
+            case commands.VoidOpening():
+                self._opening = None
+                self._add_drop("unreadable", command.client, 0, "head redrawn", command.detail)
+            case commands.DrawBlock():
+                if command.epoch != self._get_epoch().index:
+                    raise ReplayError("P4", f"a block of epoch {command.epoch} is drawn outside that epoch")
+                self._get_epoch().append_block(command.block, np.frombuffer(command.slots, CLIENT_DTYPE))
+            case commands.DepartClients():
+                for departure in command.departures:
+                    self._depart_client(departure)
+            case commands.ReadmitClient():
+                self._readmit_client(command)
+            case commands.DropSamples():
+                self._begin_change(command.client, command.step)
+                sample_count = self._get_epoch().drop_positions(command.client, command.positions)
+                self._add_drop("unreadable", command.client, sample_count, detail=command.detail)
+            case commands.RevokeClient():
+                self._expected_members.discard(command.client)
+            case commands.StopRun():
+                self._is_stopped = True
+            case commands.RecordEvaluation():
+                self.history.evaluations.append(command)
+
+    def finish_run(self, has_successor: bool) -> None:
+        self._replay_pending_windows()
+        history, training = self.history, self.history.settings.training
+        history.is_finished = self._is_stopped or history.step_count == training.max_steps
+        if history.epochs:
+            epoch = history.epochs[-1]
+            epoch.is_closed = not epoch.remaining.any()
+            history.is_finished |= epoch.index + epoch.is_closed >= training.epochs
+        if has_successor and not history.is_finished:
+            self._findings.add_violation("P4", "another run starts, but this one neither ended nor stopped")
+
+    def build_history(self) -> History:
+        self.history.row_clients = np.concatenate(self._row_parts)
+        return self.history
+
+    def _get_epoch(self) -> EpochReplay:
+        if not self.history.epochs:
+            raise ReplayError("P2", "the ledger uses an epoch before one is open")
+        return self.history.epochs[-1]
+
+    def _add_window(self, logged: LoggedCommand, window: commands.CommitWindow) -> None:
+        """Defer `window`, so that consecutive windows share the array operations."""
+        expected_index = len(self.history.commits) + len(self._pending_windows)
+        if window.window != expected_index or window.step_count < 1 or not self.history.initialization:
+            self._replay_pending_windows()
+            raise ReplayError(
+                "P3",
+                f"ledger entry {logged.log_index} commits window {window.window} with "
+                f"{window.step_count} steps, expected window {expected_index} of an initialized run",
+            )
+        if self._opening is None:
+            self._pending_windows.append((logged, window))
+            return
+        if window.step_count != 1:
+            raise ReplayError("P1", f"the boundary window has {window.step_count} steps")
+        tail_count = int(self._get_epoch().remaining.sum())
+        tail = self._take_samples(tail_count)
+        head = self._begin_epoch(self._opening)
+        self._commit_window(logged, window, *map(np.concatenate, zip(tail, head, strict=True)))
+
+    def _replay_pending_windows(self) -> None:
+        windows, self._pending_windows = self._pending_windows, []
+        if not windows:
+            return
+        batch_size = self.history.batch_size
+        clients, positions = self._take_samples(sum(window.step_count for _, window in windows) * batch_size)
+        stop = 0
+        for logged, window in windows:
+            start, stop = stop, stop + window.step_count * batch_size
+            self._commit_window(logged, window, clients[start:stop], positions[start:stop])
+
+    def _commit_window(
+        self, logged: LoggedCommand, window: commands.CommitWindow, clients: Array, positions: Array
+    ) -> None:
+        if hashlib.sha256(clients.tobytes() + positions.tobytes()).digest() != window.samples_digest:
+            self._findings.add_violation(
+                "P4", f"window {window.window} commits other samples than the logged draws name"
+            )
+        completed_steps = self.history.step_count + window.step_count
+        self.history.commits.append(Commit(completed_steps, logged.term, logged.time, window))
+        self._append_link(window.attempt, window.weights_digest, logged.digest)
+
+    def _append_link(self, attempt: int, weights_digest: bytes, entry_digest: bytes) -> None:
+        history = self.history
+        body = struct.pack("<QQ32s32s", history.step_count, attempt, weights_digest, entry_digest)
+        previous_hash = bytes(history.chain[-32:]) or history.run_id
+        history.chain += body + hashlib.sha256(previous_hash + body).digest()
+
+    def _take_samples(self, sample_count: int) -> tuple[Array, Array]:
+        epoch = self._get_epoch()
+        pool = epoch.pool if self._has_new_pool else None
+        self._has_new_pool = False
+        return self._append_rows(epoch.take_samples(sample_count), pool)
+
+    def _append_rows(self, slots: Slots, new_pool: Array | None) -> tuple[Array, Array]:
+        """Return the clients and the positions of the rows. `new_pool` starts a stratum."""
+        history, (clients, positions, is_readable) = self.history, slots
+        if new_pool is not None and len(clients):
+            first_slot = self._row_count + len(history.unreadable_slots)
+            history.strata.append(Stratum(self._row_count, first_slot, new_pool))
+        if not is_readable.all():
+            for count, offset in enumerate(np.flatnonzero(~is_readable).tolist()):
+                history.unreadable_slots.append((self._row_count + offset - count, int(clients[offset])))
+            clients, positions = clients[is_readable], positions[is_readable]
+        self._row_parts.append(clients)
+        self._row_count += len(clients)
+        return clients, positions
+
+    def _open_epoch(self, opening: commands.OpenEpoch) -> None:
+        history = self.history
+        if self._opening or opening.epoch != len(history.epochs):
+            raise ReplayError("P2", f"epoch {opening.epoch} opens out of order")
+        head = np.frombuffer(opening.head_slots, CLIENT_DTYPE)
+        tail_count = int(self._get_epoch().remaining.sum()) if history.epochs else 0
+        if tail_count > -len(head) % history.batch_size:
+            message = (
+                f"epoch {opening.epoch - 1} closes with {tail_count - -len(head) % history.batch_size} "
+                "samples that are neither used nor dropped on record"
+            )
+            self._findings.add_violation("P2", f"after step {history.step_count}, {message}")
+            raise ReplayError("P4", message)
+        if len(head) != -tail_count % history.batch_size:
+            raise ReplayError("P1", f"the boundary step has {tail_count} tail and {len(head)} head samples")
+        head_counts = [share.head_count if share else 0 for share in opening.shares]
+        if (
+            len(opening.shares) > len(history.client_names)
+            or np.bincount(head, minlength=len(head_counts)).tolist() != head_counts
+        ):
+            raise ReplayError("P1", f"the shares of epoch {opening.epoch} do not match its head slots")
+        self._opening = opening
+        if len(head) == 0:
+            self._begin_epoch(opening)
+
+    def _begin_epoch(self, opening: commands.OpenEpoch) -> tuple[Array, Array]:
+        """Return the clients and the positions of the head."""
+        history = self.history
+        if history.epochs:
+            history.epochs[-1].is_closed = True
+        epoch = EpochReplay(opening.epoch, opening.shares, len(history.client_names))
+        epoch.first_row = self._row_count
+        history.epochs.append(epoch)
+        members = {client for client, share in enumerate(epoch.shares) if share}
+        if absent := sorted(self._expected_members - members - self._departed_clients):
+            names = format_names([history.client_names[client] for client in absent])
+            self._findings.add_violation("P4", f"epoch {epoch.index} omits {names} without a departure")
+        for client in sorted(self._departed_clients & members):
+            self._add_drop("return", client, 0, "new epoch")
+        self._departed_clients -= members
+        self._expected_members, self._opening, self._has_new_pool = members, None, True
+        head_pool = epoch.registered - [len(set(share.excluded)) if share else 0 for share in epoch.shares]
+        if (epoch.head_counts > head_pool).any():
+            self._findings.add_violation(
+                "P1", f"the head of epoch {epoch.index} exceeds the eligible samples"
+            )
+        return self._append_rows(epoch.take_head(np.frombuffer(opening.head_slots, CLIENT_DTYPE)), head_pool)
+
+    def _begin_change(self, client: int, step: int) -> str:
+        """Check a membership change, which voids a pending opening. Return the client's name."""
+        self._opening = None
+        if client not in range(len(self.history.client_names)):
+            raise ReplayError("P4", f"the ledger names the unregistered client {client}")
+        name = self.history.client_names[client]
+        if step != self.history.step_count:
+            self._findings.add_violation(
+                "P4", f"a change of client {name!r} states step {step}, but follows {self.history.step_count}"
+            )
+        return name
+
+    def _depart_client(self, departure: commands.Departure) -> None:
+        name = self._begin_change(departure.client, departure.step)
+        sample_count = self._get_epoch().depart_client(departure.client) if self.history.epochs else 0
+        if sample_count != departure.dropped_samples:
+            self._findings.add_violation(
+                "P4",
+                f"the departure of client {name!r} after step {departure.step} records "
+                f"{departure.dropped_samples} dropped samples, but drops {sample_count}",
+            )
+        self._departed_clients.add(departure.client)
+        self._has_new_pool = True
+        self._add_drop("departure", departure.client, sample_count, departure.reason, departure.detail)
+
+    def _readmit_client(self, command: commands.ReadmitClient) -> None:
+        name, epoch = self._begin_change(command.client, command.step), self._get_epoch()
+        offsets = np.frombuffer(command.offsets, UINT32)
+        if command.client not in self._departed_clients or epoch.shares[command.client] is None:
+            raise ReplayError("P4", f"client {name!r} returns, but is not a departed member of the epoch")
+        if len(offsets) > MAX_RETURN_FRACTION * epoch.sequence_length:
+            self._findings.add_violation(
+                "P4",
+                f"client {name!r} returns after step {command.step} with {len(offsets)} skipped slots, "
+                f"over {MAX_RETURN_FRACTION:.0%} of the remaining {epoch.sequence_length}",
+            )
+        self._departed_clients.remove(command.client)
+        self._has_new_pool = True
+        self._add_drop("return", command.client, epoch.readmit_client(command.client, offsets))
+
+    def _add_drop(
+        self, kind: DropKind, client: int, sample_count: int, reason: str = "", detail: str = ""
+    ) -> None:
+        history = self.history
+        epoch = history.epochs[-1].index if history.epochs else None
+        name = history.client_names[client]
+        history.drops.append(Drop(kind, name, epoch, history.step_count, sample_count, reason, detail))

@@ -1,0 +1,144 @@
+"""The result of an audit. Step numbers start at 1 and epoch indices at 0."""
+
+from collections import Counter
+from typing import Literal
+
+import msgspec
+
+RESULT_FORMAT_VERSION = 1
+MAX_DETAILS = 20
+
+Promise = Literal["P1", "P2", "P3", "P4", "P5"]
+Status = Literal["passed", "failed", "unverified"]
+Family = Literal["client", "decile", "class"]
+DropKind = Literal["departure", "return", "unreadable"]
+
+STATEMENTS: dict[Promise, str] = {
+    "P1": "Every committed step used exactly B distinct samples",
+    "P2": "Each sample is used once in an epoch",
+    "P3": "Clients saw one order of commits, and only committed weights",
+    "P4": "Batches follow the logged draws, and every drop is on record",
+    "P5": "Counts match sampling without replacement",
+}
+
+
+class Verdict(msgspec.Struct, frozen=True):
+    promise: Promise
+    statement: str
+    status: Status
+    summary: str
+    details: list[str]
+    """Violations, then missing evidence, then limits of the check."""
+
+
+class Drop(msgspec.Struct, frozen=True):
+    kind: DropKind
+    client: str
+    epoch: int | None
+    """None before the first epoch opens."""
+    step: int
+    """The number of steps that had committed."""
+    sample_count: int
+    """The samples that left the pool or, for a return, came back."""
+    reason: str = ""
+    detail: str = ""
+
+
+class DecileSummary(msgspec.Struct, frozen=True):
+    decile: int
+    """From 1, the smallest clients, to 10."""
+    client_count: int
+    registered: int
+    dropped: int
+
+
+class EpochSummary(msgspec.Struct, frozen=True):
+    epoch: int
+    client_count: int
+    registered: int
+    used: int
+    dropped: int
+    borrowed: int
+    """The used samples that completed the previous epoch's last step."""
+    is_closed: bool
+
+
+class CountStatistics(msgspec.Struct, frozen=True):
+    """One client, size decile or class at one span length. Sums are over all spans."""
+
+    family: Family
+    name: str
+    span_steps: int
+    observed: int
+    expected: float
+    """The sum of the hypergeometric means, each conditional on the pool before its span."""
+    variance: float
+    variance_ratio: float
+    """The weighted ratio of the squared deviations to the hypergeometric variances; 1 is expected."""
+    mean_log10_p: float
+    """An upper bound on the p-value, before the correction for the number of tests."""
+    variance_log10_p: float
+
+
+class AuditResult(msgspec.Struct, frozen=True):
+    passed: bool
+    run_id: str
+    is_finished: bool
+    committed_steps: int
+    batch_size: int
+    dropped_samples: int
+    verdicts: list[Verdict]
+    unverified_clients: list[str]
+    epochs: list[EpochSummary]
+    drops: list[Drop]
+    deciles: list[DecileSummary]
+    statistics: list[CountStatistics]
+    rejection_log10_p: float
+    """A test in `statistics` rejects below this value."""
+    format_version: int = RESULT_FORMAT_VERSION
+
+    @property
+    def status(self) -> Status:
+        if any(verdict.status == "failed" for verdict in self.verdicts):
+            return "failed"
+        return "passed" if self.passed else "unverified"
+
+    def get_verdict(self, promise: Promise) -> Verdict:
+        return next(verdict for verdict in self.verdicts if verdict.promise == promise)
+
+
+class Findings:
+    """Collects violations, missing evidence and notes for each promise."""
+
+    def __init__(self) -> None:
+        self._violation_counts: Counter[Promise] = Counter()
+        self._violations: dict[Promise, list[str]] = {promise: [] for promise in STATEMENTS}
+        self._missing_evidence: dict[Promise, list[str]] = {promise: [] for promise in STATEMENTS}
+        self._notes: dict[Promise, list[str]] = {promise: [] for promise in STATEMENTS}
+
+    def add_violation(self, promise: Promise, message: str) -> None:
+        self._violation_counts[promise] += 1
+        if len(self._violations[promise]) < MAX_DETAILS:
+            self._violations[promise].append(message)
+
+    def add_missing_evidence(self, message: str, *promises: Promise) -> None:
+        for promise in promises or STATEMENTS:
+            self._missing_evidence[promise].append(message)
+
+    def add_note(self, promise: Promise, message: str) -> None:
+        self._notes[promise].append(message)
+
+    def build_verdict(self, promise: Promise, passed_summary: str) -> Verdict:
+        status: Status = "passed"
+        summary = passed_summary
+        if violation_count := self._violation_counts[promise]:
+            status, summary = "failed", f"{violation_count:,} violation{'s' * (violation_count > 1)}"
+        elif self._missing_evidence[promise]:
+            status, summary = "unverified", "no violation found, but evidence is missing"
+        details = self._violations[promise] + self._missing_evidence[promise] + self._notes[promise]
+        return Verdict(promise, STATEMENTS[promise], status, summary, details)
+
+
+def format_names(names: list[str], limit: int = 10) -> str:
+    listed = ", ".join(map(repr, names[:limit]))
+    return listed if len(names) <= limit else f"{listed} and {len(names) - limit:,} more"

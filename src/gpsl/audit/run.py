@@ -1,0 +1,158 @@
+"""Audits one run, and formats the result for a terminal."""
+
+from collections import Counter
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from gpsl.audit.chain_check import ChainCheck
+from gpsl.audit.history import DECILE_COUNT, History, extract_run
+from gpsl.audit.ledger_file import read_ledger
+from gpsl.audit.replay import replay_run
+from gpsl.audit.result import AuditResult, DecileSummary, EpochSummary, Findings, Promise, format_names
+from gpsl.audit.sample_check import SampleCheck
+from gpsl.audit.sampling_check import FALSE_REJECTION_PROBABILITY, check_sampling
+from gpsl.client.records import CHAIN_FILE_NAME, SampleRecord, read_sample_records
+from gpsl.consensus.interface import Entry
+from gpsl.errors import GpslError
+
+__all__ = ["AuditResult", "audit_entries", "audit_run", "format_audit"]
+
+_PRINTED_DETAILS = 3
+_PRINTED_DROPS = 5
+
+
+def audit_run(ledger_path: Path, records_directory: Path, run_id: bytes | None = None) -> AuditResult:
+    """Audit the run `run_id`, or the last one. Client NAME's records are in `records_directory`/NAME."""
+    return audit_entries(read_ledger(ledger_path), records_directory, run_id)[0]
+
+
+def audit_entries(
+    entries: Iterable[Entry], records_directory: Path | None, run_id: bytes | None = None
+) -> tuple[AuditResult, History]:
+    """Like `audit_run`, for a ledger from any source. Without records, every promise is unverified."""
+    findings = Findings()
+    history = replay_run(extract_run(entries, run_id, findings), findings)
+    if not history.commits:
+        findings.add_missing_evidence("no step has committed")
+    chains, samples = ChainCheck(history, findings), SampleCheck(history, findings)
+    unverified_clients = []
+    for client, name in enumerate(history.client_names):
+        records: list[SampleRecord] = []
+        has_chain = False
+        if records_directory:
+            directory = records_directory / name / history.run_id.hex()
+            try:
+                records = _read_records(directory, name, history.batch_size)
+                has_chain = chains.check_chain(name, directory / CHAIN_FILE_NAME)
+            except (OSError, GpslError, msgspec.DecodeError) as error:
+                findings.add_missing_evidence(f"cannot read the records of client {name!r}: {error}")
+        chains.check_weights(name, records)
+        if not samples.check_client(client, records) or (records and not has_chain):
+            unverified_clients.append(name)
+    if unverified_clients:
+        findings.add_missing_evidence(
+            f"records are missing or incomplete for {len(unverified_clients):,} of "
+            f"{len(history.client_names):,} clients: {format_names(unverified_clients)}"
+        )
+    if samples.changed_list_count:
+        findings.add_note(
+            "P1",
+            f"in {samples.changed_list_count} cases a client's sample list changed at a boundary step; "
+            "its head was checked against the exclusions that the client itself reported",
+        )
+    statistics, threshold = check_sampling(history, samples.get_used_clients(), samples.labels, findings)
+
+    epochs = _summarize_epochs(history)
+    dropped_samples = sum(epoch.dropped for epoch in epochs)
+    summaries: dict[Promise, str] = {
+        "P1": f"{history.step_count:,} steps of {history.batch_size:,} samples",
+        "P2": f"{len(history.row_clients):,} samples without a repeat; "
+        f"closed epochs: {sum(epoch.is_closed for epoch in epochs):,}",
+        "P3": f"{chains.chain_count:,} chains of up to {len(history.commits):,} commits, "
+        f"{chains.record_count:,} uses of weights",
+        "P4": f"{dropped_samples:,} samples dropped",
+        "P5": f"{2 * len(statistics):,} tests at a family-wise level of {FALSE_REJECTION_PROBABILITY:g}",
+    }
+    verdicts = [findings.build_verdict(promise, summary) for promise, summary in summaries.items()]
+    result = AuditResult(
+        passed=all(verdict.status == "passed" for verdict in verdicts),
+        run_id=history.run_id.hex(),
+        is_finished=history.is_finished,
+        committed_steps=history.step_count,
+        batch_size=history.batch_size,
+        dropped_samples=dropped_samples,
+        verdicts=verdicts,
+        unverified_clients=unverified_clients,
+        epochs=epochs,
+        drops=history.drops,
+        deciles=_summarize_deciles(history),
+        statistics=statistics,
+        rejection_log10_p=threshold,
+    )
+    return result, history
+
+
+def format_audit(result: AuditResult) -> str:
+    progress = "finished" if result.is_finished else "unfinished"
+    lines = [f"Audit {result.status}: run {result.run_id[:12]}, {result.committed_steps:,} steps, {progress}"]
+    printed_details: set[str] = set()
+    for verdict in result.verdicts:
+        lines.append(f"  {verdict.promise} {verdict.status:<10} {verdict.statement}: {verdict.summary}")
+        details = [detail for detail in verdict.details if detail not in printed_details][:_PRINTED_DETAILS]
+        printed_details.update(details)
+        lines += [f"       - {detail}" for detail in details]
+    for drop in result.drops[:_PRINTED_DROPS]:
+        reason = f" ({drop.reason})" if drop.reason else ""
+        lines.append(
+            f"  after step {drop.step:,}: {drop.kind}{reason}, client {drop.client!r}, "
+            f"{drop.sample_count:,} samples"
+        )
+    if omitted := Counter(drop.kind for drop in result.drops[_PRINTED_DROPS:]):
+        counts = ", ".join(f"{kind}: {count:,}" for kind, count in omitted.items())
+        lines.append(f"  further events ({counts}) are in `gpsl audit --json` and `gpsl report`")
+    if result.dropped_samples:
+        counts = ", ".join(
+            f"{decile.decile}: {decile.dropped:,}" for decile in result.deciles if decile.dropped
+        )
+        lines.append(f"  dropped samples by size decile (1 is the smallest): {counts}")
+    return "\n".join(lines)
+
+
+def _read_records(directory: Path, name: str, batch_size: int) -> list[SampleRecord]:
+    records = []
+    for header, file_records in read_sample_records(directory):
+        if (header.client_name, header.batch_size) != (name, batch_size):
+            raise GpslError(f"they belong to {header.client_name!r} with batch_size = {header.batch_size}")
+        records += file_records
+    return records
+
+
+def _summarize_epochs(history: History) -> list[EpochSummary]:
+    return [
+        EpochSummary(
+            epoch=epoch.index,
+            client_count=sum(share is not None for share in epoch.shares),
+            registered=int(epoch.registered.sum()),
+            used=int(epoch.used.sum()),
+            dropped=int(epoch.dropped.sum()),
+            borrowed=int(epoch.head_counts.sum()),
+            is_closed=epoch.is_closed,
+        )
+        for epoch in history.epochs
+    ]
+
+
+def _summarize_deciles(history: History) -> list[DecileSummary]:
+    """Sum over the run's own epochs. The one after them only lends samples to the last step."""
+    epochs = history.epochs[: history.settings.training.epochs]
+    zeros = np.zeros(len(history.client_names), np.int64)
+    registered = sum((epoch.registered for epoch in epochs), zeros)
+    dropped = sum((epoch.dropped for epoch in epochs), zeros)
+    return [
+        DecileSummary(index + 1, int(mask.sum()), int(registered[mask].sum()), int(dropped[mask].sum()))
+        for index in range(DECILE_COUNT)
+        if (mask := history.client_deciles == index).any()
+    ]

@@ -1,0 +1,197 @@
+"""Writes a ledger and clients' records with the real state machine, without networking or training."""
+
+import hashlib
+from collections import defaultdict
+
+import msgspec
+import numpy as np
+
+from gpsl.audit.ledger_file import write_ledger
+from gpsl.audit.run import audit_run
+from gpsl.client.records import CHAIN_FILE_NAME, RECORDS_FORMAT_VERSION, RecordsHeader, SampleRecord
+from gpsl.consensus.interface import Entry
+from gpsl.coordinator import commands
+from gpsl.coordinator.run_state import digest_samples
+from gpsl.coordinator.state import ClusterState
+from gpsl.sampling.draws import draw_block, draw_head_slots, draw_return_offsets
+from gpsl.sampling.permutation import build_sample_order
+from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings
+from gpsl.storage.chain import MAGIC
+from gpsl.storage.records import encode_record
+from gpsl.transport.client_messages import Share
+from gpsl.transport.layout import Layout, RowType
+
+CLASS_INDEX = RowType("int64", ())
+
+
+def compute_digest(*values):
+    return hashlib.sha256(repr(values).encode()).digest()
+
+
+def get_skewed_classes(client, indices):
+    """Half of a client's samples have one class, and its sample list is sorted by class within each 64."""
+    return np.where(indices % 64 < 32, client % 5, indices % 3).astype(np.int64)
+
+
+class RecordedRun:
+    """Tests may change `entries`, `records` and `chains` before `audit`."""
+
+    def __init__(
+        self,
+        sample_counts,
+        batch_size,
+        *,
+        window_steps=4,
+        pipeline_depth=2,
+        draw=draw_block,
+        label_type=CLASS_INDEX,
+        get_labels=get_skewed_classes,
+        names=None,
+        previous=None,
+        **training,
+    ):
+        self.sample_counts = list(sample_counts)
+        self.names = names or [f"clinic-{client}" for client in range(len(self.sample_counts))]
+        self.training = TrainingSettings(batch_size=batch_size, **training)
+        self.pipeline = PipelineSettings(window_steps, pipeline_depth)
+        self.draw, self.label_type, self.get_labels = draw, label_type, get_labels
+        self.cluster = previous.cluster if previous else ClusterState()
+        self.entries = list(previous.entries) if previous else [Entry(1, 1, b"")]
+        self.records, self.chains = defaultdict(list), {}
+        self.links, self.term, self.attempt, self.orders = bytearray(), 1, 1, {}
+        self.run_id = compute_digest("run", len(self.entries))[:16]
+        self.append(commands.RegisterClients([(name, 1) for name in self.names]))
+        self.append(commands.StartRun(self.run_id, RunSettings(self.training)))
+        self.state = self.cluster.run
+        layout = Layout(RowType("float32", (4,)), label_type, "float32")
+        self.append(
+            commands.InitializeRun(
+                b"", layout, self.pipeline, 1, 4, compute_digest(0), compute_digest("state")
+            )
+        )
+        self.open_epoch()
+
+    def append(self, command):
+        payload = commands.encode_record(command, 1.8e9 + len(self.entries))
+        self.entries.append(Entry(self.term, len(self.entries) + 1, payload))
+        self.links += self.cluster.apply_command(command, payload).link
+
+    def get_order(self, client, share):
+        if (client, share) not in self.orders:
+            self.orders[client, share] = build_sample_order(
+                share.sample_count, self.training.seed, share.epoch, client, share.head_count, share.excluded
+            )
+        return self.orders[client, share]
+
+    def select_samples(self, sample_count):
+        epoch = self.state.epoch
+        while (selection := epoch.schedule.select_samples(sample_count)) is None:
+            sequence = epoch.schedule.sequence
+            slots = self.draw(sequence.undrawn_counts, self.training.seed, epoch.index, sequence.block_count)
+            self.append(commands.DrawBlock(epoch.index, sequence.block_count, slots.tobytes()))
+        return selection
+
+    def open_epoch(self, absent_clients=()):
+        state, excluded = self.state, defaultdict(list)
+        epoch, tail_count = state.epoch.index + 1 if state.epoch else 0, state.get_remaining_samples()
+        if tail_count:
+            tail = self.select_samples(tail_count)
+            for client, position in zip(tail.clients.tolist(), tail.positions.tolist(), strict=True):
+                excluded[client].append(int(self.get_order(client, state.epoch.shares[client])[position]))
+        eligible = np.array([count - len(excluded[c]) for c, count in enumerate(self.sample_counts)])
+        eligible[list(absent_clients)] = 0
+        head = draw_head_slots(eligible, -tail_count % self.training.batch_size, self.training.seed, epoch)
+        head_counts = np.bincount(head, minlength=len(eligible)).tolist()
+        shares = [
+            None
+            if client in absent_clients
+            else Share(epoch, count, compute_digest(count), head_counts[client], tuple(excluded[client]))
+            for client, count in enumerate(self.sample_counts)
+        ]
+        self.append(commands.OpenEpoch(epoch, shares, head.tobytes()))
+
+    def load_window(self):
+        """Record the next window at its clients, and return its selection."""
+        state, batch_size = self.state, self.training.batch_size
+        if state.opening:
+            selection = state.select_boundary_samples()
+        else:
+            step_count = min(self.pipeline.window_steps, state.get_remaining_samples() // batch_size)
+            step_count = min(step_count, (self.training.max_steps or 2**53) - state.step_count)
+            selection = self.select_samples(step_count * batch_size)
+        version = self.pipeline.get_weights_version(state.window_count)
+        spec = (self.attempt, state.window_count, state.step_count, version, compute_digest(version))
+        order = np.argsort(selection.clients, kind="stable").astype("<u4")
+        clients, starts = np.unique(selection.clients[order], return_index=True)
+        for client, offsets in zip(clients.tolist(), np.split(order, starts[1:]), strict=True):
+            head_share = state.opening.shares[client] if state.opening else None
+            tail_count = len(offsets) - (head_share.head_count if head_share else 0)
+            positions = selection.positions[offsets]
+            parts = [
+                (state.epoch.shares[client], positions[:tail_count]),
+                (head_share, positions[tail_count:]),
+            ]
+            parts = [(share, self.get_order(client, share)[part]) for share, part in parts if len(part)]
+            indices = np.concatenate([part for _, part in parts])
+            segments = [(share.epoch, share.digest, len(part)) for share, part in parts]
+            labels = self.get_labels(client, indices).tobytes()
+            self.records[client].append(
+                SampleRecord(
+                    *spec,
+                    state.link_count,
+                    segments,
+                    offsets.tobytes(),
+                    indices.tobytes(),
+                    self.label_type,
+                    labels,
+                )
+            )
+        return selection
+
+    def commit_windows(self, window_count=2**53):
+        """Commit `window_count` windows, or all that remain."""
+        state = self.state
+        while window_count and not state.is_finished:
+            if state.opening is None and state.get_remaining_samples() < self.training.batch_size:
+                self.open_epoch()
+                continue
+            selection, window = self.load_window(), state.window_count
+            step_count = len(selection.clients) // self.training.batch_size
+            digests = digest_samples(selection), compute_digest(window + 1), compute_digest("state", window)
+            self.append(
+                commands.CommitWindow(window, self.attempt, step_count, *digests, 1 / (window + 1), 1.8e9)
+            )
+            window_count -= 1
+        return self
+
+    def change_membership(self, command):
+        self.attempt += 1
+        self.append(command)
+
+    def depart_client(self, client, reason="announced"):
+        dropped = int(self.state.epoch.schedule.get_remaining_counts()[client])
+        departure = commands.Departure(client, reason, self.state.step_count, dropped, True)
+        self.change_membership(commands.DepartClients([departure]))
+
+    def readmit_client(self, client):
+        schedule, step = self.state.epoch.schedule, self.state.step_count
+        skipped_count = int(schedule.skipped_counts[client])
+        offsets = draw_return_offsets(len(schedule.sequence), skipped_count, self.training.seed, step, client)
+        self.change_membership(commands.ReadmitClient(client, step, offsets.astype("<u4").tobytes()))
+
+    def drop_samples(self, client, positions, detail="OSError"):
+        self.change_membership(commands.DropSamples(client, self.state.step_count, positions, detail))
+
+    def write_files(self, directory):
+        write_ledger(directory / "ledger", self.entries)
+        for client, name in enumerate(self.names):
+            run_directory = directory / "records" / name / self.run_id.hex()
+            run_directory.mkdir(parents=True, exist_ok=True)
+            (run_directory / CHAIN_FILE_NAME).write_bytes(MAGIC + self.chains.get(client, self.links))
+            header = RecordsHeader(RECORDS_FORMAT_VERSION, name, self.training.batch_size)
+            payloads = map(msgspec.msgpack.encode, [header, *self.records[client]])
+            (run_directory / "samples-000000").write_bytes(b"".join(map(encode_record, payloads)))
+
+    def audit(self, directory):
+        self.write_files(directory)
+        return audit_run(directory / "ledger", directory / "records")
