@@ -77,3 +77,35 @@ def test_window_above_frame_limit_is_refused():
 def test_single_step_above_memory_limit_names_batch_size():
     with pytest.raises(ConfigurationError, match=r"reduce training.batch_size"):
         choose_settings(sizes=RESNET_SIZES, max_in_flight_bytes=2**28)
+
+
+@pytest.mark.parametrize(
+    ("total_steps", "expected"),
+    [
+        (1_000, PipelineSettings(1, 2, 0, 1.0)),
+        (4_600, PipelineSettings(8, 2, 42, 0.76)),
+        (117_188, PipelineSettings(228, 2, 33, 0.6)),
+    ],
+)
+def test_automatic_settings_are_those_that_passed_the_accuracy_gate(total_steps, expected):
+    assert choose_settings(total_steps) == expected
+
+
+@pytest.mark.parametrize("total_steps", [1, 255, 511, 512, 1_024, 5_000, 200_000, 10**9])
+@pytest.mark.parametrize("explicit", [{}, {"window_steps": 1}, {"pipeline_depth": 1}])
+def test_automatic_staleness_is_bounded_by_run_length(total_steps, explicit):
+    settings = choose_settings(total_steps, **explicit)
+    assert 1 <= settings.max_staleness_steps <= min(max(1, total_steps // 256), 512)
+    assert 0.5 <= settings.client_lr_power <= 1
+    assert settings.get_window_steps(total_steps // 8) == settings.window_steps
+
+
+def test_one_explicit_value_leaves_the_remaining_staleness_to_the_other():
+    assert choose_settings(pipeline_depth=8).window_steps == 57
+    assert choose_settings(window_steps=128).pipeline_depth == 2
+    assert choose_settings(window_steps=1_000).pipeline_depth == 1
+    assert choose_settings(total_steps=100, pipeline_depth=8).window_steps == 1
+
+
+def test_deep_pipeline_scales_learning_rate_with_square_root():
+    assert choose_settings(window_steps=128, pipeline_depth=16).client_lr_power == 0.5

@@ -18,10 +18,17 @@ MAX_WINDOW_ACTIVATION_BYTES = 2**30
 """One window's activations travel to the trainer in one frame."""
 
 STEPS_PER_STALENESS_STEP = 256
-MAX_AUTOMATIC_STALENESS_STEPS = 4096
-MAX_AUTOMATIC_DEPTH = 16
+MAX_AUTOMATIC_STALENESS_STEPS = 512
+"""Accuracy is unmeasured beyond about this value, where the client-side learning rate is 28 times larger."""
+
+MAX_AUTOMATIC_DEPTH = 2
+"""At equal staleness, depth 4 is about 10% faster under stalls, but SGD with momentum loses accuracy."""
+
 RAMP_FRACTION = 1 / 16
-DEFAULT_CLIENT_LR_POWER = 0.5
+"""An automatic window grows from 1 step during this part of the run."""
+
+SQUARE_ROOT_SCALING_DEPTH = 6
+"""From this depth on, the client-side learning rate grows only with the square root of the window length."""
 
 
 class TensorSizes(msgspec.Struct, frozen=True):
@@ -43,7 +50,7 @@ def choose_pipeline_settings(
     Raises ConfigurationError if the explicit values do not fit even with the automatic ones at 1.
     """
 
-    def check_fit(window_steps: int, depth: int) -> bool:
+    def is_within_limits(window_steps: int, depth: int) -> bool:
         return _describe_excess(window_steps, depth, training, sample_counts, sizes) is None
 
     excess = _describe_excess(
@@ -55,18 +62,20 @@ def choose_pipeline_settings(
     staleness = min(max(1, total_steps // STEPS_PER_STALENESS_STEP), MAX_AUTOMATIC_STALENESS_STEPS)
     shortest_window = training.window_steps or 1
     depth = training.pipeline_depth or _find_largest(
-        min(MAX_AUTOMATIC_DEPTH, math.isqrt(staleness), staleness // shortest_window),
-        lambda depth: check_fit(shortest_window, depth),
+        min(MAX_AUTOMATIC_DEPTH, staleness // shortest_window),
+        lambda depth: is_within_limits(shortest_window, depth),
     )
     window_steps = training.window_steps or _find_largest(
-        staleness // depth, lambda window_steps: check_fit(window_steps, depth)
+        staleness // depth, lambda window_steps: is_within_limits(window_steps, depth)
     )
 
     ramp_steps = training.window_ramp_steps
     if ramp_steps is None:
         has_ramp = training.window_steps is None and window_steps > 1
         ramp_steps = math.ceil(total_steps * RAMP_FRACTION / (window_steps - 1)) if has_ramp else 0
-    lr_power = DEFAULT_CLIENT_LR_POWER if training.client_lr_power is None else training.client_lr_power
+    lr_power = training.client_lr_power
+    if lr_power is None:
+        lr_power = _choose_lr_power(window_steps, depth)
     return PipelineSettings(window_steps, depth, ramp_steps, lr_power)
 
 
@@ -86,6 +95,18 @@ def estimate_in_flight_bytes(
         + _estimate_participant_count(slot_count, sample_counts) * sizes.client_gradient_bytes
     )
     return pipeline_depth * window_bytes
+
+
+def _choose_lr_power(window_steps: int, depth: int) -> float:
+    """Return the power for which a full window's learning-rate factor is sqrt(gain * window_steps).
+
+    The factor never exceeds `window_steps`. A run that has not converged needs a factor near that limit,
+    while a large factor makes delayed gradients unstable, so the gain falls from 3 to 1 as `depth` grows.
+    """
+    gain = max(1.0, SQUARE_ROOT_SCALING_DEPTH / max(depth, MAX_AUTOMATIC_DEPTH))
+    if window_steps <= gain:
+        return 1.0
+    return round(math.log(gain * window_steps, window_steps) / 2, 2)
 
 
 def _estimate_participant_count(slot_count: int, sample_counts: np.ndarray) -> int:
