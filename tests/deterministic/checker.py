@@ -18,7 +18,6 @@ class HistoryChecker:
     def __init__(self):
         self.committed_entries = []
         self.leader_names = {}
-        self.max_proposed_index = 0
         self._ready_terms = set()
 
     def check_output(self, process, output):
@@ -31,7 +30,6 @@ class HistoryChecker:
 
     def check_election(self, process, term):
         """Election Safety. A restarted replica is another process, and must not lead the term again."""
-        self.max_proposed_index = max(self.max_proposed_index, process.replica.log.last_index)
         if self.leader_names.setdefault(term, process.name) != process.name:
             raise SafetyViolation(f"{self.leader_names[term]} and {process.name} both lead term {term}")
 

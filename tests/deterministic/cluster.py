@@ -1,7 +1,8 @@
 """The real consensus and storage code on a simulated clock, network and file system, in one thread.
 
-The application is pluggable. `build_application(process)` is called at every start of a replica, and returns
-an object with `handle_output(output)`. It must send `Subscribe` first, and can use these members of `Process`:
+The application is pluggable. `build_application(process)` is called at every start of a replica. It
+returns an object with `handle_output(output)`. That must send `Subscribe` first, and can use these members
+of `Process`:
 
 - `replica_id` and `random`;
 - `send_message(message)`, for `Subscribe`, `Propose` and `OverrideRecovery`;
@@ -95,6 +96,7 @@ class Process:
             if not node.has_corruption():
                 raise
             node.crash_and_restart()
+        self._cluster.max_index = max(self._cluster.max_index, self.replica.log.last_index)
         if (leader := self.replica.raft.leader) is not None:
             self._cluster.checker.check_election(self, leader.term)
 
@@ -249,6 +251,7 @@ class Cluster:
         self.build_application = build_application
         self.limits = limits
         self.is_tracing = is_tracing
+        self.max_index = 0
         self.nodes = [Node(self, replica_id) for replica_id in range(replica_count)]
         self.network = SimulatedNetwork(self.scheduler, self.random, self.nodes)
 
@@ -273,7 +276,7 @@ class Cluster:
             raise LivenessViolation(f"{condition.__qualname__} is false after {timeout} timeouts: {states}")
 
     def wait_for_convergence(self):
-        """Wait until there is a leader, and every replica has recovered and delivered what is committed now."""
+        """Wait for a leader, and for every replica to recover and deliver what is committed now."""
 
         def has_converged():
             return self.get_leader() is not None and all(
@@ -287,7 +290,7 @@ class Cluster:
         self.wait_until(has_converged)
 
     def check_disks(self):
-        """After the last proposal, every disk must reach the committed log and exactly its referenced blobs."""
+        """After the last proposal, every disk must reach the committed log and only its referenced blobs."""
 
         def are_disks_settled():
             referenced_blobs = self.checker.get_referenced_blobs()

@@ -33,7 +33,8 @@ def run_seed(seed, is_tracing=False):
     cluster.write_trace("healing")
     faults.heal()
     entries = cluster.checker.committed_entries
-    entry_count = cluster.checker.max_proposed_index
+    # The blobs of a discarded entry are collected only after another entry has committed at its index.
+    entry_count = cluster.max_index
     cluster.wait_until(lambda: any(entry.payload for entry in entries[entry_count:]))
     cluster.wait_for_convergence()
     is_active = False

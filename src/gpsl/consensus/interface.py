@@ -6,6 +6,8 @@ import msgspec
 
 from gpsl.transport.framing import Message
 
+MAX_PAYLOAD_BYTES = 128 * 2**20
+
 
 class Entry(msgspec.Struct, array_like=True, frozen=True):
     """One log entry. Indices start at 1. An empty payload is the consensus layer's own entry.

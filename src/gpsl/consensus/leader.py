@@ -11,6 +11,7 @@ from gpsl.consensus.transfer import Outbox
 from gpsl.storage.files import Buffer
 
 CHECK_QUORUM_TIMEOUT = 1.5
+DISK_STALL_TIMEOUT = 25.0
 
 
 class Progress:
@@ -57,7 +58,8 @@ class Progress:
 
     def send_probe(self) -> None:
         """Send an empty Append, which the follower rejects if it did not get the earlier ones."""
-        if (self._is_probing or self._in_flight) and self._is_disk_writable and not self._outbox.items:
+        is_behind = self._is_probing or self.match_index < self._sent_index
+        if is_behind and self._is_disk_writable and not self._outbox.items:
             self._queue_append([])
 
     def send_entries(self) -> None:
@@ -94,6 +96,7 @@ class Leader:
         self._heartbeat_timer = PeriodicTimer(clock, Clock.HEARTBEAT_INTERVAL)
         self._follower_quorum = (len(outboxes) + 1) // 2
         self.followers = {peer: Progress(term, log, outbox, clock.now) for peer, outbox in outboxes.items()}
+        self._durable_index, self._disk_progress_time = log.durable_index, clock.now
         self.first_index = self.append_entry(b"")
 
     def append_entry(
@@ -131,10 +134,19 @@ class Leader:
         if rejection.stream_id == progress.stream_id:
             progress.restart_stream(min(rejection.retry_index, self._log.last_index))
 
-    def has_quorum(self) -> bool:
-        oldest_time = self._clock.now - CHECK_QUORUM_TIMEOUT
-        voter_count = sum(progress.voter_contact_time >= oldest_time for progress in self.followers.values())
-        return voter_count >= self._follower_quorum
+    def find_reason_to_resign(self) -> str | None:
+        """Call this on every tick."""
+        now, log = self._clock.now, self._log
+        contact_times = [progress.voter_contact_time for progress in self.followers.values()]
+        if sum(time >= now - CHECK_QUORUM_TIMEOUT for time in contact_times) < self._follower_quorum:
+            return "no majority has replied within the check-quorum timeout"
+        if log.durable_index != self._durable_index or log.durable_index >= log.commit_index:
+            self._durable_index, self._disk_progress_time = log.durable_index, now
+        elif now > self._disk_progress_time + DISK_STALL_TIMEOUT:
+            return (
+                f"the followers have committed entry {log.durable_index + 1}, but the local write is stalled"
+            )
+        return None
 
     def get_retention_index(self) -> int:
         """Return the index after which responsive followers that are catching up need released blobs."""

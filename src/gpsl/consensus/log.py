@@ -71,10 +71,10 @@ class ReplicatedLog:
         self.last_index = entry.index
         self.blobs.add_entry(entry)
 
-    def conflicts_with_commit(self, entries: list[Entry]) -> bool:
+    def conflicts_with_commit(self, previous_position: LogPosition, entries: list[Entry]) -> bool:
+        positions = [previous_position, *((entry.term, entry.index) for entry in entries)]
         return any(
-            entry.index <= self.commit_index and not self.has_position((entry.term, entry.index))
-            for entry in entries
+            position[1] <= self.commit_index and not self.has_position(position) for position in positions
         )
 
     def merge_entries(self, previous_index: int, entries: list[Entry], commit_index: int) -> int:

@@ -13,6 +13,7 @@ from typing import Any
 import msgspec
 
 from gpsl.consensus.environment import Clock
+from gpsl.consensus.interface import MAX_PAYLOAD_BYTES
 from gpsl.consensus.messages import PeerMessage
 from gpsl.errors import GpslError
 from gpsl.transport.connection import Connection
@@ -22,9 +23,10 @@ from gpsl.transport.tls import Credentials, build_client_context, build_server_c
 logger = logging.getLogger(__name__)
 
 PROTOCOL_VERSION = 1
-MAX_PEER_FRAME_BYTES = 256 * 2**20
+MAX_PEER_FRAME_BYTES = 2 * MAX_PAYLOAD_BYTES
 MAX_CONTROL_BACKLOG_BYTES = 2**20
 DATA_BYTES_PER_ITERATION = 2**20
+MIN_CONNECT_TIMEOUT_S = 1.0
 # In election timeouts:
 KEEPALIVE_INTERVAL = 0.5
 SILENCE_TIMEOUT = 4.0
@@ -169,7 +171,7 @@ class PeerNetwork:
             await asyncio.sleep(RECONNECT_DELAY * self._election_timeout_s)
 
     async def _open_connection(self, connection: Connection, host: str, port: int) -> None:
-        async with asyncio.timeout(CONNECT_TIMEOUT * self._election_timeout_s):
+        async with asyncio.timeout(max(CONNECT_TIMEOUT * self._election_timeout_s, MIN_CONNECT_TIMEOUT_S)):
             await self._loop.create_connection(lambda: connection, host, port, ssl=self._client_context)
 
     def _build_connection(

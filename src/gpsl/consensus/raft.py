@@ -66,6 +66,7 @@ class Raft:
         self.recovery: Recovery | None = None
         self.leader: Leader | None = None
         self.leader_id: int | None = None
+        self.has_diverged = False
         # A follower acknowledges entries without waiting for its vote file, so the log's term can be higher.
         self.term = max(vote.term, log.get_last_position()[0])
         self._voted_id: int | None = None
@@ -95,8 +96,8 @@ class Raft:
 
     def tick(self) -> None:
         if self.leader is not None:
-            if not self.leader.has_quorum():
-                self._resign("no majority has replied within the check-quorum timeout")
+            if reason := self.leader.find_reason_to_resign():
+                self._resign(reason)
             else:
                 self.leader.send_heartbeats()
             return
@@ -170,6 +171,7 @@ class Raft:
         self._votes = set()
         self._pre_votes = set()
         self._match_index = self._stream_id = 0
+        self.has_diverged = False
 
     def _is_vote_durable(self) -> bool:
         return self._durable_vote == Vote(self.term, self._voted_id)
@@ -293,8 +295,11 @@ class Raft:
         log, previous_index = self._log, append.previous_position[1]
         if not self._disk.is_writable():
             return
-        if self.recovery is not None and log.conflicts_with_commit(append.entries):
-            return  # The sender is a deposed leader, and this replica has not yet recovered the newer term.
+        self.has_diverged = log.conflicts_with_commit(append.previous_position, append.entries)
+        if self.has_diverged:
+            # Without an override, only a deposed leader conflicts, and recovery learns the newer term.
+            assert self.recovery is not None, f"leader {leader_id} lacks an entry that is committed here"
+            return
         if log.has_position(append.previous_position):
             retry_index = log.merge_entries(previous_index, append.entries, append.commit_index)
             self._match_index = max(self._match_index, retry_index)
@@ -330,7 +335,8 @@ class Raft:
         self._network.send_control(peer_id, reply)
 
     def _advance_recovery(self, recovery: Recovery) -> None:
-        if recovery.is_log_recovered() and not self._log.blobs.missing and self._is_vote_durable():
+        is_complete = recovery.is_log_recovered() and not self._log.blobs.missing and not self.has_diverged
+        if is_complete and self._is_vote_durable():
             logger.info(
                 "replica %d recovered at term %d, index %d", self.replica_id, self.term, self._log.last_index
             )

@@ -90,7 +90,7 @@ class Recovery:
         if (
             reply.last_position > log.get_last_position()
             and log.has_position(reply.previous_position)
-            and not log.conflicts_with_commit(reply.entries)
+            and not log.conflicts_with_commit(reply.previous_position, reply.entries)
         ):
             self._fetched_index = log.merge_entries(
                 reply.previous_position[1], reply.entries, reply.commit_index
@@ -99,11 +99,9 @@ class Recovery:
                 self._fetch_deadline = self._clock.now
 
     def describe_problem(self) -> str:
-        if self._target_position is not None or self.rejoin_index is not None:
-            return "recovering: copying the log and its blobs from the other replicas"
         unreachable_ids = self._get_unreachable_ids()
-        if not unreachable_ids or self.is_overridden:
-            return "recovering: polling the other replicas"
+        if not unreachable_ids or self.is_overridden or self.rejoin_index is not None:
+            return "recovering: catching up with the other replicas' log and blobs"
         names = " and ".join(f"replica {peer_id}" for peer_id in unreachable_ids)
         return (
             f"recovering: waiting for {names}, because "

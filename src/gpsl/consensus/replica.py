@@ -11,6 +11,7 @@ from random import Random
 from gpsl.consensus.disk_queue import DiskQueue
 from gpsl.consensus.environment import Application, Clock, Executor, Limits, Network, PeriodicTimer
 from gpsl.consensus.interface import (
+    MAX_PAYLOAD_BYTES,
     ApplicationMessage,
     Committed,
     ConsensusStatus,
@@ -23,6 +24,7 @@ from gpsl.consensus.messages import BlobChunk, BlobRequest, BlobUnavailable, Log
 from gpsl.consensus.raft import Raft
 from gpsl.consensus.stored_state import StoredState
 from gpsl.consensus.transfer import BlobReceiver, Outbox
+from gpsl.errors import GpslError
 from gpsl.storage.files import FileSystem
 from gpsl.storage.metadata import store_metadata
 
@@ -105,6 +107,8 @@ class Replica:
 
     def handle_application_message(self, message: ApplicationMessage) -> None:
         match message:
+            case Propose() if (size := len(message.payload)) > MAX_PAYLOAD_BYTES:
+                raise GpslError(f"a log entry of {size} bytes exceeds the limit of {MAX_PAYLOAD_BYTES} bytes")
             case Propose() if self.raft.leader is not None and message.term == self.raft.term:
                 self.raft.leader.append_entry(message.payload, message.added_blobs, message.released_blobs)
             case Subscribe():
@@ -144,6 +148,11 @@ class Replica:
     def _describe_problem(self) -> str:
         if not self._disk.is_writable():
             return self._disk.describe_problem()
+        if self.raft.has_diverged:
+            return (
+                "the leader lacks entries that are committed on this replica, as after an override of "
+                "recovery; stop this replica, move its directory elsewhere and start it again"
+            )
         if self.raft.recovery is not None:
             return self.raft.recovery.describe_problem()
         if self.log.corruption is not None:

@@ -48,9 +48,18 @@ def store_blob(file_system: FileSystem, digest: bytes, chunks: Sequence[Buffer])
         raise BlobError(f"blob {digest.hex()} was submitted with content of another SHA-256 digest")
     path = get_blob_path(digest)
     file_system.delete(path)
-    file_system.write(path, 0, chunks)
+    try:
+        file_system.write(path, 0, chunks)
+    except OSError:
+        file_system.delete(path)  # On a full disk, the checkpoint that frees other blobs needs this space.
+        raise
     file_system.sync(path)
     file_system.sync(BLOB_DIRECTORY)
+
+
+def delete_blobs(file_system: FileSystem, digests: Sequence[bytes]) -> None:
+    for digest in digests:
+        file_system.delete(get_blob_path(digest))
 
 
 def read_blob(directory: Path, digest: bytes) -> bytes:

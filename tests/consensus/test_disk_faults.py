@@ -1,0 +1,165 @@
+"""Corruption, full disks, and bounds on memory and restart work."""
+
+from itertools import count
+
+import pytest
+
+from gpsl.storage.blobs import get_blob_path, list_blobs, load_blob
+from gpsl.storage.files import StorageError
+from gpsl.storage.ledger import get_segment_path, list_segments
+from tests.deterministic import planted_bugs
+from tests.deterministic.cluster import SMALL_LIMITS
+from tests.deterministic.scenario import Scenario
+
+
+def commit_states(cluster, state_count, state_bytes=100):
+    """Commit entries that each replace the previous entry's blob. Return the payloads and the last digest."""
+    payloads, digests = [b"%d" % number for number in range(state_count)], []
+    for payload in payloads:
+        digests = cluster.commit(payload, [payload.ljust(state_bytes)], digests)
+    cluster.run_for(3)
+    return payloads, digests[0]
+
+
+@pytest.mark.parametrize("replica_id", [0, 1])
+@pytest.mark.parametrize("segment_position", [0, 1, -1])
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_corrupt_log_record_is_reported_and_repaired(replica_id, segment_position, restarts, caplog):
+    cluster = Scenario(3)
+    payloads, _ = commit_states(cluster, 40)
+    node = cluster.nodes[replica_id]
+    path = get_segment_path(list_segments(node.file_system)[segment_position])
+    node.corrupt_file(path, offset=20)
+    if restarts:
+        cluster.restart(replica_id)
+    cluster.check_disks()
+    cluster.wait_for_payloads(payloads)
+    assert f"{path} is corrupt" in caplog.text
+
+
+@pytest.mark.parametrize("segment_position", [0, 1])
+def test_a_missing_segment_is_repaired(segment_position):
+    cluster = Scenario(3)
+    commit_states(cluster, 40)
+    file_system = cluster.nodes[1].file_system
+    file_system.delete(get_segment_path(list_segments(file_system)[segment_position]))
+    cluster.check_disks()
+
+
+@pytest.mark.parametrize("damage", ["corrupt_file", "delete"])
+def test_a_damaged_blob_is_reported_and_repaired(damage, caplog):
+    cluster = Scenario(3)
+    (digest,) = cluster.commit(b"entry", [b"state"])
+    cluster.run_for(3)
+    cluster.nodes[1].kill()
+    getattr(cluster.nodes[1].file_system, damage)(get_blob_path(digest))
+    cluster.wait_for_payloads([b"entry"])
+    assert load_blob(cluster.nodes[1].file_system, digest) == b"state"
+    assert digest.hex() in caplog.text
+
+
+def test_an_uncommitted_entry_whose_only_blob_is_corrupt_does_not_block_recovery():
+    cluster = Scenario(3)
+    cluster.nodes[1].kill()
+    cluster.nodes[2].kill()
+    (digest,) = cluster.propose(0, b"uncommitted", [b"state"])
+    cluster.run_for(3)
+    cluster.nodes[0].corrupt_file(get_blob_path(digest))
+    cluster.wait_for_payloads([])
+
+
+@pytest.mark.parametrize("damaged_file", ["blob", "log"])
+def test_a_single_replica_refuses_to_start_without_its_committed_data(damaged_file):
+    cluster = Scenario(1)
+    _, digest = commit_states(cluster, 3)
+    path = get_blob_path(digest) if damaged_file == "blob" else get_segment_path(1)
+    cluster.nodes[0].corrupt_file(path)
+    with pytest.raises(StorageError, match=f"{path} is corrupt.*backup"):
+        cluster.restart(0)
+
+
+def test_a_leader_with_a_full_disk_reports_it_and_steps_down():
+    cluster = Scenario(3)
+    cluster.nodes[0].file_system.is_full = True
+    cluster.propose(0, b"first", [b"state"])
+    cluster.run_for(3)
+    assert cluster.get_leader().replica_id != 0
+    assert "No space left on device" in cluster.get_status(0).problem
+    cluster.commit(b"second")
+    cluster.nodes[0].file_system.is_full = False
+    cluster.wait_for_payloads([b"first", b"second"])
+    cluster.check_disks()
+
+
+def test_a_power_loss_at_each_file_operation_loses_no_committed_entry():
+    for operation_count in count():
+        cluster = Scenario(1)
+        node = cluster.nodes[0]
+        node.crash_and_restart = lambda node=node: node.kill(loses_power=True)
+        node.file_system.operations_before_crash = operation_count
+        digests = []
+        for number in range(4):
+            if node.process is not None:
+                digests = cluster.propose(0, b"%d" % number, [b"state %d" % number], digests)
+                cluster.run_for(0.8)
+        if node.process is not None:
+            break
+        cluster.start()
+        cluster.wait_for_convergence()
+        cluster.commit(b"after the restart")
+        cluster.check_disks()
+    assert operation_count > 30
+
+
+def test_memory_and_blobs_stay_bounded_with_a_dead_follower():
+    cluster = Scenario(3)
+    cluster.nodes[2].kill()
+    sent_bytes = []
+    cluster.drop_messages(
+        lambda _, receiver_id, message: (
+            receiver_id == 2 and sent_bytes.append(len(getattr(message, "data", b"")))
+        )
+    )
+    payloads, digest = commit_states(cluster, 100, state_bytes=50_000)
+    assert sum(sent_bytes) <= SMALL_LIMITS.in_flight_bytes + 50_000
+    assert len(cluster.get_replica(0).log._entries) <= SMALL_LIMITS.cache_entries
+    assert list_blobs(cluster.nodes[0].file_system) == [digest]
+    cluster.wait_for_payloads(payloads)
+    cluster.check_disks()
+
+
+def test_a_restart_reads_only_the_last_segment(monkeypatch):
+    cluster = Scenario(1)
+    commit_states(cluster, 100)
+    file_system, paths = cluster.nodes[0].file_system, []
+    read = file_system.read
+    monkeypatch.setattr(file_system, "read", lambda path: paths.append(path) or read(path))
+    cluster.restart(0)
+    segments = list_segments(file_system)
+    assert len(segments) > 5
+    assert {path for path in paths if path.startswith("log/")} == {get_segment_path(segments[-1])}
+
+
+def test_a_leader_whose_disk_hangs_steps_down():
+    cluster = Scenario(3)
+    cluster.nodes[0].max_disk_delay = 10**9
+    cluster.propose(0, b"first")
+    cluster.wait_until(lambda: cluster.get_leader() not in (None, cluster.nodes[0]))
+    cluster.commit(b"second")
+
+
+def test_a_released_blob_is_kept_until_a_checkpoint_covers_the_release(monkeypatch):
+    def restart_without_checkpoint():
+        cluster = Scenario(1)
+        _, digest = commit_states(cluster, 1)
+        cluster.commit(b"release", [], [digest])
+        cluster.nodes[0].file_system.is_full = True
+        cluster.run_for(3)
+        cluster.nodes[0].kill()
+        cluster.nodes[0].file_system.is_full = False
+        cluster.wait_for_payloads([b"0", b"release"])
+
+    restart_without_checkpoint()
+    planted_bugs.collect_blobs_before_checkpoint(monkeypatch)
+    with pytest.raises(StorageError, match="is missing"):
+        restart_without_checkpoint()

@@ -1,0 +1,71 @@
+"""Deliberate defects that the simulation must detect. Each function takes pytest's `monkeypatch`."""
+
+from gpsl.consensus import blob_store
+from gpsl.consensus.leader import Leader
+from gpsl.consensus.log import ReplicatedLog
+from gpsl.consensus.raft import Raft
+from gpsl.consensus.recovery import Recovery
+from gpsl.storage.blobs import get_blob_path
+from gpsl.storage.ledger import LogWriter, get_segment_path
+
+
+def acknowledge_before_log_fsync(monkeypatch):
+    def write_records(self, segment, offset, data):
+        path = get_segment_path(segment)
+        self._file_system.write(path, offset, [b""])
+        self._file_system.sync(path)  # Syncs only the previous batch.
+        self._file_system.sync("log")
+        self._file_system.write(path, offset, [data])
+
+    monkeypatch.setattr(LogWriter, "_write_records", write_records)
+
+
+def acknowledge_before_blob_write(monkeypatch):
+    monkeypatch.setattr(ReplicatedLog, "_are_blobs_written", lambda self, entry: True)
+
+
+def skip_blob_directory_fsync(monkeypatch):
+    def store_blob(file_system, digest, chunks):
+        file_system.delete(get_blob_path(digest))
+        file_system.write(get_blob_path(digest), 0, chunks)
+        file_system.sync(get_blob_path(digest))
+
+    monkeypatch.setattr(blob_store, "store_blob", store_blob)
+
+
+def vote_before_recovery(monkeypatch):
+    monkeypatch.setattr(Raft, "_can_vote", lambda self: True)
+    enter_term = Raft._enter_term
+
+    def enter_term_without_vote(self, term):
+        enter_term(self, term)
+        self._voted_id = None
+
+    monkeypatch.setattr(Raft, "_enter_term", enter_term_without_vote)
+
+
+def skip_recovery(monkeypatch):
+    monkeypatch.setattr(Recovery, "is_log_recovered", lambda self: True)
+
+
+def recover_after_one_round(monkeypatch):
+    monkeypatch.setattr(Recovery, "_is_round_stable", lambda self, nonces: True)
+
+
+def recover_from_all_peers_but_one(monkeypatch):
+    monkeypatch.setattr(
+        Recovery, "_is_round_complete", lambda self: len(self._replies) >= len(self._peer_ids) - 1
+    )
+
+
+def commit_entries_of_earlier_terms(monkeypatch):
+    monkeypatch.setattr(Leader, "_commit_index", lambda self, index: self._log.commit_through(index))
+
+
+def collect_blobs_before_checkpoint(monkeypatch):
+    collect_garbage = blob_store.BlobStore.collect_garbage
+    monkeypatch.setattr(
+        blob_store.BlobStore,
+        "collect_garbage",
+        lambda self, _, *limits: collect_garbage(self, 2**62, *limits),
+    )

@@ -1,0 +1,31 @@
+import pytest
+
+from tests.deterministic import planted_bugs
+from tests.deterministic.simulation import run_seed
+
+
+@pytest.mark.parametrize("first_seed", range(0, 100, 25))
+def test_random_faults_break_neither_safety_nor_liveness(first_seed):
+    for seed in range(first_seed, first_seed + 25):
+        assert run_seed(seed).committed_entries
+
+
+def test_a_seed_replays_exactly(capsys):
+    results = [(run_seed(7, is_tracing=True).committed_entries, capsys.readouterr().out) for _ in range(2)]
+    assert results[0] == results[1]
+
+
+@pytest.mark.parametrize(
+    "plant_bug",
+    [
+        planted_bugs.acknowledge_before_log_fsync,
+        planted_bugs.acknowledge_before_blob_write,
+        planted_bugs.skip_blob_directory_fsync,
+        planted_bugs.skip_recovery,
+    ],
+)
+def test_random_faults_detect_a_planted_bug(plant_bug, monkeypatch):
+    plant_bug(monkeypatch)
+    with pytest.raises(AssertionError):
+        for seed in range(2000):
+            run_seed(seed)

@@ -1,0 +1,54 @@
+import hashlib
+from random import Random
+
+import pytest
+
+from gpsl.storage.blobs import BlobError, get_blob_path, read_blob, store_blob
+from gpsl.storage.files import LocalFileSystem, StorageError, replace_file, write_file_atomically
+from gpsl.storage.metadata import Vote, load_metadata, store_metadata
+from gpsl.storage.records import encode_record
+from tests.deterministic.file_system import SimulatedCrash, SimulatedFileSystem
+
+
+def test_an_atomic_write_replaces_longer_content_and_leaves_no_other_file(tmp_path):
+    write_file_atomically(tmp_path / "file", b"long content")
+    write_file_atomically(tmp_path / "file", b"short")
+    assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == {"file": b"short"}
+
+
+@pytest.mark.parametrize("operation_count", range(5))
+def test_a_power_loss_during_an_atomic_write_leaves_one_whole_version(operation_count):
+    for seed in range(20):
+        file_system = SimulatedFileSystem(Random(seed))
+        replace_file(file_system, "file", b"old" * 100)
+        file_system.operations_before_crash = operation_count
+        with pytest.raises(SimulatedCrash):
+            replace_file(file_system, "file", b"new" * 200)
+        file_system.lose_power()
+        assert file_system.read("file") in (b"old" * 100, b"new" * 200)
+
+
+def test_a_blob_is_verified_when_written_and_when_read(tmp_path):
+    (tmp_path / "blobs").mkdir()
+    file_system, digest = LocalFileSystem(tmp_path), hashlib.sha256(b"content").digest()
+    with pytest.raises(BlobError, match="another SHA-256 digest"):
+        store_blob(file_system, digest, [b"other"])
+    with pytest.raises(BlobError, match=f"{digest.hex()} is missing"):
+        read_blob(tmp_path, digest)
+    (tmp_path / get_blob_path(digest)).write_bytes(b"longer, corrupt content")
+    with pytest.raises(BlobError, match=f"{digest.hex()} is corrupt"):
+        read_blob(tmp_path, digest)
+    store_blob(file_system, digest, [b"con", memoryview(b"tent")])
+    assert read_blob(tmp_path, digest) == b"content"
+
+
+def test_corrupt_metadata_is_reported_and_an_unknown_version_is_refused(tmp_path, caplog):
+    file_system = LocalFileSystem(tmp_path)
+    store_metadata(file_system, Vote(3, 1))
+    assert load_metadata(file_system, Vote) == Vote(3, 1)
+    (tmp_path / "vote").write_bytes(b"invalid")
+    assert load_metadata(file_system, Vote) == Vote()
+    assert "'vote' is corrupt" in caplog.text
+    (tmp_path / "vote").write_bytes(encode_record(b"\x09"))
+    with pytest.raises(StorageError, match="format version 9"):
+        load_metadata(file_system, Vote)
