@@ -32,7 +32,7 @@ class InventoryRound:
         self.missing_clients = set(candidates)
         self._request_id = request_id
         self._run = run
-        self._epoch = run.epoch.index + 1 if run.epoch else 0
+        self._epoch = run.next_epoch_index
         self._sessions = sessions
         self._tail_count = len(tail.clients) if tail else 0
         self._tail_positions: dict[int, list[int]] = {}

@@ -30,6 +30,9 @@ class Membership:
         """The last problem of each client that has not completed a window since."""
         self.guard_reason = ""
         self.guarded_clients: list[int] = []
+        self.boundary_failures: set[tuple[int, int]] = set()
+        """Pairs of epoch and client that timed out in that epoch's boundary step. The head draw would
+        choose the client again, so it waits for the epoch after."""
         self._run = run
         self._proposer = proposer
         self._sessions = sessions
@@ -37,10 +40,13 @@ class Membership:
 
     def get_candidates(self) -> list[int]:
         """Return the clients that may enter the next epoch."""
+        run = self._run
         return [
             client
             for client, entry in enumerate(self._proposer.proposed.clients)
-            if entry.serials and not is_barred(self._run.departures.get(client))
+            if entry.serials
+            and not is_barred(run.departures.get(client))
+            and not (client in run.departures and (run.next_epoch_index, client) in self.boundary_failures)
         ]
 
     def report_problem(self, client: int, detail: str) -> None:
@@ -56,16 +62,21 @@ class Membership:
                 run.epoch is not None and client in run.epoch.returned_clients
             )
             may_return = reason != "wrong_layout" and not (reason == "no_progress" and has_failed)
+            if run.opening and reason in commands.TIMEOUT_REASONS:
+                self.boundary_failures.add((run.opening.epoch, client))
             departures.append(build_departure(run, client, reason, may_return, self.problems.get(client, "")))
         self._proposer.propose(commands.DepartClients(departures))
         self._on_change()
         for client in reasons:
             self._notify_departed(client)
 
-    def handle_leave(self, client: int, leave: wire.Leave) -> None:
-        if client not in self._run.departures and not self._run.is_finished:
+    def handle_leave(self, client: int, leave: wire.Leave, has_inventory: bool) -> None:
+        """`has_inventory` says whether the current inventory round holds an answer of `client`."""
+        if self._run.is_present(client) and not self._run.is_finished:
             self.depart_clients({client: leave.reason})
         elif leave.reason == "announced":
+            if has_inventory:
+                self._on_change()
             self._proposer.call_when_committed(
                 lambda: self._sessions.send_request(client, wire.Departed("announced"))
             )
@@ -108,8 +119,10 @@ class Membership:
         if run.epoch:
             needed_clients.update(np.flatnonzero(run.epoch.schedule.get_remaining_counts()).tolist())
         timeouts = self.timers.find_timeouts(needed_clients, SUSPECT_FRACTION * timeout_s)
-        suspects = timeouts.keys() - run.departures.keys()
-        expired = {client for client, timeout in timeouts.items() if timeout.elapsed_s >= timeout_s}
+        suspects = set(filter(run.is_present, timeouts))
+        # Contact is known only to a heartbeat interval at each end of an outage.
+        limit_s = timeout_s + 2 * wire.get_heartbeat_interval_s(timeout_s)
+        expired = {client for client, timeout in timeouts.items() if timeout.elapsed_s >= limit_s}
         departed_before, expired = sorted(expired - suspects), expired & suspects
         reason = check_drop_guard(run, suspects, len(self._proposer.proposed.clients)) if expired else ""
         if reason and not self.guard_reason:

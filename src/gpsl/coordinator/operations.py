@@ -33,6 +33,9 @@ def propose_change(
             proposer.propose(
                 commands.RegisterClients(request.certificates, request.revokes_others), operator=operator
             )
+            if run_leader:
+                for client in _find_clients(proposer, [name for name, _ in request.certificates]):
+                    run_leader.membership.offer_return(client)
         case api.RevokeClient():
             (client,) = _find_clients(proposer, [request.name])
             proposer.propose(commands.RevokeClient(client), operator=operator)

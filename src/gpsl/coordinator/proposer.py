@@ -1,6 +1,7 @@
 """The leader's view of the state, including the entries that it has proposed."""
 
 import hashlib
+import itertools
 from collections import deque
 from collections.abc import Callable, Sequence
 
@@ -21,6 +22,8 @@ class Proposer:
 
     def __init__(self, term: int, committed: ClusterState, environment: Environment) -> None:
         self.term = term
+        self.ids = itertools.count(term << 32)
+        """Numbers attempts and requests. No other leader uses the same numbers."""
         self.committed = committed
         self.proposed = ClusterState.decode_snapshot(committed.encode_snapshot())
         self._environment = environment

@@ -5,8 +5,6 @@ A new attempt starts only when every proposal has committed, so it starts from t
 change of membership or an operator's command discards the attempt and the round.
 """
 
-import itertools
-
 import numpy as np
 
 from gpsl.coordinator import commands
@@ -46,7 +44,7 @@ class RunLeader:
         self._committed = proposer.committed.run
         self._run = run = proposer.proposed.run
         self._next_evaluation_at = 0.0
-        self._ids = itertools.count(proposer.term << 32)
+        self._ids = proposer.ids
         self._initializing: tuple[int, Layout, PipelineSettings, int] | None = None
         self.membership = Membership(
             run, proposer, self.sessions, self.discard_speculation, environment.get_time()
@@ -151,6 +149,7 @@ class RunLeader:
                 and now - self.inventory.started_at > self._run.settings.cluster.departure_timeout_s
             ):
                 self.inventory = None  # Count again: clients may have more samples by now.
+                self.membership.boundary_failures.clear()
 
     def advance(self) -> None:
         """Act on everything that has happened since the last call."""
@@ -307,7 +306,8 @@ class RunLeader:
                 if self.inventory and self.inventory.add_inventory(client, event):
                     self.membership.timers.record_progress(client)
             case wire.Leave():
-                self.membership.handle_leave(client, event)
+                has_inventory = self.inventory is not None and client in self.inventory.inventories
+                self.membership.handle_leave(client, event, has_inventory)
             case wire.ReturnRequest():
                 self.membership.readmit_client(client)
             case wire.Problem():

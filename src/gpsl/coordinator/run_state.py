@@ -84,6 +84,15 @@ class RunState(msgspec.Struct):
         """The last committed state. The next commit releases it unless it is in `checkpoints`."""
         return Checkpoint(self.step_count, self.window_count, self.state_digest)
 
+    @property
+    def next_epoch_index(self) -> int:
+        return self.epoch.index + 1 if self.epoch else 0
+
+    def is_present(self, client: int) -> bool:
+        """A departed client is present again once the pending epoch counts on it."""
+        shares = self.opening.shares if self.opening else []
+        return client not in self.departures or (client < len(shares) and shares[client] is not None)
+
     def get_remaining_samples(self) -> int:
         return int(self.epoch.schedule.get_remaining_counts().sum()) if self.epoch else 0
 
@@ -115,7 +124,7 @@ class RunState(msgspec.Struct):
             case commands.CommitWindow():
                 return self._commit_window(command, payload)
             case commands.OpenEpoch():
-                assert self.opening is None and command.epoch == (self.epoch.index + 1 if self.epoch else 0)
+                assert self.opening is None and command.epoch == self.next_epoch_index
                 assert self.get_remaining_samples() < self.settings.training.batch_size
                 self.opening = command
                 if not command.head_slots:
@@ -139,6 +148,10 @@ class RunState(msgspec.Struct):
         match command:
             case commands.DepartClients():
                 for departure in command.departures:
+                    if earlier := self.departures.get(departure.client):
+                        departure = msgspec.structs.replace(
+                            departure, dropped_samples=earlier.dropped_samples
+                        )
                     self.departures[departure.client] = departure
                     if self.epoch and self.epoch.get_share(departure.client):
                         self.epoch.schedule.is_active[departure.client] = False

@@ -1,0 +1,95 @@
+"""`gpsl client --check`: reads every sample and connects to every replica, without joining a run."""
+
+import asyncio
+import ssl
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+from torch.utils.data import Dataset
+
+from gpsl.client.runner import Dialer
+from gpsl.client.sample_list import SampleList
+from gpsl.client.sample_loader import SampleLoader
+from gpsl.deployment.bundle import Bundle
+from gpsl.errors import GpslError
+from gpsl.training.client_engine import ClientEngine
+from gpsl.training.loading import convert_task_errors, describe_exception
+from gpsl.transport import client_messages as wire
+from gpsl.transport.tls import build_client_context
+
+GREETING_TIMEOUT_S = 10.0
+
+
+class ConnectionResult(NamedTuple):
+    is_authenticated: bool
+    """Whether both sides accepted the other's certificate. Registration is a separate step."""
+    detail: str
+
+
+@dataclass
+class DatasetScan:
+    """One dataset, loaded as in training."""
+
+    loader: SampleLoader
+    sample_ids: list[str] | None
+
+    @classmethod
+    def from_dataset(cls, dataset: Dataset[Any], engine: ClientEngine) -> "DatasetScan":
+        loader = SampleLoader(dataset, engine)
+        with convert_task_errors("get_sample_ids"):
+            sample_ids = engine.task.get_sample_ids(dataset)
+            SampleList.from_dataset(loader.row_count, sample_ids)  # Refuses missing and repeated ids.
+        return cls(loader, None if sample_ids is None else list(map(str, sample_ids)))
+
+    def check_samples(self) -> Iterator[str | None]:
+        """Yield, for each sample, None if it is readable, and otherwise its id and its error."""
+        for row in range(self.loader.row_count):
+            error = self.loader.check_row(row)
+            sample_id = f"index {row}" if self.sample_ids is None else self.sample_ids[row]
+            yield None if error is None else f"{sample_id}: {describe_exception(error)}"
+
+
+async def check_connections(bundle: Bundle) -> list[ConnectionResult]:
+    """Greet each replica. A greeting opens no session, so it does not disturb a running client."""
+    context = build_client_context(bundle.credentials)
+    return await asyncio.gather(
+        *(
+            _check_connection(index, (replica.host, replica.client_port), context)
+            for index, replica in enumerate(bundle.replicas)
+        )
+    )
+
+
+async def _check_connection(
+    replica: int, address: tuple[str, int], context: ssl.SSLContext
+) -> ConnectionResult:
+    outcomes: asyncio.Queue[wire.GatewayMessage | Exception | None] = asyncio.Queue()
+    dialer = Dialer()
+    connection = dialer.create_connection(replica, outcomes.put_nowait, outcomes.put_nowait)
+    try:
+        await dialer.open_connection(replica, address, context, connection)
+    except ssl.SSLCertVerificationError as error:
+        return ConnectionResult(
+            False, f"its certificate is not valid for this bundle: {error.verify_message}"
+        )
+    except (OSError, GpslError) as error:
+        return ConnectionResult(False, f"unreachable: {str(error) or 'timed out'}")
+    try:
+        connection.send(wire.Hello(wire.PROTOCOL_VERSION))
+        outcome = await asyncio.wait_for(outcomes.get(), GREETING_TIMEOUT_S)
+    except TimeoutError:
+        return ConnectionResult(
+            True, "TLS works, but the replica has no roster yet; is every replica started?"
+        )
+    finally:
+        connection.abort()
+    if isinstance(outcome, wire.Refusal):
+        return ConnectionResult(True, f"TLS works, but the replica refuses the client: {outcome.detail}")
+    if outcome is None or isinstance(outcome, Exception):
+        # In TLS 1.3, the server verifies the client's certificate after the client's handshake has ended.
+        return ConnectionResult(
+            False,
+            f"it closed the connection; is this certificate expired or foreign? {outcome or ''}".strip(),
+        )
+    return ConnectionResult(True, "connected and registered")

@@ -1,0 +1,83 @@
+"""The process of a deployed client: one `ClientRunner` that serves run after run."""
+
+import asyncio
+import logging
+import signal
+import time
+from contextlib import ExitStack
+
+import torch
+
+from gpsl.client.runner import ClientConfig, ClientRunner, ComputeResources
+from gpsl.errors import ConfigurationError, GpslError
+from gpsl.storage.files import lock_directory
+from gpsl.transport import client_messages as wire
+
+logger = logging.getLogger(__name__)
+
+PROGRESS_LOG_INTERVAL_S = 60.0
+
+
+class _LoggingRunner(ClientRunner):
+    """Logs the client's progress, as the messages to the leader show it."""
+
+    _next_progress_at = 0.0
+
+    def send(self, replica: int, message: wire.ClientMessage) -> None:
+        super().send(replica, message)
+        match message:
+            case wire.Join():
+                logger.info(
+                    "joined run %s; replica %d leads term %d", message.run_id.hex(), replica, message.term
+                )
+            case wire.Inventory():
+                logger.info("reported %d samples for the next epoch", message.sample_count)
+            case wire.ReturnRequest():
+                logger.info("requested readmission to the current epoch")
+            case wire.ValidationReply() if message.first_row == 0 and message.total_rows:
+                logger.info("serving %d validation samples", message.total_rows)
+            case wire.BackwardReply() if time.monotonic() >= self._next_progress_at:
+                self._next_progress_at = time.monotonic() + PROGRESS_LOG_INTERVAL_S
+                logger.info("sent the gradient of window %d", message.echo.window)
+
+
+async def serve_client(config: ClientConfig, device: torch.device) -> None:
+    """Serve until SIGTERM or SIGINT. The client stays a member of the run."""
+    stopped = asyncio.Event()
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signal_number, stopped.set)
+    with ExitStack() as stack:
+        _start_runner(config, device, stack)
+        logger.info(
+            "client %r started with task %s; waiting for a run", config.context.client_id, config.task_name
+        )
+        await stopped.wait()
+    logger.info("stopped without leaving the run")
+
+
+async def leave_run(config: ClientConfig, device: torch.device, timeout_s: float) -> None:
+    """Announce the client's departure from the current run, and return when it has committed."""
+    with ExitStack() as stack:
+        runner = _start_runner(config, device, stack)
+        runner.protocol.announce_departure()
+        try:
+            await asyncio.wait_for(runner.has_left.wait(), timeout_s)
+        except TimeoutError:
+            cause = (
+                "the leader did not confirm it"
+                if runner.protocol.announcement
+                else "no leader announced a run"
+            )
+            raise GpslError(f"the departure is not confirmed after {timeout_s:g} s: {cause}") from None
+
+
+def _start_runner(config: ClientConfig, device: torch.device, stack: ExitStack) -> ClientRunner:
+    try:
+        for directory in (config.state_directory, config.records_directory):
+            directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        stack.enter_context(lock_directory(config.state_directory))
+    except OSError as error:
+        raise ConfigurationError(f"cannot use directory {error.filename}: {error.strerror}") from error
+    runner = _LoggingRunner(config, ComputeResources(device))
+    stack.callback(runner.stop)
+    return runner
