@@ -4,7 +4,13 @@ import sys
 
 import typer
 
+from gpsl.cli import clients, coordinator, run
+from gpsl.cli.client import run_client
+from gpsl.cli.common import print_lines
+from gpsl.cli.export import run_export
+from gpsl.cli.init import run_init
 from gpsl.cli.simulate import run_simulate
+from gpsl.cli.status import run_status
 from gpsl.errors import GpslError
 
 app = typer.Typer(
@@ -15,12 +21,18 @@ app = typer.Typer(
     rich_markup_mode=None,
 )
 app.command("simulate")(run_simulate)
-app.command("x")(run_simulate)
+app.command("init")(run_init)
+app.add_typer(coordinator.app, name="coordinator")
+app.command("client")(run_client)
+app.add_typer(clients.app, name="clients")
+app.add_typer(run.app, name="run")
+app.command("status")(run_status)
+app.command("export")(run_export)
 
 
 def main() -> None:
     try:
         app()
     except GpslError as error:
-        typer.echo(f"error: {error}", err=True)
+        print_lines(*f"error: {error}".expandtabs(2).split("\n"), to_stderr=True)
         sys.exit(1)

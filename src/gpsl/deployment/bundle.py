@@ -9,7 +9,7 @@ from typing import Annotated
 import msgspec
 
 from gpsl.errors import ConfigurationError
-from gpsl.settings import Table
+from gpsl.settings import RunSettings, Table
 from gpsl.transport.tls import Credentials, Identity, Role
 
 BUNDLE_FILE_NAME = "bundle.json"
@@ -49,6 +49,8 @@ class Bundle:
     task: str
     election_timeout_ms: int
     clients: list[ClientRegistration]
+    settings: RunSettings | None = None
+    """The settings at provisioning, for `gpsl client --check`. A run brings its own."""
 
 
 class BundleFile(Table, frozen=True, kw_only=True):
@@ -61,6 +63,7 @@ class BundleFile(Table, frozen=True, kw_only=True):
     task: str
     election_timeout_ms: int
     clients: list[ClientRegistration]
+    settings: RunSettings | None = None
 
 
 class _VersionField(msgspec.Struct):
@@ -92,6 +95,7 @@ def load_bundle(directory: Path, role: Role) -> Bundle:
         contents.task,
         contents.election_timeout_ms,
         contents.clients,
+        contents.settings,
     )
 
 

@@ -20,6 +20,7 @@ from gpsl.deployment.bundle import (
 from gpsl.deployment.certificates import CertificateAuthority
 from gpsl.deployment.client_names import validate_client_name, validate_client_names
 from gpsl.errors import ConfigurationError
+from gpsl.settings import RunSettings
 from gpsl.transport.tls import Credentials, Role
 
 CA_KEY_FILE_NAME = "ca-key.pem"
@@ -32,6 +33,7 @@ def provision_cluster(
     task: str,
     election_timeout_ms: int,
     deferred_client_names: Sequence[str] = (),
+    settings: RunSettings | None = None,
 ) -> None:
     """Write `replicas/INDEX`, `clients/NAME` and `operator` under `output_dir`, which must be new or empty.
 
@@ -40,7 +42,7 @@ def provision_cluster(
     """
     names = validate_client_names([*client_names, *deferred_client_names])
     authority = CertificateAuthority.generate()
-    writer = _BundleWriter(authority, list(replicas), task, election_timeout_ms)
+    writer = _BundleWriter(authority, list(replicas), task, election_timeout_ms, settings)
     with _stage_directory(output_dir) as staging_dir:
         clients_dir = _create_private_directory(staging_dir / "clients")
         registrations = [
@@ -68,7 +70,9 @@ def issue_client_bundle(operator_dir: Path, name: str, output_dir: Path) -> Clie
         authority = CertificateAuthority.from_pem(certificate_pem, key_path.read_bytes())
     except (OSError, ValueError, TypeError) as error:
         raise ConfigurationError(f"cannot load the CA key {key_path}: {error}") from error
-    writer = _BundleWriter(authority, operator.replicas, operator.task, operator.election_timeout_ms)
+    writer = _BundleWriter(
+        authority, operator.replicas, operator.task, operator.election_timeout_ms, operator.settings
+    )
     with _stage_directory(output_dir) as staging_dir:
         return ClientRegistration(name, writer.write_bundle(staging_dir, "client", name))
 
@@ -79,6 +83,7 @@ class _BundleWriter:
     replicas: list[ReplicaAddress]
     task: str
     election_timeout_ms: int
+    settings: RunSettings | None
 
     def write_bundle(
         self, directory: Path, role: Role, name: str, roster: Sequence[ClientRegistration] = ()
@@ -92,6 +97,7 @@ class _BundleWriter:
             task=self.task,
             election_timeout_ms=self.election_timeout_ms,
             clients=list(roster),
+            settings=self.settings,
         )
         credentials = Credentials.from_directory(directory)
         _write_private_file(credentials.ca_path, self.authority.certificate_pem)

@@ -1,0 +1,159 @@
+"""`gpsl client`."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from gpsl.cli.common import DEFAULT_TIMEOUT_S, exit_on_signals, print_lines
+from gpsl.errors import ConfigurationError, GpslError
+
+if TYPE_CHECKING:
+    from gpsl.client.check import DatasetScan
+    from gpsl.deployment.bundle import Bundle
+    from gpsl.settings import RunSettings
+
+
+def run_client(
+    context: typer.Context,
+    bundle_dir: Annotated[Path, typer.Option("--bundle", metavar="DIR", help="This client's bundle.")],
+    state_dir: Annotated[
+        Path | None, typer.Option(metavar="DIR", help="Holds the sample lists. Not needed with --check.")
+    ] = None,
+    data_dir: Annotated[
+        Path | None, typer.Option(metavar="DIR", help="Passed to the Task as `client.data_dir`.")
+    ] = None,
+    device: Annotated[str, typer.Option(help="The PyTorch device of the client-side layers.")] = "cpu",
+    task: Annotated[
+        str | None,
+        typer.Option(metavar="MODULE:CLASS", help="The only Task to run. Default: the bundle's."),
+    ] = None,
+    records_dir: Annotated[
+        Path | None, typer.Option(metavar="DIR", help="Holds the audit records. Default: STATE_DIR/records.")
+    ] = None,
+    check: Annotated[
+        bool, typer.Option("--check", help="Read every sample, connect to every replica, and exit.")
+    ] = False,
+    config: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="The settings for --check. Default: the bundle's.")
+    ] = None,
+    leave: Annotated[
+        bool, typer.Option("--leave", help="Depart from the current run, and exit once that has committed.")
+    ] = False,
+    timeout_s: Annotated[
+        float, typer.Option("--timeout", min=0.1, metavar="SECONDS", help="How long --leave waits.")
+    ] = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Serve one client's data to every run, until SIGTERM or SIGINT."""
+    if check and leave:
+        context.fail("--check and --leave are mutually exclusive.")
+    if config and not check:
+        context.fail("--config applies to --check only; a run's settings come from the coordinator.")
+    if state_dir is None and not check:
+        context.fail("Missing option '--state-dir'.")
+    if not (check or leave):
+        exit_on_signals()
+    from gpsl.deployment.bundle import load_bundle
+
+    bundle = load_bundle(bundle_dir, "client")
+    if data_dir and not leave and not data_dir.is_dir():
+        raise ConfigurationError(f"--data-dir {data_dir} is not a directory")
+    data_dir = data_dir and data_dir.absolute()
+    if check:
+        _check_client(bundle, _load_check_settings(bundle, config, task), data_dir, device)
+        return
+
+    from gpsl.client.daemon import leave_run, serve_client
+    from gpsl.client.runner import ClientConfig
+    from gpsl.client.worker import RECORDS_DIRECTORY_NAME
+    from gpsl.logs import configure_logging
+    from gpsl.processes import run_event_loop
+    from gpsl.training.loading import import_task_class, select_device
+    from gpsl.training.task import ClientContext
+
+    assert state_dir
+    client_config = ClientConfig(
+        ClientContext(bundle.identity.name, 0, data_dir),
+        bundle.credentials,
+        [(replica.host, replica.client_port) for replica in bundle.replicas],
+        task or bundle.task,
+        state_dir,
+        records_dir or state_dir / RECORDS_DIRECTORY_NAME,
+    )
+    import_task_class(client_config.task_name)
+    configure_logging("client")
+    if leave:
+        run_event_loop(leave_run(client_config, select_device(device), timeout_s))
+        print_lines("The departure has committed. Starting the client again requests its return.")
+    else:
+        run_event_loop(serve_client(client_config, select_device(device)))
+
+
+def _load_check_settings(bundle: "Bundle", config: Path | None, task: str | None) -> "RunSettings":
+    from msgspec.structs import replace
+
+    from gpsl.deployment.cluster_file import ClusterFile
+    from gpsl.settings import load_toml
+
+    settings = load_toml(config, ClusterFile).get_run_settings() if config else bundle.settings
+    if settings is None:
+        raise ConfigurationError("the bundle has no settings; pass --config with the cluster file")
+    return replace(settings, training=replace(settings.training, task=task or settings.training.task))
+
+
+def _check_client(bundle: "Bundle", settings: "RunSettings", data_dir: Path | None, device: str) -> None:
+    from gpsl.client.check import DatasetScan, check_connections
+    from gpsl.processes import run_event_loop
+    from gpsl.training.client_engine import ClientEngine
+    from gpsl.training.loading import convert_task_errors, select_device
+    from gpsl.training.task import ClientContext
+
+    results = run_event_loop(check_connections(bundle))
+    for index, (replica, result) in enumerate(zip(bundle.replicas, results, strict=True)):
+        print_lines(f"Replica {index} ({replica.host}:{replica.client_port}): {result.detail}")
+    problems = []
+    if failure_count := sum(not result.is_authenticated for result in results):
+        problems.append(f"no TLS connection to {failure_count} of {len(results)} replicas")
+
+    engine = ClientEngine(settings, select_device(device))
+    client = ClientContext(bundle.identity.name, 0, data_dir)
+    with convert_task_errors("load_dataset"):
+        training = DatasetScan.from_dataset(engine.task.load_dataset(client), engine)
+    if layout := training.loader.layout:
+        print_lines(
+            f"Each sample sends {layout}: {layout.activation.row_bytes:,} bytes of activations "
+            f"and {layout.label.row_bytes:,} bytes of labels"
+        )
+    problems += _scan_samples("training", training)
+    with convert_task_errors("load_validation_dataset"):
+        dataset = engine.task.load_validation_dataset(client)
+        validation = None if dataset is None else DatasetScan.from_dataset(dataset, engine)
+    if validation:
+        problems += _scan_samples("validation", validation)
+        if layout and validation.loader.layout not in (None, layout):
+            problems.append(f"validation samples have {validation.loader.layout}, expected {layout}")
+    if problems:
+        raise GpslError(f"the check failed: {'; '.join(problems)}")
+    print_lines("The check passed.")
+
+
+def _scan_samples(split_name: str, scan: "DatasetScan") -> list[str]:
+    """Print each unreadable sample and the totals. Return the problems for the summary."""
+    from rich.console import Console
+    from rich.progress import track
+
+    console, row_count = Console(stderr=True), scan.loader.row_count
+    results = track(
+        scan.check_samples(),
+        f"Reading {split_name} samples",
+        row_count,
+        console=console,
+        transient=True,
+        disable=not console.is_terminal,
+    )
+    errors = [error for error in results if error]
+    print_lines(
+        f"{split_name.capitalize()} samples: {row_count:,}, of which {len(errors):,} are unreadable",
+        *(f"  {error}" for error in errors),
+    )
+    return [f"{len(errors):,} of {row_count:,} {split_name} samples are unreadable"] if errors else []

@@ -1,0 +1,248 @@
+"""`gpsl clients`: changes the roster of a live cluster."""
+
+import itertools
+import shlex
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from gpsl.cli.common import (
+    DEFAULT_TIMEOUT_S,
+    JsonOption,
+    OperatorBundleOption,
+    TimeoutOption,
+    call_leader,
+    format_table,
+    load_operator,
+    print_json,
+    print_lines,
+)
+from gpsl.errors import ConfigurationError, GpslError
+
+if TYPE_CHECKING:
+    from gpsl.deployment.bundle import ClientRegistration
+    from gpsl.deployment.operator import Operator
+    from gpsl.transport.operator_messages import ClientStatus
+
+app = typer.Typer(help="Add, renew, revoke, drop and list clients.", no_args_is_help=True)
+
+NameArgument = Annotated[str, typer.Argument(metavar="NAME")]
+OutputDirOption = Annotated[
+    Path | None,
+    typer.Option(metavar="DIR", help="Receives the new bundle. Default: clients/NAME beside --bundle."),
+]
+
+
+@app.command("add")
+def add_client(
+    context: typer.Context,
+    name: NameArgument,
+    bundle: OperatorBundleOption,
+    output_dir: OutputDirOption = None,
+    is_issue_only: Annotated[
+        bool, typer.Option("--issue-only", help="Write the bundle without registering it.")
+    ] = False,
+    issued_dir: Annotated[
+        Path | None, typer.Option("--issued", metavar="DIR", help="Register a bundle that was issued before.")
+    ] = None,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Issue a bundle for a new client and register it, or readmit a dropped or revoked client."""
+    from gpsl.deployment.client_names import validate_client_name
+
+    if issued_dir and (output_dir or is_issue_only):
+        context.fail("--issued excludes --output-dir and --issue-only.")
+    name = validate_client_name(name)
+    operator = load_operator(bundle, timeout_s)
+    client = _find_client(_fetch_clients(operator), name)
+    name = client.name if client else name
+    if issued_dir:
+        registration, directory = _load_registration(bundle, issued_dir, name), issued_dir
+    elif client and not _is_barred(operator, client):
+        raise GpslError(f"client {name!r} is already registered; `gpsl clients renew` issues a new bundle")
+    else:
+        registration, directory = _issue_bundle(bundle, name, output_dir)
+    if is_issue_only:
+        print_lines(f"It is not registered. To register it: {_format_register_command(name, directory)}")
+        return
+    _register_certificate(operator, registration, directory, revokes_others=False)
+    print_lines(f"{'Readmitted' if client else 'Registered'} {name!r}.")
+
+
+@app.command("renew")
+def renew_client(
+    name: NameArgument,
+    bundle: OperatorBundleOption,
+    output_dir: OutputDirOption = None,
+    revokes_old: Annotated[
+        bool, typer.Option("--revoke-old", help="Refuse the client's earlier certificates from now on.")
+    ] = False,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Issue and register a new bundle for a client. Its earlier certificates stay valid."""
+    operator = load_operator(bundle, timeout_s)
+    client = _require_client(_fetch_clients(operator), name)
+    if _is_barred(operator, client):  # Registering a certificate would readmit it.
+        raise GpslError(f"client {client.name!r} is dropped or revoked; `gpsl clients add` readmits it")
+    _register_certificate(operator, *_issue_bundle(bundle, client.name, output_dir), revokes_old)
+    print_lines(
+        f"Renewed {client.name!r}. Its earlier certificates {'are revoked' if revokes_old else 'stay valid'}."
+    )
+
+
+@app.command("revoke")
+def revoke_client(
+    name: NameArgument, bundle: OperatorBundleOption, timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S
+) -> None:
+    """Refuse all of a client's certificates, and drop its unused samples from the current run."""
+    from gpsl.transport import operator_messages as api
+
+    operator = load_operator(bundle, timeout_s)
+    name = _require_client(_fetch_clients(operator), name).name
+    call_leader(operator, api.RevokeClient(name), api.Done)
+    _print_drops("Revoked", operator, [name])
+
+
+@app.command("drop")
+def drop_clients(
+    context: typer.Context,
+    bundle: OperatorBundleOption,
+    names: Annotated[list[str] | None, typer.Argument(metavar="[NAME]...")] = None,
+    is_timed_out: Annotated[
+        bool, typer.Option("--timed-out", help="Drop the clients that the drop guard waits for.")
+    ] = False,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Remove clients from the current run, on record. Their certificates stay valid for the next run."""
+    from gpsl.transport import operator_messages as api
+
+    if bool(names) == is_timed_out:
+        context.fail("Give either client names or --timed-out.")
+    operator = load_operator(bundle, timeout_s)
+    if names:
+        clients = _fetch_clients(operator)
+        names = [_require_client(clients, name).name for name in names]
+    else:
+        leader = call_leader(operator, api.GetStatus(), api.ReplicaStatus).leader
+        if not (leader and leader.timed_out_clients):
+            raise GpslError("the drop guard waits for no client; `gpsl status` shows what delays the run")
+        names = leader.timed_out_clients
+    call_leader(operator, api.DropClients(names), api.Done)
+    _print_drops("Dropped", operator, names)
+
+
+@app.command("list")
+def list_clients(
+    bundle: OperatorBundleOption, is_json: JsonOption = False, timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S
+) -> None:
+    """List the clients, with their sample counts in the current epoch."""
+    clients = list(_fetch_clients(load_operator(bundle, timeout_s)).values())
+    if is_json:
+        print_json(clients)
+        return
+    rows = [
+        [
+            client.name,
+            client.state,
+            "yes" if client.is_connected else "no",
+            *(f"{count:,}" for count in (client.sample_count, client.used_samples, client.dropped_samples)),
+        ]
+        for client in clients
+    ]
+    print_lines(*format_table([["NAME", "STATE", "SESSION", "SAMPLES", "USED", "DROPPED"], *rows]))
+
+
+def _fetch_clients(operator: "Operator") -> "dict[str, ClientStatus]":
+    """Return the roster, keyed by folded name."""
+    from gpsl.deployment.client_names import fold_client_name
+    from gpsl.transport import operator_messages as api
+
+    clients = call_leader(operator, api.ListClients(), api.ClientList).clients
+    return {fold_client_name(client.name): client for client in clients}
+
+
+def _find_client(clients: "dict[str, ClientStatus]", name: str) -> "ClientStatus | None":
+    from gpsl.deployment.client_names import fold_client_name, validate_client_name
+
+    return clients.get(fold_client_name(validate_client_name(name)))
+
+
+def _require_client(clients: "dict[str, ClientStatus]", name: str) -> "ClientStatus":
+    if client := _find_client(clients, name):
+        return client
+    raise GpslError(f"no client is named {name!r}; `gpsl clients list` shows the names")
+
+
+def _is_barred(operator: "Operator", client: "ClientStatus") -> bool:
+    """Return whether an operator has revoked the client, or dropped it from the run in progress."""
+    from gpsl.transport import operator_messages as api
+
+    if client.state != "departed":
+        return client.state == "revoked"
+    run = call_leader(operator, api.GetStatus(), api.ReplicaStatus).run
+    if run is None or run.phase in ("finished", "stopped"):
+        return False
+    return any(
+        departure.client == client.name and departure.reason == "operator" for departure in run.departures
+    )
+
+
+def _issue_bundle(
+    operator_dir: Path, name: str, output_dir: Path | None
+) -> "tuple[ClientRegistration, Path]":
+    from gpsl.deployment.provision import issue_client_bundle
+
+    if output_dir is None:
+        # No client name contains "@".
+        candidates = itertools.chain([name], (f"{name}@{number}" for number in itertools.count(2)))
+        paths = (operator_dir.resolve().parent / "clients" / candidate for candidate in candidates)
+        output_dir = next(path for path in paths if not path.exists())
+    registration = issue_client_bundle(operator_dir, name, output_dir)
+    print_lines(f"Wrote the bundle {output_dir}")
+    return registration, output_dir
+
+
+def _load_registration(operator_dir: Path, issued_dir: Path, name: str) -> "ClientRegistration":
+    from gpsl.deployment.bundle import ClientRegistration, load_bundle
+
+    issued, operator = load_bundle(issued_dir, "client"), load_bundle(operator_dir, "operator")
+    if issued.credentials.ca_path.read_bytes() != operator.credentials.ca_path.read_bytes():
+        raise ConfigurationError(f"--issued {issued_dir} is a bundle of another cluster")
+    if issued.identity.name != name:
+        raise ConfigurationError(
+            f"--issued {issued_dir} is the bundle of {issued.identity.name!r}, not {name!r}"
+        )
+    return ClientRegistration(name, issued.identity.serial)
+
+
+def _register_certificate(
+    operator: "Operator", registration: "ClientRegistration", directory: Path, revokes_others: bool
+) -> None:
+    from gpsl.transport import operator_messages as api
+
+    request = api.RegisterClients([(registration.name, registration.serial)], revokes_others)
+    try:
+        call_leader(operator, request, api.Done)
+    except GpslError as error:
+        # The request may have committed, so the bundle is kept. Registering it again is harmless.
+        remedy = (
+            "repeat this command"
+            if revokes_others
+            else f"run: {_format_register_command(registration.name, directory)}"
+        )
+        raise GpslError(f"the registration is not confirmed ({error}); {remedy}") from error
+
+
+def _format_register_command(name: str, directory: Path) -> str:
+    return shlex.join(["gpsl", "clients", "add", name, "--issued", str(directory)])
+
+
+def _print_drops(verb: str, operator: "Operator", names: list[str]) -> None:
+    clients = {client.name: client for client in _fetch_clients(operator).values()}
+    print_lines(
+        *(
+            f"{verb} {name!r}; {clients[name].dropped_samples:,} of its samples in this epoch are dropped."
+            for name in names
+        )
+    )

@@ -1,0 +1,73 @@
+"""Options and output functions that several commands share."""
+
+import json
+import signal
+import sys
+from collections.abc import Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, TypeVar
+
+import typer
+
+if TYPE_CHECKING:
+    from gpsl.deployment.operator import Operator
+    from gpsl.transport.operator_messages import OperatorReply, OperatorRequest
+
+R = TypeVar("R", bound="OperatorReply")
+
+DEFAULT_TIMEOUT_S = 30.0
+
+OperatorBundleOption = Annotated[
+    Path, typer.Option("--bundle", envvar="GPSL_BUNDLE", metavar="DIR", help="The operator's bundle.")
+]
+TimeoutOption = Annotated[
+    float, typer.Option("--timeout", min=0.1, metavar="SECONDS", help="How long to wait for a leader.")
+]
+OverridesOption = Annotated[
+    list[str] | None, typer.Option("--set", metavar="SECTION.KEY=VALUE", help="Override a setting.")
+]
+JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
+
+
+def load_operator(bundle_directory: Path, timeout_s: float = DEFAULT_TIMEOUT_S) -> "Operator":
+    from gpsl.deployment.bundle import load_bundle
+    from gpsl.deployment.operator import Operator
+
+    return Operator(load_bundle(bundle_directory, "operator"), timeout_s=timeout_s)
+
+
+def call_leader(operator: "Operator", request: "OperatorRequest", reply_type: type[R]) -> R:
+    from gpsl.processes import run_event_loop
+
+    return run_event_loop(operator.call_leader(request, reply_type))
+
+
+def exit_on_signals() -> None:
+    """Make SIGTERM and SIGINT a clean exit during start-up, before the event loop handles them."""
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        signal.signal(signal_number, lambda *_: sys.exit(0))
+
+
+def escape_text(text: str) -> str:
+    """Replace each character that a terminal would interpret, newline included, by its escape sequence."""
+    return "".join(character if character.isprintable() else ascii(character)[1:-1] for character in text)
+
+
+def print_lines(*lines: str, to_stderr: bool = False) -> None:
+    typer.echo("\n".join(map(escape_text, lines)), err=to_stderr)
+
+
+def print_json(value: object) -> None:
+    """Print `value`, which may contain `msgspec.Struct`s, in ASCII. NaN and infinity become null."""
+    import msgspec
+
+    typer.echo(json.dumps(json.loads(msgspec.json.encode(value)), indent=2))
+
+
+def format_table(rows: Sequence[Sequence[str]]) -> list[str]:
+    """Return one line for each row, with left-aligned columns."""
+    from rich.cells import cell_len, set_cell_size
+
+    cells = [[escape_text(cell) for cell in row] for row in rows]
+    widths = [max(map(cell_len, column)) for column in zip(*cells, strict=True)]
+    return ["  ".join(map(set_cell_size, row, widths)).rstrip() for row in cells]

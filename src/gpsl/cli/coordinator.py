@@ -1,0 +1,82 @@
+"""`gpsl coordinator`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from gpsl.cli.common import OperatorBundleOption, exit_on_signals, load_operator, print_lines
+from gpsl.errors import ConfigurationError, GpslError
+
+app = typer.Typer(subcommand_metavar="[COMMAND]")
+
+
+@app.callback(invoke_without_command=True)
+def run_coordinator(
+    context: typer.Context,
+    bundle: Annotated[Path | None, typer.Option(metavar="DIR", help="This replica's bundle.")] = None,
+    state_dir: Annotated[
+        Path | None, typer.Option(metavar="DIR", help="Holds the log and the model states.")
+    ] = None,
+    device: Annotated[str, typer.Option(help="The trainer's PyTorch device.")] = "cpu",
+    listen_host: Annotated[str, typer.Option(help="The address of both listening ports.")] = "0.0.0.0",
+    gateways: Annotated[
+        int | None, typer.Option(min=1, max=256, help="Gateway processes. Default: by clients and cores.")
+    ] = None,
+    metrics: Annotated[
+        str | None, typer.Option(metavar="HOST:PORT", help="Serve Prometheus metrics over plain HTTP.")
+    ] = None,
+) -> None:
+    """Run one replica of the coordinator until SIGTERM or SIGINT."""
+    if context.invoked_subcommand:
+        return
+    if bundle is None or state_dir is None:
+        context.fail(f"Missing option '{'--bundle' if bundle is None else '--state-dir'}'.")
+    exit_on_signals()
+    from gpsl.coordinator.replica_process import ReplicaConfig, serve_replica
+    from gpsl.deployment.bundle import load_bundle
+    from gpsl.logs import configure_logging
+    from gpsl.processes import raise_descriptor_limit, run_event_loop
+
+    metrics_address = None if metrics is None else parse_metrics_address(metrics)
+    load_bundle(bundle, "replica")  # Fails before the state directory is created.
+    configure_logging("coordinator")
+    raise_descriptor_limit()
+    config = ReplicaConfig(str(bundle), str(state_dir), device, listen_host, gateways, metrics_address)
+    run_event_loop(serve_replica(config))
+
+
+@app.command("override-recovery")
+def override_recovery(
+    replica: Annotated[int, typer.Option(min=0, metavar="N", help="The recovering replica's index.")],
+    bundle: OperatorBundleOption,
+    is_confirmed: Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")] = False,
+) -> None:
+    """Let a restarted replica vote without hearing from the unreachable ones. This can lose commits."""
+    from gpsl.processes import run_event_loop
+    from gpsl.transport import operator_messages as api
+
+    operator = load_operator(bundle)
+    if replica >= len(operator.addresses):
+        raise ConfigurationError(f"--replica {replica}: the replicas are 0 to {len(operator.addresses) - 1}")
+    print_lines(
+        f"Now: {run_event_loop(operator.describe_replicas())}",
+        f"Replica {replica} will vote without hearing from the unreachable replicas. If its state directory",
+        "was wiped or restored from a backup, an unreachable replica may hold the only copy of committed",
+        "steps. Those steps are then LOST, and clients that saw them refuse to continue the run.",
+        "Starting the unreachable replicas has no such risk.",
+    )
+    if not is_confirmed:
+        typer.confirm(f"Override the recovery of replica {replica}?", abort=True)
+    try:
+        run_event_loop(operator.call_replica(replica, api.OverrideRecovery()))
+    except OSError as error:
+        raise GpslError(f"replica {replica} is unreachable: {str(error) or 'no answer'}") from error
+    print_lines(f"Replica {replica} now recovers from the reachable replicas only.")
+
+
+def parse_metrics_address(text: str) -> tuple[str, int]:
+    host, _, port = text.rpartition(":")
+    if not (host and port.isdecimal() and 1 <= int(port) <= 65535):
+        raise ConfigurationError(f"--metrics {text!r} must have the form HOST:PORT, such as 127.0.0.1:9400")
+    return host.removeprefix("[").removesuffix("]"), int(port)

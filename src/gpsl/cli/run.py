@@ -1,0 +1,253 @@
+"""`gpsl run`: starts and controls a training run."""
+
+import os
+import time
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from gpsl.cli.common import (
+    DEFAULT_TIMEOUT_S,
+    JsonOption,
+    OperatorBundleOption,
+    OverridesOption,
+    TimeoutOption,
+    call_leader,
+    format_table,
+    load_operator,
+    print_json,
+    print_lines,
+)
+from gpsl.cli.status import format_delay, format_progress
+from gpsl.errors import ConfigurationError, GpslError, TaskError
+
+if TYPE_CHECKING:
+    from gpsl.deployment.bundle import Bundle
+    from gpsl.deployment.operator import Operator
+    from gpsl.settings import RunSettings
+
+POLL_INTERVAL_S = 0.5
+PROGRESS_INTERVAL_S = 10.0
+MAX_INITIAL_WEIGHTS_BYTES = 2**32 - 2**20
+"""The file and the settings travel in one frame."""
+
+app = typer.Typer(help="Start, pause, resume and stop a training run.", no_args_is_help=True)
+
+PauseStepOption = Annotated[
+    int | None,
+    typer.Option("--pause-at", min=0, max=2**53, metavar="STEP", help="Pause after this step's window."),
+]
+
+
+@app.command("start")
+def start_run(
+    cluster_path: Annotated[Path, typer.Argument(metavar="CLUSTER.toml")],
+    bundle: OperatorBundleOption,
+    overrides: OverridesOption = None,
+    initial_weights: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="A safetensors file with the weights of both halves.")
+    ] = None,
+    pause_step: PauseStepOption = None,
+    check: Annotated[bool, typer.Option(help="Build the Task's models on this host first.")] = True,
+    wait: Annotated[bool, typer.Option("--wait", help="Continue as `gpsl run wait`.")] = False,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Start a run with the [training], [cluster] and [task] tables of CLUSTER.toml."""
+    from gpsl.deployment.bundle import load_bundle
+    from gpsl.transport import operator_messages as api
+
+    operator = load_operator(bundle, timeout_s)
+    settings = _load_settings(cluster_path, overrides or [], load_bundle(bundle, "operator"))
+    weights = _read_initial_weights(initial_weights) if initial_weights else None
+    if check:
+        _check_task(settings, weights, initial_weights)
+    run_id = os.urandom(16)
+    request = api.StartRun(run_id, settings, None if weights is None else memoryview(weights), pause_step)
+    call_leader(operator, request, api.Done)
+    print_lines(f"Started run {run_id.hex()}.")
+    if wait:
+        _wait_for_run(operator, run_id.hex(), pause_step)
+
+
+@app.command("wait")
+def wait_for_run(
+    bundle: OperatorBundleOption,
+    step: Annotated[int | None, typer.Option(min=0, help="Wait only until this step has committed.")] = None,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Wait until the run has finished and is evaluated. Exit with 1 if it fails or is stopped."""
+    from gpsl.transport import operator_messages as api
+
+    operator = load_operator(bundle, timeout_s)
+    run = call_leader(operator, api.GetStatus(), api.ReplicaStatus).run
+    if run is None:
+        raise GpslError("the cluster has no run; `gpsl run start` starts one")
+    _wait_for_run(operator, run.run_id, step)
+
+
+@app.command("pause")
+def pause_run(bundle: OperatorBundleOption, timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S) -> None:
+    """Commit no further step. Departure timeouts do not run during a pause."""
+    from gpsl.transport import operator_messages as api
+
+    call_leader(load_operator(bundle, timeout_s), api.PauseRun(), api.Done)
+    print_lines("Paused the run.")
+
+
+@app.command("resume")
+def resume_run(
+    bundle: OperatorBundleOption,
+    pause_step: PauseStepOption = None,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Continue a run that an operator or an error has paused."""
+    from gpsl.transport import operator_messages as api
+
+    request = api.ResumeRun() if pause_step is None else api.PauseRun(pause_step)
+    call_leader(load_operator(bundle, timeout_s), request, api.Done)
+    print_lines("Resumed the run." if pause_step is None else f"The run continues until step {pause_step:,}.")
+
+
+@app.command("stop")
+def stop_run(bundle: OperatorBundleOption, timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S) -> None:
+    """End the run. It cannot be resumed, but its committed states can be exported."""
+    from gpsl.transport import operator_messages as api
+
+    call_leader(load_operator(bundle, timeout_s), api.StopRun(), api.Done)
+    print_lines("The run has ended.")
+
+
+@app.command("metrics")
+def show_metrics(
+    bundle: OperatorBundleOption, is_json: JsonOption = False, timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S
+) -> None:
+    """Show the run's latest validation result, pooled and for each client."""
+    from gpsl.transport import operator_messages as api
+
+    operator = load_operator(bundle, timeout_s)
+    run_list = call_leader(operator, api.ListRuns(), api.RunList)
+    if (evaluation := run_list.evaluation) is None:
+        raise GpslError(
+            "there is no validation result yet; a Task with load_validation_dataset is evaluated "
+            "at checkpoints and at the end of the run"
+        )
+    if evaluation.error:
+        raise GpslError(f"the evaluation of step {evaluation.step} failed: {evaluation.error}")
+    names = [client.name for client in call_leader(operator, api.ListClients(), api.ClientList).clients]
+    missing_names = [names[client] for client in evaluation.missing_clients]
+    if is_json:
+        print_json(
+            {
+                "run_id": run_list.runs[-1].run_id.hex(),
+                "step": evaluation.step,
+                "sample_count": evaluation.sample_count,
+                "metrics": evaluation.metrics,
+                "clients": [
+                    {"name": names[row.client], "sample_count": row.sample_count, "metrics": row.metrics}
+                    for row in evaluation.clients
+                ],
+                "missing_clients": missing_names,
+            }
+        )
+        return
+    results = [("(pooled)", evaluation.sample_count, evaluation.metrics)]
+    results += [(names[row.client], row.sample_count, row.metrics) for row in evaluation.clients]
+    keys = list(dict.fromkeys(key for _, _, metrics in results for key in metrics))
+    rows = [
+        [name, f"{sample_count:,}", *(f"{metrics[key]:.4f}" if key in metrics else "-" for key in keys)]
+        for name, sample_count, metrics in results
+    ]
+    print_lines(
+        f"Validation of step {evaluation.step:,}", *format_table([["CLIENT", "SAMPLES", *keys], *rows])
+    )
+    if missing_names:
+        print_lines(f"Departed or not answering, so missing or incomplete: {'; '.join(missing_names)}")
+
+
+def _load_settings(path: Path, overrides: list[str], bundle: "Bundle") -> "RunSettings":
+    """Return the run's settings. Those that `gpsl init` fixed must agree with the bundle."""
+    from gpsl.deployment.cluster_file import load_cluster_file
+
+    cluster_file = load_cluster_file(path, overrides)
+    if cluster_file.replicas != bundle.replicas:
+        raise ConfigurationError(
+            f"the [[replicas]] of {path} differ from those in --bundle; is it another cluster's file?"
+        )
+    if cluster_file.cluster.election_timeout_ms != bundle.election_timeout_ms:
+        raise ConfigurationError(
+            f"{path}: cluster.election_timeout_ms is {cluster_file.cluster.election_timeout_ms}, "
+            f"but `gpsl init` fixed it at {bundle.election_timeout_ms}"
+        )
+    if cluster_file.training.task != bundle.task:
+        print_lines(
+            f"note: the bundles name the task {bundle.task}; "
+            f"clients serve this run only with --task {cluster_file.training.task}",
+            to_stderr=True,
+        )
+    return cluster_file.get_run_settings()
+
+
+def _read_initial_weights(path: Path) -> bytes:
+    import safetensors
+
+    try:
+        if path.stat().st_size > MAX_INITIAL_WEIGHTS_BYTES:
+            raise ConfigurationError(f"--initial-weights {path} exceeds {MAX_INITIAL_WEIGHTS_BYTES:,} bytes")
+        content = path.read_bytes()
+        safetensors.deserialize(content)
+    except OSError as error:
+        raise ConfigurationError(f"cannot read --initial-weights {path}: {error.strerror}") from error
+    except safetensors.SafetensorError as error:
+        raise ConfigurationError(f"--initial-weights {path} is not a safetensors file: {error}") from error
+    return content
+
+
+def _check_task(settings: "RunSettings", weights: bytes | None, weights_path: Path | None) -> None:
+    """Do what the leader's trainer will do first, unless the Task's modules are not installed here."""
+    import torch
+
+    from gpsl.settings import PipelineSettings
+    from gpsl.training.loading import convert_task_errors, import_task_class, load_task
+    from gpsl.training.split_model import SplitModel
+
+    try:
+        import_task_class(settings.training.task)
+    except TaskError as error:
+        if not isinstance(error.__cause__, ModuleNotFoundError):
+            raise
+        print_lines(f"note: the Task is not checked on this host: {error.__cause__}", to_stderr=True)
+        return
+    model = SplitModel(load_task(settings), settings.training.seed, torch.device("cpu"))
+    if weights is not None:
+        with convert_task_errors(f"loading --initial-weights {weights_path}"):
+            model.load_initial_weights(weights)
+    model.reset_optimizers(PipelineSettings(), 1000)
+
+
+def _wait_for_run(operator: "Operator", run_id: str, step: int | None) -> None:
+    """Poll through any number of failovers. Interrupting this does not affect the run."""
+    from gpsl.processes import run_event_loop
+
+    next_progress_at = time.monotonic() + PROGRESS_INTERVAL_S
+    while True:
+        status = run_event_loop(operator.get_leader_status())
+        run, leader = (status.run, status.leader) if status else (None, None)
+        if run:
+            if run.run_id != run_id:
+                raise GpslError(f"run {run_id} has ended, and run {run.run_id} has started")
+            if step is not None and run.committed_steps >= step:
+                break
+            if run.phase == "stopped":
+                raise GpslError(f"the run was stopped after step {run.committed_steps}")
+            if run.error:
+                raise GpslError(f"the run is paused after step {run.committed_steps}: {run.error}")
+            if run.phase == "finished" and leader and not leader.is_evaluating:
+                break
+        if time.monotonic() >= next_progress_at:
+            next_progress_at = time.monotonic() + PROGRESS_INTERVAL_S
+            print_lines(
+                format_progress(run) if run else "no leader", *(format_delay(leader) if leader else ())
+            )
+        time.sleep(POLL_INTERVAL_S)
+    print_lines(format_progress(run))

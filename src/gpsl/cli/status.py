@@ -1,0 +1,166 @@
+"""`gpsl status`."""
+
+from collections.abc import Iterator, Sequence
+from typing import TYPE_CHECKING
+
+import typer
+
+from gpsl.cli.common import (
+    JsonOption,
+    OperatorBundleOption,
+    format_table,
+    load_operator,
+    print_json,
+    print_lines,
+)
+
+if TYPE_CHECKING:
+    from gpsl.transport.operator_messages import LeaderStatus, ReplicaStatus, RunStatus
+
+MAX_LISTED_ITEMS = 20
+
+
+def run_status(bundle: OperatorBundleOption, is_json: JsonOption = False) -> None:
+    """Show each replica, the run, its drops and what delays it. Exit with 1 if there is no leader."""
+    from gpsl.processes import run_event_loop
+
+    operator = load_operator(bundle)
+    statuses = run_event_loop(operator.get_statuses())
+    addresses = [f"{host}:{port}" for host, port in operator.addresses]
+    if is_json:
+        print_json(build_status_document(addresses, statuses))
+    else:
+        print_lines(*format_status(addresses, statuses))
+    newest = _select_newest(statuses)
+    raise typer.Exit(0 if newest and newest.role == "leader" else 1)
+
+
+def build_status_document(
+    addresses: Sequence[str], statuses: "Sequence[ReplicaStatus | str]"
+) -> dict[str, object]:
+    """`statuses` holds each replica's status, or why it is unreachable."""
+    newest = _select_newest(statuses)
+    return {
+        "replicas": [
+            {
+                "replica_id": index,
+                "address": address,
+                "role": "unreachable" if isinstance(status, str) else status.role,
+                "term": None if isinstance(status, str) else status.term,
+                "applied_index": None if isinstance(status, str) else status.applied_index,
+                "problem": status if isinstance(status, str) else status.problem,
+            }
+            for index, (address, status) in enumerate(zip(addresses, statuses, strict=True))
+        ],
+        "leader_id": newest.replica_id if newest and newest.role == "leader" else None,
+        "registered_clients": newest and newest.registered_clients,
+        "run": newest and newest.run,
+        "leader": newest and newest.leader,
+    }
+
+
+def format_status(addresses: Sequence[str], statuses: "Sequence[ReplicaStatus | str]") -> Iterator[str]:
+    rows = [["REPLICA", "ADDRESS", "ROLE", "TERM", "APPLIED", "PROBLEM"]]
+    for index, (address, status) in enumerate(zip(addresses, statuses, strict=True)):
+        if isinstance(status, str):
+            rows.append([str(index), address, "unreachable", "-", "-", status])
+        else:
+            rows.append(
+                [
+                    str(index),
+                    address,
+                    status.role,
+                    str(status.term),
+                    str(status.applied_index),
+                    status.problem,
+                ]
+            )
+    yield from format_table(rows)
+    yield ""
+    if (newest := _select_newest(statuses)) is None:
+        yield "No replica is reachable."
+        return
+    if newest.role != "leader":
+        yield f"No leader: nothing commits. The following state of replica {newest.replica_id} may be stale."
+    sessions = f", {newest.leader.connected_clients:,} with a session" if newest.leader else ""
+    yield f"Clients: {newest.registered_clients:,} in the roster{sessions}"
+    if newest.run is None:
+        yield "Run: none"
+        return
+    yield from _format_run(newest.run)
+    if leader := newest.leader:
+        yield from format_delay(leader)
+        problems = [f"{name}: {detail}" for name, detail in leader.client_problems.items()]
+        yield from _format_items("Client problems", problems)
+    yield from _format_drops(newest.run)
+
+
+def format_progress(run: "RunStatus") -> str:
+    parts = [run.phase, f"step {run.committed_steps:,}"]
+    if run.total_steps is not None:
+        parts[-1] += f" of {run.total_steps:,} planned"
+    if run.epoch is not None and run.phase != "finished":
+        parts.append(f"epoch index {run.epoch}")
+    if run.mean_loss is not None:
+        parts.append(f"loss {run.mean_loss:.4f}")
+    return f"Run {run.run_id}: {', '.join(parts)}"
+
+
+def format_delay(leader: "LeaderStatus") -> Iterator[str]:
+    if leader.blocked_reason:
+        yield f"Blocked: {leader.blocked_reason}"
+    yield from _format_items("Timed out", leader.timed_out_clients)
+    awaited = [f"{client.client}: {client.waiting_s:.1f} s" for client in leader.awaited]
+    yield from _format_items("The next commit waits for", awaited, leader.awaited_count)
+    if leader.is_evaluating:
+        yield "An evaluation is pending."
+
+
+def _select_newest(statuses: "Sequence[ReplicaStatus | str]") -> "ReplicaStatus | None":
+    """Return the status of the leader with the highest term, or else the one that has applied the most."""
+    return max(
+        (status for status in statuses if not isinstance(status, str)),
+        key=lambda status: (status.term if status.role == "leader" else -1, status.applied_index),
+        default=None,
+    )
+
+
+def _format_run(run: "RunStatus") -> Iterator[str]:
+    yield format_progress(run)
+    if run.error:
+        yield f"Error: {run.error}"
+        if run.phase == "paused":
+            yield "Remove the cause and run `gpsl run resume`, or end the run with `gpsl run stop`."
+    if pipeline := run.pipeline:
+        yield f"Pipeline: window_steps = {pipeline.window_steps}, pipeline_depth = {pipeline.pipeline_depth}"
+    if run.checkpoint_steps:
+        yield f"Checkpoints: {len(run.checkpoint_steps):,}, the latest at step {run.checkpoint_steps[-1]:,}"
+    if evaluation := run.evaluation:
+        metrics = ", ".join(f"{key} {value:.4f}" for key, value in evaluation.metrics.items())
+        yield f"Validation of step {evaluation.step:,}: {evaluation.error or metrics or 'no samples'}"
+
+
+def _format_drops(run: "RunStatus") -> Iterator[str]:
+    yield f"Dropped samples: {run.dropped_samples:,}"
+    if any(run.dropped_by_size_decile):
+        counts = " ".join(map(str, run.dropped_by_size_decile))
+        yield f"Dropped in this epoch by client size decile, smallest first: {counts}"
+    departures = [
+        f"{departure.client}: {departure.reason} after step {departure.step:,}, "
+        f"{departure.dropped_samples:,} samples dropped{departure.detail and f' ({departure.detail})'}"
+        for departure in run.departures
+    ]
+    yield from _format_items("Departed clients", departures)
+    unreadable = [f"{name}: {count:,}" for name, count in run.unreadable_samples.items()]
+    yield from _format_items("Clients with unreadable samples in this epoch", unreadable)
+
+
+def _format_items(title: str, items: Sequence[str], total_count: int = 0) -> Iterator[str]:
+    if not items:
+        return
+    listed_items, total_count = items[:MAX_LISTED_ITEMS], total_count or len(items)
+    yield f"{title} ({total_count:,}):"
+    yield from (f"  {item}" for item in listed_items)
+    if total_count > len(listed_items):
+        hint = "; --json lists all" if len(items) == total_count else ""
+        yield f"  and {total_count - len(listed_items):,} more{hint}"
