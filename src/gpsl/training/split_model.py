@@ -1,5 +1,6 @@
 """Both halves of the model with their optimizers, as the leader's trainer holds them."""
 
+import math
 from collections.abc import Callable, Iterable
 from typing import Any
 
@@ -140,6 +141,6 @@ def load_model_state(model: torch.nn.Module, tree: dict[str, Any]) -> None:
 
 
 def _are_finite(values: list[Any]) -> bool:
-    tensors = [value.detach() for value in values if isinstance(value, torch.Tensor) and value.numel()]
-    extremes = [torch.stack(tensor.aminmax()).double().cpu() for tensor in tensors]  # NaN propagates.
-    return not extremes or bool(torch.cat(extremes).isfinite().all())
+    """A float64 sum is finite exactly if its terms are, and takes one operation."""
+    tensors = (value.detach() for value in values if isinstance(value, torch.Tensor))
+    return all(math.isfinite(tensor.sum(dtype=torch.float64)) for tensor in tensors)

@@ -1,5 +1,6 @@
 """Converts between tensors and the raw bytes on the wire."""
 
+from collections.abc import Sequence
 from typing import cast, get_args
 
 import numpy as np
@@ -31,13 +32,17 @@ def encode_tensor(tensor: torch.Tensor) -> memoryview:
     return tensor.numpy(force=True).ravel().view(np.uint8).data
 
 
-def decode_rows(data: memoryview, row_type: RowType) -> torch.Tensor:
+def decode_tensor(data: bytes | memoryview, dtype: torch.dtype, shape: Sequence[int]) -> torch.Tensor:
     """Copy `data` into a new tensor. Results of BLAS kernels depend on alignment, which the copy fixes."""
-    rows = torch.empty(
-        (len(data) // row_type.row_bytes, *row_type.shape), dtype=get_torch_dtype(row_type.dtype)
+    tensor = torch.empty(shape, dtype=dtype)
+    np.copyto(np.asarray(encode_tensor(tensor)), np.frombuffer(data, np.uint8))
+    return tensor
+
+
+def decode_rows(data: memoryview, row_type: RowType) -> torch.Tensor:
+    return decode_tensor(
+        data, get_torch_dtype(row_type.dtype), (len(data) // row_type.row_bytes, *row_type.shape)
     )
-    np.copyto(np.asarray(encode_tensor(rows)), np.frombuffer(data, np.uint8))
-    return rows
 
 
 class WeightsCodec:
