@@ -33,10 +33,12 @@ class ModelHalf:
         self.parameters = get_trainable_parameters(model)
         self.optimizer: torch.optim.Optimizer | None = None
         self.scheduler: torch.optim.lr_scheduler.LRScheduler | None = None
+        self._scheduler_steps_left = 0
         self._task = task
         self._build_optimizer = build_optimizer
 
     def reset_optimizer(self, total_steps: int) -> None:
+        self._scheduler_steps_left = total_steps
         if not self.parameters:
             return
         with convert_task_errors(f"building the {self.name}-side optimizer and scheduler"):
@@ -46,6 +48,9 @@ class ModelHalf:
             self.scheduler = self._task.build_scheduler(self.optimizer, total_steps)
 
     def advance_scheduler(self, step_count: int) -> None:
+        """Stop at the horizon. Clients or samples that enter later can make a run longer than that."""
+        step_count = min(step_count, self._scheduler_steps_left)
+        self._scheduler_steps_left -= step_count
         if self.scheduler:
             for _ in range(step_count):
                 self.scheduler.step()
@@ -68,11 +73,13 @@ class ModelHalf:
             },
             "optimizer": optimizer_state,
             "scheduler": self.scheduler.state_dict() if self.scheduler else None,
+            "scheduler_steps_left": self._scheduler_steps_left,
         }
         snapshot.add_tree(self.name, tree)
 
     def load_state(self, tree: dict[str, Any]) -> None:
         load_model_state(self.model, tree)
+        self._scheduler_steps_left = tree["scheduler_steps_left"]
         if self.optimizer:
             self.optimizer.load_state_dict(tree["optimizer"])
         if self.scheduler:

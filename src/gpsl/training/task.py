@@ -64,7 +64,10 @@ class Task(ABC):
         return self.build_optimizer(parameters)
 
     def build_scheduler(self, optimizer: torch.optim.Optimizer, total_steps: int) -> LRScheduler | None:
-        """Return a learning-rate scheduler for one half. It advances once per step; None is constant."""
+        """Return a learning-rate scheduler for one half, or None for a constant rate.
+
+        It advances once per step, `total_steps` times at most. If the pool grows, the last rate stays.
+        """
         return None
 
     def get_sample_ids(self, dataset: Dataset[Any]) -> Sequence[str] | None:

@@ -84,7 +84,7 @@ class Connection(asyncio.Protocol):
     def _decode_payload(self, payload: memoryview) -> Any:
         try:
             return self.decoder.decode(payload)
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             raise FrameError(f"malformed frame: {error}") from error
 
 
