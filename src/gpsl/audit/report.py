@@ -1,0 +1,145 @@
+"""One self-contained HTML page for an auditor, with no scripts and no external resources."""
+
+from datetime import UTC, datetime
+from importlib import resources
+from xml.etree.ElementTree import Element, tostring
+
+from gpsl.audit.history import History
+from gpsl.audit.markup import create_element, create_note, create_table
+from gpsl.audit.report_sampling import create_sampling_section
+from gpsl.audit.report_training import create_evaluation_section, create_progress_section, find_failovers
+from gpsl.audit.result import AuditResult, Status
+
+_CONTENT_POLICY = "default-src 'none'; style-src 'unsafe-inline'"
+
+
+def render_report(result: AuditResult, history: History) -> str:
+    sections = {
+        "Promises": _create_verdicts(result),
+        "Training": create_progress_section(history),
+        "Sampling": create_sampling_section(result),
+        "Validation by clinic size": create_evaluation_section(history),
+        "Epochs": [_create_epoch_table(result)],
+        "Drops": _create_drop_section(result),
+    }
+    head = create_element(
+        "head",
+        create_element("meta", charset="utf-8"),
+        create_element("meta", http_equiv="Content-Security-Policy", content=_CONTENT_POLICY),
+        create_element("meta", name="viewport", content="width=device-width, initial-scale=1"),
+        create_element("title", f"gpsl audit of run {result.run_id[:12]}: {result.status}"),
+        create_element("style", resources.files(__package__).joinpath("report.css").read_text("utf-8")),
+    )
+    body = create_element("body", _create_header(result, history))
+    for title, content in sections.items():
+        body.append(create_element("section", create_element("h2", title), *content))
+    return "<!DOCTYPE html>\n" + tostring(
+        create_element("html", head, body, lang="en"), "unicode", method="html"
+    )
+
+
+def _create_badge(status: Status) -> Element:
+    return create_element("span", status, class_=f"badge {status}")
+
+
+def _create_header(result: AuditResult, history: History) -> Element:
+    facts = [f"Run {result.run_id}", "finished" if result.is_finished else "unfinished"]
+    if history.commits:
+        facts.append(
+            f"last commit {datetime.fromtimestamp(history.commits[-1].time, UTC):%Y-%m-%d %H:%M} UTC"
+        )
+    facts.append(f"task {history.settings.training.task}")
+    figures = {
+        "committed steps": result.committed_steps,
+        "samples used": result.committed_steps * result.batch_size,
+        "clinics": len(history.client_names),
+        "samples dropped": result.dropped_samples,
+        "failovers": len(find_failovers(history)),
+    }
+    if history.initialization:
+        figures["steps of staleness"] = history.initialization.pipeline.max_staleness_steps
+    tiles = [
+        create_element("div", create_element("b", f"{value:,}"), label) for label, value in figures.items()
+    ]
+    return create_element(
+        "header",
+        create_element("h1", "Training audit", _create_badge(result.status)),
+        create_note(" · ".join(facts)),
+        create_element("div", *tiles, class_="tiles"),
+    )
+
+
+def _create_verdicts(result: AuditResult) -> list[Element]:
+    elements = [
+        create_element(
+            "div",
+            create_element("b", verdict.promise),
+            _create_badge(verdict.status),
+            create_element("span", verdict.statement),
+            create_element("span", verdict.summary, class_="note"),
+            create_element("ul", *(create_element("li", detail) for detail in verdict.details)),
+            class_="verdict",
+        )
+        for verdict in result.verdicts
+    ]
+    if names := result.unverified_clients:
+        summary = create_element("summary", f"Clinics with missing or incomplete records ({len(names):,})")
+        elements.append(create_element("details", summary, create_note(", ".join(names))))
+    return elements
+
+
+def _create_epoch_table(result: AuditResult) -> Element:
+    return create_table(
+        [
+            "Epoch",
+            "State",
+            "Clinics",
+            "Registered",
+            "Used",
+            "Dropped",
+            "Remaining",
+            "Lent to the previous epoch",
+        ],
+        [
+            (
+                epoch.epoch,
+                "closed" if epoch.is_closed else "open",
+                epoch.client_count,
+                epoch.registered,
+                epoch.used,
+                epoch.dropped,
+                epoch.registered - epoch.used - epoch.dropped,
+                epoch.borrowed,
+            )
+            for epoch in result.epochs
+        ],
+        text_columns=(0, 1),
+    )
+
+
+def _create_drop_section(result: AuditResult) -> list[Element]:
+    if not result.drops:
+        return [create_note("No clinic departed and no sample was dropped.")]
+    deciles = create_table(
+        ["Size decile", *(str(decile.decile) for decile in result.deciles)],
+        [
+            ["Dropped samples", *(decile.dropped for decile in result.deciles)],
+            ["Share of registered", *(f"{d.dropped / max(1, d.registered):.2%}" for d in result.deciles)],
+        ],
+    )
+    events = create_table(
+        ["Clinic", "Event", "Reason", "Epoch", "After step", "Change of the pool"],
+        [
+            (
+                drop.client,
+                drop.kind,
+                ": ".join(filter(None, [drop.reason.replace("_", " "), drop.detail])),
+                "" if drop.epoch is None else drop.epoch,
+                drop.step,
+                f"{drop.sample_count if drop.kind == 'return' else -drop.sample_count:+,}",
+            )
+            for drop in result.drops
+        ],
+        text_columns=(0, 1, 2),
+    )
+    return [deciles, events]

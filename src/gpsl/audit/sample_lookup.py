@@ -1,0 +1,115 @@
+"""Finds the steps that used one sample, from a client's local files alone."""
+
+import bisect
+import functools
+import re
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from gpsl.audit.epoch_replay import UINT32
+from gpsl.client.records import CHAIN_FILE_NAME, read_sample_records
+from gpsl.client.sample_list import read_sample_ids
+from gpsl.errors import GpslError
+from gpsl.storage.chain import ChainFile, Link, count_valid_links, decode_links
+
+_RUN_DIRECTORY_PATTERN = re.compile("([0-9a-f]{2})+")
+
+
+class SampleUse(msgspec.Struct, frozen=True, order=True):
+    run_id: str
+    step: int
+    epoch: int
+    is_committed: bool
+    """False if the client's chain does not reach the step, so that its outcome is unknown here."""
+    is_dataset_index: bool
+    """Whether the id was read as a dataset index, because the epoch has no saved sample list."""
+
+
+class SampleLookup(msgspec.Struct, frozen=True):
+    sample_id: str
+    uses: list[SampleUse]
+    is_listed: bool
+    """Whether the id is in a sample list that the records refer to."""
+    unsearched_epochs: list[tuple[str, int]]
+    """Run id and epoch, where no sample list is saved and the id is not a dataset index."""
+
+
+def find_sample_uses(sample_id: str, lists_directory: Path, records_directory: Path) -> SampleLookup:
+    listed_digests: set[bytes] = set()
+    unsearched_epochs: set[tuple[str, int]] = set()
+
+    @functools.cache
+    def find_index(run_id: str, epoch: int, digest: bytes) -> tuple[int | None, bool]:
+        ids = read_sample_ids(lists_directory, digest)
+        if ids is None:
+            if re.fullmatch("[0-9]{1,10}", sample_id):
+                return int(sample_id), True
+            unsearched_epochs.add((run_id, epoch))
+        elif (index := bisect.bisect_left(ids, sample_id)) < len(ids) and ids[index] == sample_id:
+            listed_digests.add(digest)
+            return index, False
+        return None, False
+
+    try:
+        directories = [
+            path for path in records_directory.iterdir() if _RUN_DIRECTORY_PATTERN.fullmatch(path.name)
+        ]
+        directories = [path for path in directories if any(path.glob("samples-*"))]
+        uses = {use for directory in directories for use in _search_run(directory, find_index)}
+    except OSError as error:
+        raise GpslError(f"cannot read {error.filename}: {error.strerror}") from error
+    if not directories:
+        raise GpslError(f"{records_directory} holds no records of a run; expected one client's records")
+    return SampleLookup(sample_id, sorted(uses), bool(listed_digests), sorted(unsearched_epochs))
+
+
+def format_lookup(lookup: SampleLookup) -> str:
+    lines = []
+    for use in lookup.uses:
+        subject = "dataset index" if use.is_dataset_index else "sample"
+        outcome = "was used" if use.is_committed else "was loaded, but this client has not seen the commit,"
+        lines.append(
+            f"{subject} {lookup.sample_id!r} {outcome} "
+            f"in run {use.run_id}, epoch {use.epoch}, step {use.step}"
+        )
+    if not lines:
+        listing = "; it is in a sample list" if lookup.is_listed else ""
+        lines.append(f"this client has no record of a step with sample {lookup.sample_id!r}{listing}")
+    for run_id, epoch in lookup.unsearched_epochs:
+        lines.append(
+            f"run {run_id}, epoch {epoch} was not searched: no sample list is saved for it. "
+            "If the Task has no sample ids, pass a dataset index."
+        )
+    return "\n".join(lines)
+
+
+def _search_run(
+    directory: Path, find_index: Callable[[str, int, bytes], tuple[int | None, bool]]
+) -> Iterator[SampleUse]:
+    links = _read_valid_links(directory)
+    for header, records in read_sample_records(directory):
+        for record in records:
+            is_committed = record.window + 1 < len(links)
+            if is_committed and links[record.window + 1].attempt != record.attempt:
+                continue
+            offsets, indices = np.frombuffer(record.offsets, UINT32), np.frombuffer(record.indices, UINT32)
+            stop = 0
+            for epoch, digest, row_count in record.segments:
+                start, stop = stop, stop + row_count
+                index, is_dataset_index = find_index(directory.name, epoch, digest)
+                if index is None:
+                    continue
+                for offset in offsets[start:stop][indices[start:stop] == index].tolist():
+                    step = record.completed_steps + offset // header.batch_size + 1
+                    yield SampleUse(directory.name, step, epoch, is_committed, is_dataset_index)
+
+
+def _read_valid_links(directory: Path) -> list[Link]:
+    if not (directory / CHAIN_FILE_NAME).exists():
+        return []
+    chain = ChainFile(directory / CHAIN_FILE_NAME)
+    links = chain.read_links(0, chain.get_link_count())
+    return list(decode_links(links))[: count_valid_links(bytes.fromhex(directory.name), links)]

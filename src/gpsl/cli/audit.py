@@ -1,0 +1,111 @@
+"""`gpsl audit` and `gpsl report`."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from gpsl.errors import ConfigurationError, GpslError
+
+if TYPE_CHECKING:
+    from gpsl.audit.history import History
+    from gpsl.audit.result import AuditResult
+    from gpsl.consensus.interface import Entry
+
+DirectoryArgument = Annotated[
+    Path | None, typer.Argument(metavar="[DIR]", help="The output directory of `gpsl simulate`.")
+]
+BundleOption = Annotated[
+    Path | None, typer.Option(help="An operator's bundle. Downloads the ledger of its cluster.")
+]
+RecordsOption = Annotated[
+    Path | None, typer.Option(help="Holds a copy of each client's records directory, under its name.")
+]
+RunIdOption = Annotated[str | None, typer.Option(help="The run's id in hexadecimal. Default: the last run.")]
+
+
+def run_audit(
+    directory: DirectoryArgument = None,
+    bundle: BundleOption = None,
+    records: RecordsOption = None,
+    run_id: RunIdOption = None,
+    sample_id: Annotated[
+        str | None, typer.Option(help="At a client, find the steps that used this id or dataset index.")
+    ] = None,
+    state_dir: Annotated[Path | None, typer.Option(help="With --sample-id, the client's state.")] = None,
+    as_json: Annotated[bool, typer.Option("--json", help="Print the full result as JSON.")] = False,
+) -> None:
+    """Check a run's promises against the clients' records. Exits with 0 only if all of them hold."""
+    import msgspec
+
+    if sample_id is not None or state_dir is not None:
+        if sample_id is None or state_dir is None or directory or bundle or run_id:
+            raise ConfigurationError(
+                "--sample-id and --state-dir go together, without DIR, --bundle or --run-id"
+            )
+        from gpsl.audit.sample_lookup import find_sample_uses, format_lookup
+
+        lookup = find_sample_uses(sample_id, state_dir / "sample-lists", records or state_dir / "records")
+        typer.echo(msgspec.json.encode(lookup) if as_json else format_lookup(lookup))
+        raise typer.Exit(0 if any(use.is_committed for use in lookup.uses) else 1)
+
+    from gpsl.audit.run import format_audit
+
+    result, _ = _audit_source(directory, bundle, records, run_id)
+    typer.echo(msgspec.json.encode(result) if as_json else format_audit(result))
+    raise typer.Exit(0 if result.passed else 1)
+
+
+def write_report(
+    output: Annotated[Path, typer.Option(metavar="FILE", help="The HTML file to write.")],
+    directory: DirectoryArgument = None,
+    bundle: BundleOption = None,
+    records: RecordsOption = None,
+    run_id: RunIdOption = None,
+) -> None:
+    """Audit a run and write one self-contained HTML page."""
+    from gpsl.audit.report import render_report
+    from gpsl.storage.files import write_file_atomically
+
+    if output.is_dir() or not output.parent.is_dir():
+        raise ConfigurationError(f"--output {output} must be a file in an existing directory")
+    result, history = _audit_source(directory, bundle, records, run_id)
+    try:
+        write_file_atomically(output, render_report(result, history).encode())
+    except OSError as error:
+        raise GpslError(f"cannot write --output {output}: {error.strerror}") from error
+    typer.echo(f"Wrote {output} (audit {result.status})")
+
+
+def _audit_source(
+    directory: Path | None, bundle: Path | None, records: Path | None, run_id: str | None
+) -> tuple["AuditResult", "History"]:
+    from gpsl.audit.ledger_file import read_ledger
+    from gpsl.audit.run import audit_entries
+
+    if records and not records.is_dir():
+        raise ConfigurationError(f"--records {records} is not a directory")
+    try:
+        run_id_bytes = bytes.fromhex(run_id) if run_id else None
+    except ValueError as error:
+        raise ConfigurationError(f"--run-id {run_id!r} is not hexadecimal") from error
+    if directory and not bundle:
+        return audit_entries(
+            read_ledger(directory / "ledger"), records or directory / "records", run_id_bytes
+        )
+    if bundle and not directory:
+        return audit_entries(_download_ledger(bundle), records, run_id_bytes)
+    raise ConfigurationError("pass either the output directory of a simulation or --bundle")
+
+
+def _download_ledger(bundle: Path) -> list["Entry"]:
+    import asyncio
+
+    from gpsl.deployment.bundle import load_bundle
+    from gpsl.deployment.operator import Operator
+
+    async def read_entries() -> list["Entry"]:
+        async with Operator(load_bundle(bundle, "operator")) as operator:
+            return await operator.read_ledger()
+
+    return asyncio.run(read_entries())

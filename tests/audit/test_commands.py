@@ -1,0 +1,156 @@
+"""`gpsl audit` and `gpsl report`."""
+
+import json
+import shutil
+from html.parser import HTMLParser
+
+import msgspec
+import numpy as np
+import pytest
+import typer
+from typer.testing import CliRunner
+
+from gpsl.cli.audit import run_audit, write_report
+from gpsl.client.sample_list import SampleList
+from gpsl.coordinator import commands
+from gpsl.errors import GpslError
+from gpsl.sampling import iterate_batches
+from gpsl.storage.chain import LINK_BYTES
+from tests.audit.recorded_run import RecordedRun
+
+COUNTS = [200, 30, 70]
+MARKUP = "<script>alert('x')&"
+
+
+def invoke_command(*arguments):
+    app = typer.Typer()
+    app.command("audit")(run_audit)
+    app.command("report")(write_report)
+    return CliRunner().invoke(app, list(map(str, arguments)), catch_exceptions=False)
+
+
+class Page(HTMLParser):
+    def __init__(self, path):
+        super().__init__()
+        self.tags, self.attributes, self.text = set(), [], ""
+        self.feed(path.read_text("utf-8"))
+
+    def handle_starttag(self, tag, attributes):
+        self.tags.add(tag)
+        self.attributes += attributes
+
+    def handle_data(self, data):
+        self.text += data + "\n"
+
+
+def render_page(run, directory):
+    run.write_files(directory)
+    assert invoke_command("report", directory, "--output", directory / "report.html").exit_code == 0
+    return Page(directory / "report.html")
+
+
+def look_up_sample(directory, sample_id, *options):
+    records = directory / "records" / "clinic-1"
+    return invoke_command(
+        "audit", "--sample-id", sample_id, "--state-dir", directory, "--records", records, *options
+    )
+
+
+def get_expected_uses(index):
+    return [
+        (step, int(batch.epochs[row]))
+        for step, batch in enumerate(iterate_batches(COUNTS, 16, epochs=2), 1)
+        for row in np.flatnonzero((batch.clients == 1) & (batch.indices == index))
+    ]
+
+
+def test_exit_code_is_zero_only_if_the_audit_passes(tmp_path):
+    RecordedRun(COUNTS, 16).commit_windows().write_files(tmp_path)
+    outcome = invoke_command("audit", tmp_path)
+    assert outcome.exit_code == 0 and outcome.output.startswith("Audit passed")
+    shutil.rmtree(tmp_path / "records" / "clinic-2")
+    outcome = invoke_command("audit", tmp_path, "--json")
+    assert outcome.exit_code == 1 and json.loads(outcome.output)["unverified_clients"] == ["clinic-2"]
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        (["audit"], "either the output directory"),
+        (["audit", ".", "--bundle", "."], "either the output directory"),
+        (["audit", "."], "cannot read the ledger"),
+        (["audit", ".", "--records", "missing"], "--records missing is not a directory"),
+        (["audit", ".", "--run-id", "xyz"], "not hexadecimal"),
+        (["audit", "--sample-id", "7"], "--sample-id and --state-dir go together"),
+        (["audit", "--sample-id", "7", "--state-dir", "."], "cannot read records"),
+        (["report", ".", "--output", "missing/report.html"], "in an existing directory"),
+    ],
+)
+def test_bad_input_names_the_cause(tmp_path, monkeypatch, arguments, message):
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises(GpslError, match=message):
+        invoke_command(*arguments)
+
+
+def test_lookup_by_dataset_index_ignores_obsolete_attempts(tmp_path):
+    run = RecordedRun(COUNTS, 16, epochs=2).commit_windows()
+    run.records[1] += [msgspec.structs.replace(r, attempt=0, completed_steps=99) for r in run.records[1]]
+    run.write_files(tmp_path)
+    uses = json.loads(look_up_sample(tmp_path, 7, "--json").output)["uses"]
+    assert [(use["step"], use["epoch"]) for use in uses] == get_expected_uses(7)
+    assert look_up_sample(tmp_path, 30).exit_code == 1
+    assert "no sample list is saved" in look_up_sample(tmp_path, "a.png").output
+
+
+def test_lookup_by_sample_id_reads_the_saved_list(tmp_path):
+    run = RecordedRun(COUNTS, 16, epochs=2).commit_windows()
+    samples = SampleList.from_dataset(30, [f"image-{29 - row:02d}.png" for row in range(30)])
+    samples.save(tmp_path / "sample-lists")
+    for record in run.records[1]:
+        record.segments = [(epoch, samples.digest, row_count) for epoch, _, row_count in record.segments]
+    run.write_files(tmp_path)
+    outcome = look_up_sample(tmp_path, "image-07.png")
+    assert outcome.exit_code == 0
+    assert outcome.output.splitlines() == [
+        f"sample 'image-07.png' was used in run {run.run_id.hex()}, epoch {epoch}, step {step}"
+        for step, epoch in get_expected_uses(7)
+    ]
+    assert look_up_sample(tmp_path, 7).exit_code == 1
+
+    run.chains[1] = run.links[:LINK_BYTES]
+    run.write_files(tmp_path)
+    outcome = look_up_sample(tmp_path, "image-07.png")
+    assert outcome.exit_code == 1 and "has not seen the commit" in outcome.output
+
+
+def test_report_is_self_contained_and_keeps_user_text_as_text(tmp_path):
+    run = RecordedRun(COUNTS, 16, names=["a", MARKUP, "c"]).commit_windows(2)
+    run.term += 1
+    run.drop_samples(1, [29], f"detail {MARKUP}")
+    run.commit_windows()
+    clients = [
+        commands.ClientMetrics(client, 9, {MARKUP: value})
+        for client, value in enumerate([0.5, 0.625, np.nan])
+    ]
+    run.append(commands.RecordEvaluation(19, 27, {MARKUP: 0.6}, clients, []))
+    page = render_page(run, tmp_path)
+    assert "script" not in page.tags and {"src", "href"}.isdisjoint(dict(page.attributes))
+    assert page.attributes.count(("class", "badge passed")) == 6
+    assert page.attributes.count(("class", "marker")) == 2
+    for text in ("Failover after step 8", f"detail {MARKUP}", f"{MARKUP}: 0.625", "Classes (3)"):
+        assert text in page.text
+
+
+def test_report_without_records_shows_the_ledger_as_unverified(tmp_path):
+    run = RecordedRun(COUNTS, 16).commit_windows()
+    run.records.clear()
+    page = render_page(run, tmp_path)
+    assert page.attributes.count(("class", "badge unverified")) == 6
+    assert "Training loss" in page.text and "clinic-0, clinic-1, clinic-2" in page.text
+
+
+@pytest.mark.parametrize(("counts", "window_count"), [([1], 0), ([1], 1), ([0, 5000], 2)])
+def test_report_of_a_degenerate_run_has_finite_coordinates(tmp_path, counts, window_count):
+    page = render_page(RecordedRun(counts, 1).commit_windows(window_count), tmp_path)
+    assert "Promises" in page.text
+    assert not any("nan" in value or "inf" in value for _, value in page.attributes)
