@@ -1,0 +1,164 @@
+"""The real `ClientProtocol`, with the connection handling of `gpsl.client.runner` on simulated time."""
+
+import errno
+import heapq
+import itertools
+from collections import defaultdict
+from functools import partial
+
+from gpsl.client.protocol import ClientProtocol
+from gpsl.transport import client_messages as wire
+from gpsl.transport.tls import Identity
+from tests.cluster_simulation.transport import MemoryChain
+from tests.cluster_simulation.worker import HashWorker
+
+MAX_JOB_DELAY = 0.01
+HANG_POLL_INTERVAL = 0.2
+
+
+class Client:
+    """A client's machine: its dataset, its disk, and the process that runs on it, if any."""
+
+    def __init__(self, simulation, index):
+        self.simulation = simulation
+        self.index = index
+        self.name = str(index)
+        self.certificate = (self.name, 1)
+        self.sample_count = simulation.scenario.sample_counts[index]
+        self.unreadable_indices = set()
+        self.saved_sample_counts = set()
+        self.chains = defaultdict(lambda: MemoryChain(self.check_writable))
+        self.is_disk_full = False
+        self.defect = None
+        self.has_failed_permanently = False
+        self.disturbed_until = 0.0
+        """The end of the last fault that can have kept this client from answering."""
+        self.process = None
+
+    def start(self):
+        if self.process is None and not self.has_failed_permanently:
+            self.mark_disturbed()
+            self.process = ClientProcess(self)
+
+    def kill(self, resets_connections):
+        if process := self.process:
+            self.process = None
+            for endpoint in process.endpoints.values() if resets_connections else ():
+                endpoint.send_reset()
+
+    def mark_disturbed(self, duration=0.0):
+        self.disturbed_until = max(self.disturbed_until, self.simulation.cluster.scheduler.now + duration)
+
+    def check_writable(self):
+        if self.is_disk_full:
+            raise OSError(errno.ENOSPC, "No space left on device")
+
+
+class ClientProcess:
+    """Implements `gpsl.client.protocol.ClientEnvironment`."""
+
+    def __init__(self, client):
+        self.protocol = ClientProtocol(client.name, self)
+        self.endpoints = {}
+        self.paused_until = self.stalled_until = 0.0
+        self.on_left = None
+        self._client = client
+        self._simulation = simulation = client.simulation
+        self._cluster = simulation.cluster
+        self._scheduler = simulation.cluster.scheduler
+        self._random = simulation.cluster.random.random
+        self._heartbeat_interval = wire.get_heartbeat_interval_s(simulation.scenario.departure_timeout)
+        self._silence = {}
+        self._jobs = []
+        self._job_numbers = itertools.count()
+        self._paused_events = []
+        for replica in range(len(self._cluster.nodes)):
+            self._schedule_connection(replica)
+        self.schedule(self._random() * self._heartbeat_interval, self._handle_heartbeat_timer)
+
+    def schedule(self, delay, callback, *arguments):
+        self._scheduler.schedule_at(self._scheduler.now + delay, self.run_event, callback, arguments)
+
+    def run_event(self, callback, arguments):
+        if self._client.process is not self:
+            return
+        if self._paused_events or self._scheduler.now < self.paused_until:
+            if not self._paused_events:
+                self._scheduler.schedule_at(self.paused_until, self._resume)
+            self._paused_events.append((callback, arguments))
+        else:
+            callback(*arguments)
+
+    def send(self, replica, message):
+        if endpoint := self.endpoints.get(replica):
+            endpoint.send(message)
+
+    def reconnect(self, replica):
+        if endpoint := self.endpoints.get(replica):
+            endpoint.abort()
+
+    def schedule_job(self, priority, job):
+        if not self._jobs:
+            self.schedule(self._random() * MAX_JOB_DELAY, self._run_job)
+        heapq.heappush(self._jobs, (priority, next(self._job_numbers), job))
+
+    def open_worker(self, announcement):
+        self._client.check_writable()
+        return HashWorker(self._client, announcement)
+
+    def report_failure(self, error):
+        self._cluster.write_trace(f"client {self._client.name}", repr(error))
+
+    def _resume(self):
+        events, self._paused_events = self._paused_events, []
+        for event in events:
+            self.run_event(*event)
+
+    def _run_job(self):
+        if self._scheduler.now >= self.stalled_until:
+            try:
+                next(self._jobs[0][2])
+            except StopIteration:
+                heapq.heappop(self._jobs)
+        if self._jobs:
+            is_blocked = self._client.defect == "hang" or self._scheduler.now < self.stalled_until
+            self.schedule(HANG_POLL_INTERVAL if is_blocked else self._random() * MAX_JOB_DELAY, self._run_job)
+
+    def _schedule_connection(self, replica):
+        self.schedule((1 + self._random()) / 2 * self._heartbeat_interval, self._open_connection, replica)
+
+    def _open_connection(self, replica):
+        if (process := self._cluster.nodes[replica].process) is None:
+            self._schedule_connection(replica)
+            return
+        identity = Identity("client", *self._client.certificate)
+        max_delay = self._simulation.scenario.max_client_delay
+        self.endpoints[replica] = endpoint = process.application.open_connection(identity, self, max_delay)
+        self._silence[replica] = 0, 0
+        self._simulation.history.observe_connection(self._client.index, endpoint)
+        endpoint.on_message = partial(self._handle_message, replica)
+        endpoint.on_close = partial(self._handle_close, replica)
+        self.protocol.handle_connected(replica)
+
+    def _handle_message(self, replica, message):
+        self.protocol.handle_message(replica, message)
+        if self.protocol.has_left:
+            self._client.kill(resets_connections=True)
+            self.on_left()
+
+    def _handle_close(self, replica):
+        del self.endpoints[replica]
+        self.protocol.handle_disconnected(replica)
+        self._schedule_connection(replica)
+
+    def _handle_heartbeat_timer(self):
+        self.schedule(self._heartbeat_interval, self._handle_heartbeat_timer)
+        for replica, endpoint in self.endpoints.items():
+            received_bytes, silent_intervals = self._silence[replica]
+            silent_intervals = silent_intervals + 1 if received_bytes == endpoint.received_bytes else 0
+            self._silence[replica] = endpoint.received_bytes, silent_intervals
+            if silent_intervals >= wire.SILENT_HEARTBEAT_LIMIT:
+                endpoint.abort()
+            else:
+                endpoint.send(wire.Heartbeat())
+        self.protocol.handle_heartbeat_timer()

@@ -1,0 +1,219 @@
+"""Records what clients send and receive, and checks it and the committed log as the simulation runs."""
+
+import hashlib
+from collections import defaultdict
+
+from gpsl.coordinator import commands
+from gpsl.storage.blobs import get_blob_path
+from gpsl.storage.chain import decode_links
+from gpsl.storage.ledger import scan_log
+from gpsl.transport import client_messages as wire
+from tests.cluster_simulation import model
+from tests.cluster_simulation.reference import Sample
+from tests.cluster_simulation.run_checker import TIMEOUT_REASONS, RunChecker, digest_values, require
+from tests.cluster_simulation.worker import decode_indices
+
+
+class ClientReplies:
+    """What the clients sent in one run."""
+
+    def __init__(self):
+        self.sample_counts = set()
+        self._requests = {}
+        self._rows = defaultdict(dict)
+        self._gradient_senders = defaultdict(set)
+
+    def record_request(self, client, request):
+        self._requests[client, request.spec.attempt, request.spec.window] = request
+
+    def record_reply(self, client, reply):
+        match reply:
+            case wire.Inventory():
+                self.sample_counts.add((client, reply.sample_count))
+            case wire.ForwardReply():
+                key = reply.echo.attempt, reply.echo.window
+                request = self._requests[client, *key]
+                offsets, labels = decode_indices(request.offsets), model.decode_values(reply.labels)
+                head_start = len(offsets) - (request.head_share.head_count if request.head_share else 0)
+                for row, (offset, label) in enumerate(zip(offsets, labels, strict=True)):
+                    share = request.share if row < head_start else request.head_share
+                    sample = Sample(share.epoch, *model.get_sample(label))
+                    require(
+                        self._rows[key].setdefault(offset, sample) == sample,
+                        f"a retry of window {key[1]} names another sample at offset {offset}",
+                    )
+            case wire.BackwardReply():
+                self._gradient_senders[reply.echo.attempt, reply.echo.window].add(client)
+
+    def get_window_samples(self, attempt, window):
+        """Return the samples of a committed window in slot order."""
+        samples = [sample for _, sample in sorted(self._rows[attempt, window].items())]
+        missing_clients = {sample.client for sample in samples} - self._gradient_senders[attempt, window]
+        require(
+            not missing_clients, f"P1: window {window} commits without the gradients of {missing_clients}"
+        )
+        return samples
+
+
+class _SyncedFiles:
+    """The part of a simulated disk that is certain to survive a power loss."""
+
+    def __init__(self, file_system):
+        self._directories = file_system._synced_directories
+
+    def list_directory(self, path):
+        return list(self._directories[path])
+
+    def read(self, path):
+        directory, _, name = path.rpartition("/")
+        if name not in self._directories[directory]:
+            raise FileNotFoundError(path)
+        return self._directories[directory][name].synced_content
+
+    def has_blob(self, digest):
+        try:
+            return hashlib.sha256(self.read(get_blob_path(digest))).digest() == digest
+        except FileNotFoundError:
+            return False
+
+
+class History:
+    def __init__(self, simulation):
+        self.runs = {}
+        self.roster = {}
+        self._simulation = simulation
+        self._cluster = simulation.cluster
+        self._coverage = simulation.coverage
+        self._replies = defaultdict(ClientReplies)
+        self._checked_count = 0
+        self._durable_indices = set()
+
+    @property
+    def run(self):
+        """The checker of the latest run, or None."""
+        return next(reversed(self.runs.values()), None)
+
+    def observe_connection(self, client, endpoint):
+        run_id = link_count = None
+
+        def check_gateway_message(message):
+            nonlocal run_id, link_count
+            match message:
+                case wire.Announcement():
+                    run_id, link_count = message.run_id, None
+                case wire.ChainUpdate():
+                    require(link_count in (None, message.first_index), f"P3: client {client} gets a gap")
+                    for index, link in enumerate(decode_links(message.links), message.first_index):
+                        self._check_link(run_id, index, link)
+                        link_count = index + 1
+                case wire.ForwardRequest():
+                    self._check_weights(run_id, message.spec.weights_version, message.weights)
+                    self._replies[run_id].record_request(client, message)
+                case wire.ValidationRequest():
+                    self._check_weights(run_id, message.weights_version, message.weights)
+
+        def record_client_message(message):
+            nonlocal joined_run_id
+            if isinstance(message, wire.Join):
+                joined_run_id = message.run_id
+            self._replies[joined_run_id].record_reply(client, message)
+
+        joined_run_id = None
+        endpoint.on_send, endpoint.remote.on_send = record_client_message, check_gateway_message
+
+    def check_new_entries(self):
+        entries = self._cluster.checker.committed_entries
+        while self._checked_count < len(entries):
+            entry = entries[self._checked_count]
+            self._checked_count += 1
+            if entry.payload:
+                self._check_record(commands.decode_record(entry.payload), entry)
+
+    def _check_record(self, record, entry):
+        command = record.command
+        self._coverage[f"entries: {type(command).__name__}"] += 1
+        if self._cluster.is_tracing:
+            self._cluster.write_trace(f"entry {entry.index}, term {entry.term}:", _describe_command(command))
+        match command:
+            case commands.RegisterClients():
+                for name, _ in command.certificates:
+                    self.roster[int(name)] = True
+                    if self.run:
+                        self.run.barred_clients.discard(int(name))
+            case commands.RevokeClient():
+                self.roster[command.client] = False
+            case commands.StartRun():
+                if self.run:
+                    self.run.check_end()
+                replies, scenario = self._replies[command.run_id], self._simulation.scenario
+                self.runs[command.run_id] = RunChecker(
+                    command, replies, self.roster, scenario, self._coverage
+                )
+            case _:
+                self.run.check_command(command, entry)
+        for departure in command.departures if isinstance(command, commands.DepartClients) else ():
+            if departure.reason in TIMEOUT_REASONS:
+                self._check_timeout(departure, record.time)
+
+    def _check_timeout(self, departure, time):
+        client = self._simulation.clients[departure.client]
+        require(
+            client.disturbed_until > time - self._simulation.scenario.departure_timeout,
+            f"{departure} at time {time:.3f}, but its last fault ended at {client.disturbed_until:.3f}",
+        )
+
+    def _get_committed_run(self, run_id, version):
+        """Return the run's checker, if `version` has committed and is durable on a majority."""
+        self.check_new_entries()
+        run = self.runs[run_id]
+        require(version < len(run.link_entries), f"P3: version {version} is released before its commit")
+        entry = run.link_entries[version]
+        if entry.index not in self._durable_indices:
+            self._durable_indices.add(entry.index)
+            self._check_durability(entry)
+        return run
+
+    def _check_link(self, run_id, index, link):
+        run = self._get_committed_run(run_id, index)
+        expected = (
+            run.link_steps[index],
+            digest_values(run.reference.states[index][0]),
+            hashlib.sha256(run.link_entries[index].payload).digest(),
+        )
+        require(
+            (link.completed_steps, link.weights_digest, link.entry_digest) == expected,
+            f"P3: link {index} differs from the committed entry",
+        )
+
+    def _check_weights(self, run_id, version, weights):
+        run = self._get_committed_run(run_id, version)
+        require(
+            model.decode_values(weights) == run.reference.states[version][:1],
+            f"P3: the weights sent as version {version} are not the committed ones",
+        )
+
+    def _check_durability(self, entry):
+        """A replica whose disk a fault has damaged may have held the entry, so it counts."""
+        later_entries = self._cluster.checker.committed_entries[entry.index :]
+        blobs = set(entry.added_blobs).difference(*(later.released_blobs for later in later_entries))
+        holder_count, majority = 0, len(self._cluster.nodes) // 2 + 1
+        for node in self._cluster.nodes:
+            files = _SyncedFiles(node.file_system)
+            stored_entry, _ = next(scan_log(files, entry.index, None), (None, None))
+            holder_count += (stored_entry == entry and all(map(files.has_blob, blobs))) or node.is_damaged()
+            if holder_count == majority:
+                return
+        require(False, f"P1, P3: entry {entry.index} is released, but durable on {holder_count} replicas")
+
+
+def _describe_command(command):
+    def format_value(value):
+        if isinstance(value, bytes):
+            return value[:8].hex()
+        if isinstance(value, list) and any(isinstance(item, wire.Share) for item in value):
+            return [share and (share.sample_count, share.head_count, share.excluded) for share in value]
+        return value
+
+    fields = [name for name in command.__struct_fields__ if not name.endswith("digest")]
+    values = ", ".join(f"{name}={format_value(getattr(command, name))}" for name in fields)
+    return f"{type(command).__name__}({values})"

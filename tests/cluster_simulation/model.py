@@ -1,0 +1,68 @@
+"""A split model whose values are hashes, so that any wrong, stale, missing or doubled input changes them.
+
+Every value is an integer that float32 represents exactly, also after a window's gradients are summed. The
+state is the client-side weight followed by the server-side weight. A label identifies its sample.
+"""
+
+import struct
+
+from gpsl.transport.layout import Layout, RowType
+
+LAYOUT = Layout(RowType("float32", (1,)), RowType("float32", (1,)), "float32")
+FINGERPRINT = bytes(32)
+_STATE_MODULUS = 16_777_213
+_GRADIENT_MODULUS = 65_521
+_LABELS_PER_CLIENT = 1000
+
+
+def encode_values(*values):
+    return memoryview(struct.pack(f"<{len(values)}f", *values))
+
+
+def decode_values(data):
+    return struct.unpack(f"<{len(data) // 4}f", data)
+
+
+def _hash_values(*values):
+    """The hash of a tuple of numbers does not depend on PYTHONHASHSEED."""
+    return hash(values) % _STATE_MODULUS
+
+
+def get_label(client, index):
+    return client * _LABELS_PER_CLIENT + index
+
+
+def get_sample(label):
+    """Return the client and the sample index."""
+    return divmod(int(label), _LABELS_PER_CLIENT)
+
+
+def get_validation_labels(client):
+    return [get_label(client, index) for index in range(client % 4)]
+
+
+def build_initial_state(seed):
+    return _hash_values(1, seed), _hash_values(2, seed)
+
+
+def compute_activation(client_weight, window, label):
+    return _hash_values(3, client_weight, window, label)
+
+
+def step_server(server_weight, step, activations, labels):
+    """Return the next server-side weight and the activation gradients."""
+    server_weight = _hash_values(4, server_weight, step, *activations, *labels)
+    return server_weight, [_hash_values(5, server_weight, row) for row in range(len(labels))]
+
+
+def compute_gradient(client_weight, labels, activation_gradients):
+    rows = zip(labels, activation_gradients, strict=True)
+    return sum(1 + _hash_values(6, client_weight, *row) % _GRADIENT_MODULUS for row in rows)
+
+
+def step_client(client_weight, mean_gradient, step_count):
+    return _hash_values(7, client_weight, mean_gradient, step_count)
+
+
+def compute_metric(server_weight, activations, labels):
+    return float(_hash_values(8, server_weight, *activations, *labels))

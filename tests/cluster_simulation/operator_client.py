@@ -1,0 +1,60 @@
+"""An operator who sends requests one at a time through the gateways, and repeats them across failovers."""
+
+from collections import deque
+
+from gpsl.transport import client_messages as wire
+from gpsl.transport import operator_messages as api
+from gpsl.transport.tls import Identity
+
+POLL_INTERVAL = 0.25
+REQUEST_TIMEOUT = 2.0
+MAX_DELAY = 0.02
+
+
+class OperatorClient:
+    def __init__(self, cluster):
+        self.schedule = cluster.scheduler.schedule
+        self._cluster = cluster
+        self._requests = deque()
+        self._endpoint = None
+        self._deadline = 0.0
+        self.schedule(POLL_INTERVAL, self._poll)
+
+    @property
+    def is_idle(self):
+        return not self._requests
+
+    def submit_request(self, request, on_reply=lambda _: None):
+        self._requests.append((request, on_reply))
+        if self._endpoint is None:
+            self._send_request()
+
+    def run_event(self, callback, arguments):
+        callback(*arguments)
+
+    def _poll(self):
+        self.schedule(POLL_INTERVAL, self._poll)
+        if self._endpoint and self._cluster.scheduler.now > self._deadline:
+            self._close_connection()
+        if self._endpoint is None:
+            self._send_request()
+
+    def _send_request(self):
+        if self._requests and (leader := self._cluster.get_leader()):
+            identity = Identity("operator", "operator", 1)
+            self._endpoint = leader.process.application.open_connection(identity, self, MAX_DELAY)
+            self._endpoint.on_message = self._handle_reply
+            self._endpoint.send(wire.Hello(wire.PROTOCOL_VERSION), self._requests[0][0])
+            self._deadline = self._cluster.scheduler.now + REQUEST_TIMEOUT
+
+    def _close_connection(self):
+        self._endpoint.abort()
+        self._endpoint = None
+
+    def _handle_reply(self, reply):
+        self._close_connection()
+        if not isinstance(reply, api.NotLeader):
+            _, on_reply = self._requests.popleft()
+            on_reply(reply)
+            if self._endpoint is None:
+                self._send_request()

@@ -1,0 +1,272 @@
+"""Checks each committed entry of one run against the promises, the clients' messages and the reference."""
+
+import hashlib
+import struct
+from collections import Counter
+
+from gpsl.coordinator import commands
+from gpsl.sampling import iterate_batches
+from tests.cluster_simulation import model
+from tests.cluster_simulation.reference import ReferenceEpoch, ReferenceModel, Sample
+from tests.deterministic.checker import SafetyViolation
+
+TIMEOUT_REASONS = ("no_contact", "no_progress")
+
+
+def require(condition, message):
+    if not condition:
+        raise SafetyViolation(message)
+
+
+def digest_values(*values):
+    return hashlib.sha256(model.encode_values(*values)).digest()
+
+
+def _decode_slots(slots):
+    return list(struct.unpack(f"<{len(slots) // 2}H", slots))
+
+
+class RunChecker:
+    def __init__(self, start, replies, roster, scenario, coverage):
+        """`replies` is the run's `ClientReplies`. `roster` maps each client to whether it is not revoked."""
+        self.run_id = start.run_id
+        self.link_entries = []
+        """The log entry behind each link of the chain."""
+        self.link_steps = []
+        self.reference = ReferenceModel(start.settings.training)
+        self.departures = {}
+        self.barred_clients = set()
+        self.dropped_count = 0
+        self.evaluated_step = None
+        self.epoch = self.opening = None
+        self._training = start.settings.training
+        self._max_drop_fraction = start.settings.cluster.max_drop_fraction
+        self._replies = replies
+        self._roster = roster
+        self._scenario = scenario
+        self._coverage = coverage
+        self._pause_step = start.pause_step
+        self._is_stopped = False
+        self._used_samples = {}
+        """A dict, to keep the order of use."""
+        self._recorded_drops = Counter()
+        self._first_sample_counts = None
+        self._has_membership_events = False
+
+    @property
+    def is_finished(self):
+        if self._is_stopped or self.reference.step_count == self._training.max_steps:
+            return True
+        if self.epoch is None:
+            return False
+        return self.epoch.index + (self.epoch.count_remaining_samples() == 0) >= self._training.epochs
+
+    def check_command(self, command, entry):
+        if isinstance(command, commands.DepartClients | commands.ReadmitClient | commands.DropSamples):
+            self._coverage["openings voided by a membership change"] += self.opening is not None
+            self.opening, self._has_membership_events = None, True
+        match command:
+            case commands.InitializeRun():
+                self._add_link(command, entry)
+            case commands.OpenEpoch():
+                self._check_opening(command)
+            case commands.VoidOpening():
+                self.opening, self._has_membership_events = None, True
+            case commands.DrawBlock():
+                require(
+                    _decode_slots(command.slots) == self.epoch.blocks[command.block],
+                    f"P6: block {command.block} does not follow from the seed and the opening counts",
+                )
+            case commands.CommitWindow():
+                self._check_window(command, entry)
+            case commands.DepartClients():
+                self._check_departures(command.departures)
+            case commands.ReadmitClient():
+                self._check_return(command.client)
+            case commands.DropSamples():
+                self._check_unreadable_samples(command)
+            case commands.PauseRun():
+                require(not command.error, f"the run failed: {command.error}")
+                self._pause_step = command.step
+            case commands.StopRun():
+                self._is_stopped = True
+            case commands.RecordEvaluation():
+                self._check_evaluation(command)
+
+    def check_end(self):
+        require(self.is_finished, f"the run ended after step {self.reference.step_count} with samples left")
+        if self.epoch:
+            self._close_epoch()
+        if self._used_samples and not self._has_membership_events:
+            self._coverage["runs compared with iterate_batches"] += 1
+            training, counts = self._training, self._first_sample_counts
+            sample_counts = [counts.get(client, 0) for client in range(max(counts) + 1)]
+            expected = [
+                Sample(*row)
+                for batch in iterate_batches(
+                    sample_counts, training.batch_size, training.epochs, training.seed
+                )
+                for row in zip(
+                    batch.epochs.tolist(), batch.clients.tolist(), batch.indices.tolist(), strict=True
+                )
+            ]
+            if self._is_stopped or self.reference.step_count == training.max_steps:
+                del expected[len(self._used_samples) :]
+            require(list(self._used_samples) == expected, "P6: the batches differ from iterate_batches")
+
+    def _check_opening(self, command):
+        shares = {client: share for client, share in enumerate(command.shares) if share}
+        for client, is_valid in self._roster.items():
+            if client in shares:
+                require(
+                    is_valid and client not in self.barred_clients, f"dropped client {client} is a member"
+                )
+                require(
+                    (client, shares[client].sample_count) in self._replies.sample_counts,
+                    f"client {client} never reported {shares[client].sample_count} samples",
+                )
+            else:
+                require(
+                    client in self.departures or not is_valid,
+                    f"P4: client {client} is left out of epoch {command.epoch} without a departure",
+                )
+        tail_count = self.epoch.count_remaining_samples() if self.epoch else 0
+        require(tail_count < self._training.batch_size, f"epoch {command.epoch} opens before a full step")
+        self.opening = ReferenceEpoch(
+            self._training.seed,
+            self.epoch.index + 1 if self.epoch else 0,
+            {client: (share.sample_count, share.excluded) for client, share in shares.items()},
+            -tail_count % self._training.batch_size,
+        )
+        self._first_sample_counts = self._first_sample_counts or self.opening.sample_counts
+        self._has_membership_events |= self.opening.sample_counts != self._first_sample_counts
+        if tail_count == 0:
+            self._begin_epoch()
+
+    def _begin_epoch(self):
+        if self.epoch:
+            self._close_epoch()
+            self._coverage["late joins"] += len(
+                self.opening.sample_counts.keys() - self.epoch.sample_counts.keys() - self.departures.keys()
+            )
+        self.epoch, self.opening = self.opening, None
+        self._coverage["returns at an epoch"] += len(self.departures.keys() & self.epoch.sample_counts.keys())
+        self.departures = {c: d for c, d in self.departures.items() if c not in self.epoch.sample_counts}
+
+    def _close_epoch(self):
+        epoch = self.epoch
+        used_counts = Counter(sample.client for sample in self._used_samples if sample.epoch == epoch.index)
+        for client, sample_count in epoch.sample_counts.items():
+            dropped_count = self._recorded_drops[client]
+            self.dropped_count += dropped_count
+            # Samples remain only where a run ends: after borrowed samples, a stop or `max_steps`.
+            remaining_count = len(epoch.get_remaining_samples(client))
+            require(
+                used_counts[client] + dropped_count + remaining_count == sample_count,
+                f"P2, P4: client {client} has {sample_count} samples in epoch {epoch.index}, but used "
+                f"{used_counts[client]}, and the ledger drops {dropped_count}",
+            )
+        self._recorded_drops.clear()
+
+    def _check_window(self, command, entry):
+        batch_size, step = self._training.batch_size, self.reference.step_count
+        require(command.window == len(self.link_entries) - 1, f"P3: window {command.window} is out of order")
+        require(not self.is_finished, f"window {command.window} commits after the end of the run")
+        require(self._pause_step is None or step < self._pause_step, f"step {step + 1} commits in a pause")
+        samples = self._replies.get_window_samples(command.attempt, command.window)
+        require(
+            len(samples) == command.step_count * batch_size,
+            f"P1: clients sent {len(samples)} samples for the {command.step_count} steps after step {step}",
+        )
+        for sample in samples:
+            require(sample not in self._used_samples, f"P2: {sample} is used twice")
+            self._used_samples[sample] = None
+        for start in range(0, len(samples), batch_size):
+            distinct_count = len({sample[1:] for sample in samples[start : start + batch_size]})
+            require(distinct_count == batch_size, f"P1: a step of window {command.window} repeats a sample")
+
+        remaining_count = self.epoch.count_remaining_samples()
+        if self.opening:
+            self._coverage["boundary steps"] += 1
+            expected = self.epoch.take_samples(remaining_count)
+            expected += self.opening.take_samples(batch_size - remaining_count)
+            self._begin_epoch()
+        else:
+            expected = self.epoch.take_samples(self.reference.get_window_steps(remaining_count) * batch_size)
+        require(samples == expected, f"P6: window {command.window} used {samples}, expected {expected}")
+        self.reference.train_window(samples)
+        self._add_link(command, entry)
+
+    def _add_link(self, command, entry):
+        state = self.reference.states[-1]
+        require(
+            (command.weights_digest, command.state_digest)
+            == (digest_values(state[0]), digest_values(*state)),
+            f"P6: the state after step {self.reference.step_count} differs from the reference",
+        )
+        self.link_entries.append(entry)
+        self.link_steps.append(self.reference.step_count)
+
+    def _check_departures(self, departures):
+        members = self.epoch.sample_counts if self.epoch else {}
+        for departure in departures:
+            client = departure.client
+            self._coverage[f"departures: {departure.reason}"] += 1
+            require(departure.step == self.reference.step_count, f"P4: {departure} names the wrong step")
+            if client in members and client not in self.departures:
+                remaining_count = len(self.epoch.get_remaining_samples(client))
+                require(
+                    departure.dropped_samples == remaining_count,
+                    f"P4: {departure} drops {remaining_count} samples",
+                )
+                self._recorded_drops[client] += remaining_count
+                self.epoch.departed_clients.add(client)
+            self.departures[client] = departure
+            if departure.reason in ("operator", "revoked"):
+                self.barred_clients.add(client)
+        holdings = members or dict.fromkeys(self._roster, 0)
+        if any(d.reason in TIMEOUT_REASONS and d.client in holdings for d in departures):
+            self._check_drop_guard(holdings)
+
+    def _check_drop_guard(self, holdings):
+        clients = [c for c, d in self.departures.items() if d.reason in TIMEOUT_REASONS and c in holdings]
+        require(
+            len(clients) <= max(1, self._max_drop_fraction * len(holdings))
+            and sum(holdings[c] for c in clients) <= self._max_drop_fraction * sum(holdings.values()),
+            f"drop guard: clients {clients} of {holdings} timed out; the limit is {self._max_drop_fraction}",
+        )
+
+    def _check_return(self, client):
+        epoch = self.epoch
+        require(client not in self.barred_clients, f"client {client} returns after an operator's drop")
+        require(
+            epoch.skipped_counts[client] <= self._scenario.max_return_fraction * len(epoch.slots),
+            f"client {client} returns with {epoch.skipped_counts[client]} slots among {len(epoch.slots)}",
+        )
+        self._coverage["returns with reinserted slots"] += epoch.skipped_counts[client] > 0
+        epoch.readmit_client(client, self.reference.step_count)
+        self._recorded_drops[client] -= len(epoch.get_remaining_samples(client))
+        del self.departures[client]
+
+    def _check_unreadable_samples(self, command):
+        client, epoch = command.client, self.epoch
+        for position in command.positions:
+            sample = Sample(epoch.index, client, epoch.orders[client][position])
+            require(
+                sample[1:] in self._scenario.unreadable_samples
+                and sample in epoch.get_remaining_samples(client),
+                f"P4: {sample} is dropped, but it is readable, used or already dropped",
+            )
+            epoch.unreadable_samples.add(sample)
+            self._recorded_drops[client] += 1
+
+    def _check_evaluation(self, command):
+        client_weight, server_weight = self.reference.states[self.link_steps.index(command.step)]
+        for result in command.clients:
+            labels = model.get_validation_labels(result.client)
+            activations = [model.compute_activation(client_weight, 0, label) for label in labels]
+            require(
+                result.metrics == {"hash": model.compute_metric(server_weight, activations, labels)},
+                f"the evaluation of step {command.step} is wrong for client {result.client}",
+            )
+        self.evaluated_step = command.step

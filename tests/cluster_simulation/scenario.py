@@ -1,0 +1,93 @@
+"""The population and the settings of one seed."""
+
+from dataclasses import dataclass
+from random import Random
+
+from gpsl.consensus.environment import Limits
+from gpsl.settings import ClusterSettings, RunSettings, TrainingSettings
+
+MAX_WINDOW_COUNT = 24
+
+
+@dataclass(frozen=True)
+class Scenario:
+    replica_count: int
+    limits: Limits
+    sample_counts: list[int]
+    initial_client_count: int
+    """The other clients are registered during a run."""
+    failing_clients: list[int]
+    """The clients that may fail permanently. The initial other ones can always fill a batch."""
+    unreadable_samples: list[tuple[int, int]]
+    """The pairs of client and sample index that may become unreadable."""
+    runs: list[RunSettings]
+    has_validation: bool
+    block_slots: int
+    max_return_fraction: float
+    max_client_delay: float
+    fault_duration: float
+
+    @property
+    def departure_timeout(self):
+        return self.runs[0].cluster.departure_timeout_s
+
+
+def draw_scenario(seed):
+    random = Random(f"scenario {seed}")
+    while (scenario := _draw_candidate(random)) is None:
+        pass
+    return scenario
+
+
+def _draw_candidate(random):
+    """Return None if the runs would be too long, or could not finish after the permanent failures."""
+    client_count = random.randint(2, 6)
+    sample_counts = [random.choice([0, 1, 2, 3, 5, 8, 13, 21]) for _ in range(client_count)]
+    initial_client_count = client_count - (random.random() < 0.3)
+    failing_clients = random.sample(range(client_count), random.choice([0, 0, 1, 1, 2]))
+    samples = [(client, index) for client, count in enumerate(sample_counts) for index in range(count)]
+    unreadable_samples = random.sample(samples, min(len(samples), random.choice([0, 0, 2, 5])))
+    reliable_count = sum(
+        client < initial_client_count and client not in failing_clients
+        for client, _ in set(samples) - set(unreadable_samples)
+    )
+    cluster = ClusterSettings(
+        departure_timeout_s=random.choice([3.0, 3.0, 6.0]),
+        max_drop_fraction=random.choice([0.05, 0.35, 0.6, 1.0]),
+    )
+    trainings = [_draw_training_settings(random) for _ in range(1 + (random.random() < 0.15))]
+    window_count = sum(t.epochs * (1 + len(samples) / t.batch_size / t.window_steps) for t in trainings)
+    if window_count > MAX_WINDOW_COUNT or any(t.batch_size > reliable_count for t in trainings):
+        return None
+    return Scenario(
+        replica_count=random.choice([3, 3, 5]),
+        limits=Limits(
+            batch_entries=random.choice([2, 8, 16]),
+            cache_entries=random.choice([0, 8, 64]),
+            retained_garbage_bytes=random.choice([0, 10_000]),
+            scrub_interval=1.0,
+        ),
+        sample_counts=sample_counts,
+        initial_client_count=initial_client_count,
+        failing_clients=failing_clients,
+        unreadable_samples=unreadable_samples,
+        runs=[RunSettings(training, cluster) for training in trainings],
+        has_validation=random.random() < 0.3,
+        block_slots=random.choice([5, 11, 2**16]),
+        max_return_fraction=random.choice([0.01, 0.3, 100.0]),
+        max_client_delay=random.choice([0.01, 0.05, 0.15]),
+        fault_duration=random.choice([6.0, 10.0, 16.0]),
+    )
+
+
+def _draw_training_settings(random):
+    return TrainingSettings(
+        batch_size=random.choice([1, 2, 3, 4, 5, 8]),
+        epochs=random.randint(1, 4),
+        seed=random.randrange(1000),
+        max_steps=random.randint(1, 20) if random.random() < 0.1 else None,
+        window_steps=random.randint(1, 4),
+        pipeline_depth=random.randint(1, 4),
+        window_ramp_steps=random.choice([0, 0, 2]),
+        checkpoint_interval_steps=random.choice([3, 10, 10_000]),
+    )

@@ -1,0 +1,158 @@
+"""One seed: training under random faults, then healing and the liveness checks.
+
+One election timeout of the consensus simulation is one second of the coordinator's clock.
+"""
+
+from collections import Counter
+from unittest.mock import patch
+
+from gpsl.coordinator import evaluation, run_leader
+from gpsl.sampling import draws, schedule
+from gpsl.transport import operator_messages as api
+from tests.cluster_simulation.client import Client
+from tests.cluster_simulation.faults import ClusterFaultInjector
+from tests.cluster_simulation.history import History
+from tests.cluster_simulation.operator_client import OperatorClient
+from tests.cluster_simulation.replica import DerivedFiles, ReplicaApplication
+from tests.cluster_simulation.run_checker import digest_values, require
+from tests.cluster_simulation.scenario import draw_scenario
+from tests.deterministic.checker import LivenessViolation
+from tests.deterministic.cluster import Cluster
+
+LIVENESS_TIMEOUT = 200.0
+STATUS_INTERVAL = 1.0
+
+
+class Simulation:
+    def __init__(self, seed, scenario, is_tracing=False):
+        self.scenario = scenario
+        self.coverage = Counter()
+        self.cluster = Cluster(seed, scenario.replica_count, self._start_replica, scenario.limits, is_tracing)
+        self.history = History(self)
+        self.clients = [Client(self, index) for index in range(len(scenario.sample_counts))]
+        self.operator = OperatorClient(self.cluster)
+        self.faults = ClusterFaultInjector(self)
+        self._files = [DerivedFiles() for _ in self.cluster.nodes]
+        self._applications = {}
+        self._status = None
+
+    def run(self):
+        cluster = self.cluster
+        cluster.write_trace(self.scenario)
+        cluster.start()
+        for client in self.clients:
+            client.start()
+        for client in self.clients[self.scenario.initial_client_count :]:
+            cluster.scheduler.schedule(cluster.random.uniform(1, 5), self.register_client, client)
+        self._start_next_run()
+        cluster.scheduler.schedule(STATUS_INTERVAL, self._request_status)
+        cluster.scheduler.run_until(self._are_runs_finished, self.scenario.fault_duration, interval=0.25)
+        self.coverage["windows committed before healing"] = self.coverage["entries: CommitWindow"]
+
+        cluster.write_trace("healing")
+        self.faults.heal()
+        self._wait_until(self._are_runs_finished)
+        self._wait_until(self._is_result_delivered)
+        cluster.wait_for_convergence()
+        self._check_final_state()
+        self.coverage["elections"] = len(cluster.checker.leader_names)
+        self.coverage["replica restarts"] = sum(node.start_count - 1 for node in cluster.nodes)
+        self.coverage["simulated seconds"] = round(cluster.scheduler.now)
+
+    def register_client(self, client):
+        self.operator.submit_request(api.RegisterClients([client.certificate]))
+
+    def _start_replica(self, process):
+        if previous := self._applications.get(process.replica_id):
+            previous.reset_connections() if process.random.random() < 0.7 else None
+        application = ReplicaApplication(self, process, self._files[process.replica_id])
+        self._applications[process.replica_id] = application
+        return application
+
+    def _start_next_run(self):
+        index = len(self.history.runs)
+        self.operator.submit_request(api.StartRun(b"run %d" % index, self.scenario.runs[index]))
+
+    def _request_status(self):
+        self.cluster.scheduler.schedule(STATUS_INTERVAL, self._request_status)
+        if self.operator.is_idle:
+            self.operator.submit_request(api.GetStatus(), self._handle_status)
+
+    def _handle_status(self, status):
+        """Act only where the status asks for an operator."""
+        self._status, run, leader = status, self.history.run, status.leader
+        if run is None or leader is None:
+            return
+        if run.is_finished:
+            if len(self.history.runs) < len(self.scenario.runs):
+                self._start_next_run()
+        elif status.run.phase == "paused":
+            self.operator.submit_request(api.ResumeRun())
+        elif leader.timed_out_clients:
+            self.coverage["status replies with the drop guard"] += 1
+            if names := [name for name in leader.timed_out_clients if self._is_unavailable(int(name))]:
+                self.operator.submit_request(api.DropClients(names))
+        elif leader.blocked_reason:
+            self.coverage["status replies with too small a pool"] += 1
+            for index, is_valid in self.history.roster.items():
+                if index in run.barred_clients or not is_valid:
+                    self.register_client(self.clients[index])
+
+    def _is_unavailable(self, index):
+        return self.clients[index].has_failed_permanently or not self.history.roster[index]
+
+    def _are_runs_finished(self):
+        return len(self.history.runs) == len(self.scenario.runs) and self.history.run.is_finished
+
+    def _is_result_delivered(self):
+        """Return whether the final state is evaluated, and every connected client has the whole chain."""
+        run = self.history.run
+        if self.scenario.has_validation and run.epoch and run.evaluated_step != run.reference.step_count:
+            return False
+        return all(
+            client.chains[run.run_id].get_link_count() == len(run.link_entries)
+            for client in self.clients
+            if client.process and self.history.roster.get(client.index) and not client.has_failed_permanently
+        )
+
+    def _wait_until(self, condition):
+        if not self.cluster.scheduler.run_until(condition, LIVENESS_TIMEOUT, interval=0.25):
+            status = self._status and (self._status.problem or self._status.leader)
+            raise LivenessViolation(f"{condition.__name__} is false after {LIVENESS_TIMEOUT} s: {status}")
+
+    def _check_final_state(self):
+        self.history.check_new_entries()
+        run = self.history.run
+        run.check_end()
+        referenced_blobs = self.cluster.checker.get_referenced_blobs()
+        for node in self.cluster.nodes:
+            coordinator = node.process.application.coordinator
+            self._wait_until(
+                lambda c=coordinator: (
+                    c.state.run and c.state.run.run_id == run.run_id and c.state.run.is_finished
+                )
+            )
+            status = coordinator.get_status().run
+            require(
+                (status.committed_steps, status.dropped_samples)
+                == (run.reference.step_count, run.dropped_count),
+                f"P4: replica {node.replica_id} reports {status}, but {run.dropped_count} samples are dropped",
+            )
+        for finished_run in self.history.runs.values():
+            if finished_run.link_entries:
+                digest = digest_values(*finished_run.reference.states[-1])
+                require(digest in referenced_blobs, f"the final state of {finished_run.run_id} is released")
+
+
+def run_seed(seed, is_tracing=False):
+    """Raise on a violation. Return the finished `Simulation`."""
+    scenario = draw_scenario(seed)
+    with (
+        patch.object(draws, "BLOCK_SLOTS", scenario.block_slots),
+        patch.object(schedule, "MAX_RETURN_FRACTION", scenario.max_return_fraction),
+        patch.object(evaluation, "MAX_REPLY_ROWS", 2),
+        patch.object(run_leader, "MIN_EVALUATION_INTERVAL_S", 1.0),
+    ):
+        simulation = Simulation(seed, scenario, is_tracing)
+        simulation.run()
+    return simulation

@@ -1,0 +1,78 @@
+"""The trainer's side of `gpsl.training.messages`, for the hash model."""
+
+from collections import deque
+
+from gpsl.coordinator.commands import ClientMetrics, RecordEvaluation
+from gpsl.training import messages
+from tests.cluster_simulation import model
+from tests.deterministic.checker import SafetyViolation
+
+
+class HashTrainer:
+    def __init__(self, send, has_validation):
+        self._send = send
+        self._has_validation = has_validation
+        self._attempt = None
+        self._trained_windows = deque()
+
+    def handle_request(self, request):
+        match request:
+            case messages.Prepare():
+                self._attempt, self._training = None, request.settings.training
+                self._send(
+                    messages.Prepared(request.run_id, model.FINGERPRINT, 4, 4, 8, self._has_validation)
+                )
+            case messages.Initialize():
+                self._attempt = None
+                state = model.encode_values(*model.build_initial_state(self._training.seed))
+                self._send(messages.Initialized(request.attempt, state[:4], state))
+            case messages.Restore():
+                self._attempt = request.attempt
+                self._client_weight, self._server_weight = model.decode_values(request.state)
+                self._trained_windows.clear()
+            case messages.TrainWindow() if request.attempt == self._attempt:
+                self._train_window(request)
+            case messages.ApplyGradient() if request.attempt == self._attempt:
+                self._finish_window(request)
+            case messages.BeginEvaluation():
+                self._evaluated_weight, self._rows = model.decode_values(request.state)[1], {}
+                self._send(messages.EvaluationBegun(request.evaluation_id, request.state[:4]))
+            case messages.EvaluateRows():
+                activations, labels = self._rows.setdefault(request.client, ([], []))
+                activations += model.decode_values(request.activations)
+                labels += model.decode_values(request.labels)
+                self._send(messages.RowsEvaluated(request.evaluation_id, request.client))
+            case messages.FinishEvaluation():
+                self._finish_evaluation(request)
+
+    def _train_window(self, request):
+        activations, labels = model.decode_values(request.activations), model.decode_values(request.labels)
+        batch_size, gradients = self._training.batch_size, []
+        starts = range(0, len(labels), batch_size)
+        for step, start in enumerate(starts, request.completed_steps):
+            rows = slice(start, start + batch_size)
+            self._server_weight, step_gradients = model.step_server(
+                self._server_weight, step, activations[rows], labels[rows]
+            )
+            gradients += step_gradients
+        self._trained_windows.append((request.window, self._server_weight, len(starts)))
+        self._send(messages.WindowTrained(request.attempt, request.window, model.encode_values(*gradients)))
+
+    def _finish_window(self, request):
+        window, server_weight, step_count = self._trained_windows.popleft()
+        if window != request.window:
+            raise SafetyViolation(f"window {request.window} is updated before window {window}")
+        (gradient,) = model.decode_values(request.gradient)
+        self._client_weight = model.step_client(self._client_weight, gradient, step_count)
+        state = model.encode_values(self._client_weight, server_weight)
+        self._send(messages.WindowFinished(request.attempt, window, 0.0, state[:4], state))
+
+    def _finish_evaluation(self, request):
+        clients = [
+            ClientMetrics(client, len(rows[0]), {"hash": model.compute_metric(self._evaluated_weight, *rows)})
+            for client, rows in sorted(self._rows.items())
+            if client not in request.missing_clients
+        ]
+        sample_count = sum(client.sample_count for client in clients)
+        result = RecordEvaluation(request.step, sample_count, {}, clients, request.missing_clients)
+        self._send(messages.EvaluationFinished(request.evaluation_id, result))

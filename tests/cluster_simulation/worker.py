@@ -1,0 +1,103 @@
+"""`gpsl.client.protocol.Worker` for the hash model, with the real sample order."""
+
+import hashlib
+import math
+import struct
+
+from gpsl.client.sample_list import SampleListChangedError
+from gpsl.errors import TaskError
+from gpsl.sampling import build_sample_order
+from gpsl.transport import client_messages as wire
+from tests.cluster_simulation import model
+
+
+def decode_indices(data):
+    return struct.unpack(f"<{len(data) // 4}I", data)
+
+
+class HashWorker:
+    fingerprint = model.FINGERPRINT
+
+    def __init__(self, client, announcement):
+        self.chain = client.chains[announcement.run_id]
+        self._client = client
+        self._index = announcement.client_index
+        self._seed = announcement.settings.training.seed
+        self._orders = {}
+        self._unreadable_heads = {}
+
+    def take_inventory(self, request):
+        sample_count = self._client.sample_count
+        self._client.check_writable()
+        self._client.saved_sample_counts.add(sample_count)
+        excluded = set(self._unreadable_heads.get(request.epoch, ()))
+        if request.tail_positions:
+            order = self._get_order(request.previous_share)
+            excluded.update(order[position] for position in request.tail_positions)
+        digest = hashlib.sha256(b"%d" % sample_count).digest()
+        layout = model.LAYOUT if sample_count else None
+        return wire.Inventory(request.request_id, sample_count, digest, tuple(sorted(excluded)), layout)
+
+    def check_share(self, share):
+        self._get_order(share)
+
+    def run_forward(self, work):
+        yield
+        labels = self._load_labels(work.request)
+        if None in labels:
+            return self._report_unreadable(work, labels)
+        while self._client.defect == "hang":
+            yield
+        if self._client.defect == "exception":
+            raise TaskError("the forward pass failed")
+        (weight,) = model.decode_values(work.request.weights)
+        activations = [model.compute_activation(weight, work.request.spec.window, label) for label in labels]
+        if self._client.defect == "wrong shape":
+            activations.append(0)
+        return wire.ForwardReply(work.echo, model.encode_values(*activations), model.encode_values(*labels))
+
+    def run_backward(self, work, activation_gradients):
+        yield
+        labels = self._load_labels(work.request)
+        if None in labels:
+            return self._report_unreadable(work, labels)
+        (weight,) = model.decode_values(work.request.weights)
+        gradient = model.compute_gradient(weight, labels, model.decode_values(activation_gradients))
+        if self._client.defect == "NaN gradient":
+            gradient = math.nan
+        return wire.BackwardReply(work.echo, model.encode_values(gradient))
+
+    def run_validation(self, request):
+        yield
+        all_labels = model.get_validation_labels(self._index)
+        labels = all_labels[request.first_row :][: request.max_rows]
+        (weight,) = model.decode_values(request.weights)
+        activations = [model.compute_activation(weight, 0, label) for label in labels]
+        tensors = model.encode_values(*activations), model.encode_values(*labels)
+        return wire.ValidationReply(request.evaluation_id, request.first_row, len(all_labels), *tensors)
+
+    def _get_order(self, share):
+        if share not in self._orders:
+            if share.sample_count not in {self._client.sample_count, *self._client.saved_sample_counts}:
+                raise SampleListChangedError(f"no sample list has {share.sample_count} samples")
+            self._orders[share] = build_sample_order(
+                share.sample_count, self._seed, share.epoch, self._index, share.head_count, share.excluded
+            ).tolist()
+        return self._orders[share]
+
+    def _load_labels(self, request):
+        """Return each row's label, or None if its sample is unreadable."""
+        positions, labels = decode_indices(request.positions), []
+        head_start = len(positions) - (request.head_share.head_count if request.head_share else 0)
+        for row, position in enumerate(positions):
+            share = request.share if row < head_start else request.head_share
+            index = self._get_order(share)[position]
+            is_readable = index not in self._client.unreadable_indices
+            if not is_readable and row >= head_start:
+                self._unreadable_heads.setdefault(share.epoch, set()).add(index)
+            labels.append(model.get_label(self._index, index) if is_readable else None)
+        return labels
+
+    def _report_unreadable(self, work, labels):
+        rows = [row for row, label in enumerate(labels) if label is None]
+        return wire.UnreadableSamples(work.echo, rows, "OSError")
