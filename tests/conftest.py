@@ -1,0 +1,17 @@
+"""Tests marked `slow` are deselected unless `-m` is given: `-m slow` runs them, and `-m ""` runs all."""
+
+import os
+
+# The tests' tensors are tiny. Thread pools would only spin, and starve the processes of a test's cluster.
+os.environ.setdefault("OMP_NUM_THREADS", "1")
+
+
+def pytest_configure(config):
+    config.addinivalue_line("markers", "slow: exceeds the time budget of the default suite")
+
+
+def pytest_collection_modifyitems(config, items):
+    if config.option.markexpr or "-m" in config.invocation_params.args:
+        return
+    config.hook.pytest_deselected(items=[item for item in items if item.get_closest_marker("slow")])
+    items[:] = [item for item in items if not item.get_closest_marker("slow")]

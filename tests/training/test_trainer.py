@@ -1,0 +1,216 @@
+"""The trainer and the client engine in one process, against plain PyTorch."""
+
+import numpy as np
+import pytest
+import torch
+from torch.utils.data import default_collate
+
+import gpsl
+from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings
+from gpsl.training import messages
+from gpsl.training.client_engine import ClientEngine
+from gpsl.training.export import read_state_dicts
+from gpsl.training.task import prefix_state_dicts
+from gpsl.training.tensors import encode_tensor
+from gpsl.training.trainer import Trainer
+from tests.training.reference import (
+    assert_weights_close,
+    split_into_windows,
+    train_pipelined,
+    train_unsplit,
+)
+from tests.training.tasks import OPTIMIZERS, SCHEDULERS, TASK_NAME, VARIANTS, build_task
+
+pytestmark = pytest.mark.filterwarnings("ignore:Detected call of `lr_scheduler.step")
+
+CPU = torch.device("cpu")
+BATCH_SIZE = 6
+STEP_COUNT = 12
+WINDOW_LENGTHS = [1, 2, 3, 3, 1, 2]
+
+
+class TrainerFailedError(Exception):
+    pass
+
+
+class SplitRun:
+    """Takes the place of the coordinator and of one client."""
+
+    def __init__(self, config, pipeline=None, activation_dtype="float32"):
+        training = TrainingSettings(BATCH_SIZE, task=TASK_NAME, activation_dtype=activation_dtype)
+        self.settings = RunSettings(training, task=config)
+        self.pipeline = pipeline or PipelineSettings()
+        self.engine = ClientEngine(self.settings, CPU)
+        self.batches = build_batches(config)
+        self.layout = self.engine.measure_layout(*self.batches[0])
+        self.replies, self.attempt, self.completed_steps = [], 0, 0
+        self.replace_trainer()
+        (initialized,) = self.send_request(messages.Initialize(0, self.pipeline, STEP_COUNT, None))
+        self.versions, self.state = [initialized.weights], initialized.state
+        self.restore_state()
+
+    def send_request(self, request):
+        self.replies.clear()
+        self.trainer.handle_request(request)
+        while self.trainer.has_work:
+            self.trainer.run_next_step()
+        if self.replies and isinstance(self.replies[-1], messages.TrainerFailed):
+            raise TrainerFailedError(self.replies[-1].detail)
+        return list(self.replies)
+
+    def replace_trainer(self):
+        self.trainer = Trainer(CPU, self.replies.append)
+        self.send_request(messages.Prepare(b"run", self.settings))
+
+    def restore_state(self):
+        self.attempt += 1
+        self.send_request(messages.Restore(self.attempt, self.pipeline, STEP_COUNT, self.layout, self.state))
+
+    def train_server(self, batches):
+        """Return the weights, and each batch's inputs, random key and activation gradients."""
+        window = len(self.versions) - 1
+        weights = self.versions[self.pipeline.get_weights_version(window)]
+        chunks = [(inputs, (window, 0, index)) for index, (inputs, _) in enumerate(batches)]
+        activations = b"".join(self.engine.run_forward(weights, *chunk) for chunk in chunks)
+        labels = b"".join(encode_tensor(labels) for _, labels in batches)
+        (reply,) = self.send_request(
+            messages.TrainWindow(
+                self.attempt, window, self.completed_steps, memoryview(activations), memoryview(labels)
+            )
+        )
+        parts = np.split(np.frombuffer(reply.activation_gradients, np.uint8), len(batches))
+        return weights, [(*chunk, part.data) for chunk, part in zip(chunks, parts, strict=True)]
+
+    def train_window(self, batches):
+        weights, chunks = self.train_server(batches)
+        gradient = sum(self.engine.run_backward(weights, *chunk, self.layout) for chunk in chunks)
+        (reply,) = self.send_request(
+            messages.ApplyGradient(
+                self.attempt, len(self.versions) - 1, encode_tensor(gradient / len(batches))
+            )
+        )
+        self.versions.append(reply.weights)
+        self.state = reply.state
+        self.completed_steps += len(batches)
+
+    def train_windows(self, lengths=(1,) * STEP_COUNT, before_window=lambda run: None):
+        for window in split_into_windows(self.batches, lengths):
+            before_window(self)
+            self.train_window(window)
+        return self.get_weights()
+
+    def get_weights(self):
+        return prefix_state_dicts(*read_state_dicts(self.state))
+
+
+def build_batches(config):
+    task = build_task(config | {"is_random": False})
+    dataset = task.load_dataset(gpsl.ClientContext("0", sample_count=STEP_COUNT * BATCH_SIZE))
+    steps = np.arange(len(dataset)).reshape(STEP_COUNT, BATCH_SIZE).tolist()
+    return [default_collate([dataset[index] for index in indices]) for indices in steps]
+
+
+def fail_over(run):
+    run.replace_trainer()
+    run.restore_state()
+
+
+def discard_speculative_window(run):
+    run.train_server(run.batches[:2])
+    run.restore_state()
+
+
+@pytest.mark.parametrize("variant", VARIANTS)
+def test_synchronous_training_with_failovers_equals_the_unsplit_model(variant):
+    config = {"variant": variant, "scheduler": "cosine"}
+    config["optimizer"] = "sgd" if variant == "sparse_embedding" else "momentum"
+    run = SplitRun(config)
+    initial_weights = run.get_weights()
+    weights = run.train_windows(before_window=fail_over)
+    assert_weights_close(weights, train_unsplit(build_task(config), run.batches))
+    assert max((weights[key] - initial_weights[key]).abs().max() for key in weights) > 1e-3
+
+
+@pytest.mark.parametrize(
+    ("optimizer", "scheduler"),
+    [(optimizer, "one_cycle") for optimizer in OPTIMIZERS if optimizer != "adamw"]
+    + [("adamw", scheduler) for scheduler in SCHEDULERS],
+)
+def test_pipelined_training_equals_the_reference_and_restores_exactly(optimizer, scheduler):
+    config = {"optimizer": optimizer, "scheduler": scheduler}
+    pipeline = PipelineSettings(3, 2, client_lr_power=0.5)
+    run = SplitRun(config, pipeline)
+    weights = run.train_windows(WINDOW_LENGTHS)
+    windows = split_into_windows(run.batches, WINDOW_LENGTHS)
+    assert_weights_close(weights, train_pipelined(build_task(config), windows, 2, 0.5))
+    assert_weights_close(SplitRun(config, pipeline).train_windows(WINDOW_LENGTHS, fail_over), weights, 0)
+
+
+@pytest.mark.parametrize(("depth", "client_lr_power"), [(1, 0.5), (3, 0.5), (2, 1.0)])
+def test_tolerance_distinguishes_other_update_rules(depth, client_lr_power):
+    config = {"optimizer": "adamw"}
+    run = SplitRun(config, PipelineSettings(3, 2, client_lr_power=0.5))
+    windows = split_into_windows(run.batches, WINDOW_LENGTHS)
+    expected = train_pipelined(build_task(config), windows, depth, client_lr_power)
+    with pytest.raises(AssertionError):
+        assert_weights_close(run.train_windows(WINDOW_LENGTHS), expected)
+
+
+@pytest.mark.parametrize("disturb", [fail_over, discard_speculative_window])
+def test_dropout_and_batch_norm_are_bit_identical_after_a_restore(disturb):
+    config = {"variant": "cnn", "is_random": True, "optimizer": "adamw", "scheduler": "sequential"}
+    expected = SplitRun(config, PipelineSettings(3, 2)).train_windows(WINDOW_LENGTHS)
+    actual = SplitRun(config, PipelineSettings(3, 2)).train_windows(WINDOW_LENGTHS, disturb)
+    assert_weights_close(actual, expected, 0)
+
+
+def test_backward_pass_uses_the_dropout_mask_of_its_forward_pass():
+    run = SplitRun({"variant": "parameterless_server", "is_random": True})
+    weights, inputs = run.versions[0], torch.eye(16)
+    bias = run.get_weights()["client.1.bias"]
+
+    def compute_forward_mask(key):
+        outputs = torch.frombuffer(
+            bytearray(run.engine.run_forward(weights, inputs, key)), dtype=torch.float32
+        )
+        return (outputs.view(16, 4) != bias).any(dim=1).tolist()
+
+    mask = compute_forward_mask((5, 1, 0))
+    assert all(compute_forward_mask(key) != mask for key in [(6, 1, 0), (5, 2, 0), (5, 1, 1)])
+    gradient = run.engine.run_backward(
+        weights, inputs, (5, 1, 0), encode_tensor(torch.ones(16, 4)), run.layout
+    )
+    assert (gradient[:16] != 0).tolist() == mask
+
+
+@pytest.mark.parametrize("activation_dtype", ["float16", "bfloat16"])
+def test_16_bit_activations_halve_the_rows_and_approximate_float32(activation_dtype):
+    run = SplitRun({"optimizer": "momentum"}, activation_dtype=activation_dtype)
+    assert run.layout.activation.row_bytes == run.layout.activation_gradient.row_bytes == 2 * 8
+    expected = train_unsplit(build_task({"optimizer": "momentum"}), run.batches)
+    assert_weights_close(run.train_windows(), expected, 2e-3)
+
+
+def test_requests_of_a_discarded_attempt_are_ignored():
+    run = SplitRun({})
+    run.train_server(run.batches[:1])
+    run.restore_state()
+    empty = memoryview(b"")
+    assert run.send_request(messages.ApplyGradient(run.attempt - 1, 0, empty)) == []
+    assert run.send_request(messages.TrainWindow(run.attempt - 1, 1, 1, empty, empty)) == []
+    assert_weights_close(run.train_windows(), train_unsplit(build_task({}), run.batches))
+
+
+def test_diverging_training_fails_and_leaves_a_finite_state():
+    run = SplitRun({"variant": "linear_regression", "learning_rate": 50.0})
+    with pytest.raises(TrainerFailedError, match="not finite"):
+        run.train_windows()
+    assert all(tensor.isfinite().all() for tensor in run.get_weights().values())
+
+
+@pytest.mark.parametrize("scheduler", ["one_cycle", "cosine"])
+def test_rate_stays_at_its_final_value_beyond_the_horizon(scheduler):
+    """Clients that join, and samples that are added, extend a run beyond `total_steps`."""
+    run = SplitRun({"scheduler": scheduler})
+    weights_at_horizon = run.train_windows()
+    assert_weights_close(run.train_windows(), weights_at_horizon, 1e-4)
