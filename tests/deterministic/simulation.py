@@ -32,6 +32,8 @@ def run_seed(seed, is_tracing=False):
 
     cluster.write_trace("healing")
     faults.heal()
+    cluster.scheduler.run_for(1.0)
+    cluster.wait_for_convergence()
     entries = cluster.checker.committed_entries
     # The blobs of a discarded entry are collected only after another entry has committed at its index.
     entry_count = cluster.max_index

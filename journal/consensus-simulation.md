@@ -1,0 +1,35 @@
+# How much the deterministic simulation detects
+
+## Problem
+
+A simulation without violations says little unless it finds bugs that are known to be there.
+
+## Planted bugs
+
+Seeds with a violation among seeds 0 to 299, on the first version of the simulation:
+
+| Planted bug | Seeds | Scenario test |
+| --- | --- | --- |
+| Acknowledge before the log's fsync | 164 | |
+| No fsync of the blob directory | 100 | |
+| No recovery | 23 | yes |
+| Acknowledge before the blob is written | 3 | |
+| Vote before recovery | 2 | yes |
+| Collect blobs before the checkpoint | 2 | yes |
+| Recover from all peers but one | 1 | yes |
+| Recover after one round | 0 | yes |
+| Commit an earlier term's entry by counting (Figure 8) | 0 | yes |
+
+The last two need a precise order of several faults, so scripted scenarios cover them: each passes with the
+real rule and loses a committed entry with the planted one. The rule "3 non-recovering peers" has no planted
+bug of its own.
+
+The fault mix includes a power loss of all replicas at once, because recovery restores whatever a minority
+has lost, and would hide a missing fsync.
+
+## False alarms
+
+- The check that disks end with only referenced blobs failed on an idle cluster. The blob of a discarded
+  entry stays until another entry commits at its index, so the workload now runs past that index.
+- The check that a leader holds every referenced blob failed when a corrupt record delayed delivery while
+  later entries released blobs. It now runs when the leader becomes ready, which is what the interface promises.
