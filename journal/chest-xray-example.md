@@ -26,9 +26,16 @@ does not tune anything for real X-rays, or for long windows.
 ## The default cut
 
 Wrong guess: `layer2`, because its activations are half those of `layer1`. Under the default memory limit the
-windows are only a few steps long, and the weights dominate: `measure_cuts.py` gave a bound of 10.7 h at a
-10 Gbit/s leader for `layer2`, against 4.5 h for `layer1` and 2.8 h for `maxpool`. `maxpool` is one convolution
-away from the image, so the default is `layer1`. No cut makes activations anonymous.
+windows are only a few steps long, and the weights dominate the leader's traffic. Bounds from `measure_cuts.py`
+at a 10 Gbit/s leader:
+
+| Automatic depth | `maxpool` | `layer1` | `layer2` |
+| --- | --- | --- | --- |
+| 4 | 2.8 h | 4.5 h | 10.7 h |
+| 2 | 2.7 h | 3.7 h | 6.8 h |
+
+`maxpool` is one convolution away from the image, so the default is `layer1`. At depth 2, `layer2` is better if
+the clinic's link is the bottleneck (3.0 h against 3.8 h at 100 Mbit/s). No cut makes activations anonymous.
 
 ## Freezing BatchNorm
 
