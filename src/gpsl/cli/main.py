@@ -5,6 +5,7 @@ import sys
 import typer
 
 from gpsl.cli import clients, coordinator, run
+from gpsl.cli.audit import run_audit, write_report
 from gpsl.cli.client import run_client
 from gpsl.cli.common import print_lines
 from gpsl.cli.export import run_export
@@ -28,6 +29,8 @@ app.add_typer(clients.app, name="clients")
 app.add_typer(run.app, name="run")
 app.command("status")(run_status)
 app.command("export")(run_export)
+app.command("audit")(run_audit)
+app.command("report")(write_report)
 
 
 def main() -> None:

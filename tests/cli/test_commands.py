@@ -1,0 +1,191 @@
+"""The commands without a running replica."""
+
+import subprocess
+import sys
+from unittest import mock
+
+import pytest
+import safetensors.torch
+import torch
+import uvloop
+
+from gpsl.cli.common import escape_text
+from gpsl.cli.export import MAX_READ_ATTEMPTS, fetch_state
+from gpsl.cli.status import format_status
+from gpsl.coordinator.run_state import Checkpoint
+from gpsl.coordinator.state import PastRun
+from gpsl.deployment.cluster_file import load_cluster_file
+from gpsl.deployment.operator import RequestFailedError
+from gpsl.errors import GpslError
+from gpsl.settings import RunSettings
+from gpsl.storage.files import lock_directory
+from gpsl.training.export import export_weights
+from gpsl.training.loading import load_task
+from gpsl.training.split_model import SplitModel
+from gpsl.training.state_codec import Snapshot
+from gpsl.transport import operator_messages as api
+from tests.cli.harness import REPOSITORY_ROOT, Deployment, run_gpsl
+from tests.cli.image_task import build_unsplit_model, write_clinic
+
+
+@pytest.fixture
+def deployment(tmp_path):
+    """Its ports are reserved, so they refuse connections."""
+    with Deployment(tmp_path, 3, ["North"]) as deployment:
+        yield deployment
+
+
+def test_operator_commands_do_not_import_torch(deployment):
+    program = (
+        "import atexit, sys; from gpsl.cli.main import main; "
+        "atexit.register(lambda: print('torch' in sys.modules)); main()"
+    )
+    for arguments in (["--help"], ["status", "--bundle", deployment.bundles / "operator"]):
+        result = subprocess.run([sys.executable, "-c", program, *arguments], capture_output=True, text=True)
+        assert result.stdout.splitlines()[-1] == "False"
+
+
+def test_init_prints_the_next_steps_and_never_overwrites(deployment):
+    assert f"GPSL_BUNDLE={deployment.bundles / 'operator'}" in deployment.init_result.stdout
+    arguments = ["--clients", deployment.directory / "clinics.csv", "--output-dir", deployment.bundles]
+    assert "never overwritten" in run_gpsl("init", deployment.cluster_file, *arguments, exit_code=1).stderr
+
+
+def test_status_without_replicas(deployment):
+    assert deployment.run_operator("status", exit_code=1).stdout.count("unreachable") == 3
+    assert deployment.get_status()["leader_id"] is None
+
+
+def test_status_without_a_leader_shows_the_newest_replica():
+    statuses = [
+        api.ReplicaStatus(0, "recovering", 2, None, "waiting for replica 2", 5, 7, None, None),
+        api.ReplicaStatus(1, "follower", 2, None, "", 9, 8, None, None),
+        "no answer",
+    ]
+    text = "\n".join(format_status(["a:1", "b:1", "c:1"], statuses))
+    for expected in (
+        "waiting for replica 2",
+        "no answer",
+        "state of replica 1 may be stale",
+        "8 in the roster",
+    ):
+        assert expected in text
+
+
+def test_terminal_controls_are_escaped(tmp_path):
+    assert escape_text("[bold]Süd\x1b[2J\n\u202e\x9b") == "[bold]Süd\\x1b[2J\\n\\u202e\\x9b"
+    result = run_gpsl("status", "--bundle", tmp_path / "a\x07\x1b]0;b", exit_code=1)
+    assert "a\\x07\\x1b]0;b" in result.stderr
+
+
+def test_add_writes_nothing_if_the_cluster_is_unreachable(deployment):
+    result = deployment.run_operator("clients", "add", "South", "--timeout", 0.1, exit_code=1)
+    assert "no leader answered" in result.stderr
+    assert [path.name for path in (deployment.bundles / "clients").iterdir()] == ["North"]
+
+
+@pytest.mark.parametrize(
+    ("override", "message"),
+    [
+        ("training.batchsize=4", "unknown field `batchsize`"),
+        ("cluster.election_timeout_ms=60", "`gpsl init` fixed it at 1000"),
+        ('replicas=[{host="127.0.0.1"}]', "differ from those in --bundle"),
+        ("training.task=tests.cli.image_task:Absent", "has no attribute 'Absent'"),
+        ("task.learning_rate=-1", "Invalid learning rate"),
+    ],
+)
+def test_run_start_checks_the_settings_locally(deployment, override, message):
+    result = deployment.run_operator("run", "start", deployment.cluster_file, "--set", override, exit_code=1)
+    assert message in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("changes", "message"),
+    [
+        (None, "is not a safetensors file"),
+        ({"head.bias": None}, "lack 1 tensors, such as 'head.bias'"),
+        ({"head.bias": torch.zeros(3)}, "size mismatch for head.bias"),
+        ({"extra": torch.zeros(1)}, "unknown tensors, such as 'extra'"),
+        ({}, "no leader answered"),
+    ],
+)
+def test_run_start_checks_the_initial_weights_locally(deployment, tmp_path, changes, message):
+    path = tmp_path / "weights"
+    if changes is None:
+        torch.save(build_unsplit_model().state_dict(), path)
+    else:
+        tensors = build_unsplit_model().state_dict() | changes
+        safetensors.torch.save_file({key: value for key, value in tensors.items() if value is not None}, path)
+    arguments = ["run", "start", deployment.cluster_file, "--initial-weights", path, "--timeout", 0.1]
+    assert message in deployment.run_operator(*arguments, exit_code=1).stderr
+
+
+def test_exported_xray_model_loads_as_initial_weights(tmp_path, monkeypatch):
+    example_directory = REPOSITORY_ROOT / "examples" / "chest_xray"
+    monkeypatch.syspath_prepend(example_directory)
+    task = load_task(load_cluster_file(example_directory / "cluster.toml", ["task.weights=random"]))
+    source, target = (SplitModel(task, seed, torch.device("cpu")) for seed in (1, 2))
+    snapshot = Snapshot()
+    source.client.save_state(snapshot)
+    source.server.save_state(snapshot)
+    export_weights(snapshot.encode_state(), 0, tmp_path / "model", task)
+    target.load_initial_weights((tmp_path / "model").read_bytes())
+    for expected, actual in ((source.client, target.client), (source.server, target.server)):
+        torch.testing.assert_close(actual.model.state_dict(), expected.model.state_dict(), rtol=0, atol=0)
+
+
+def test_client_check_lists_unreadable_samples(deployment):
+    directory = deployment.get_data_directory("North")
+    write_clinic(directory, 10, 5, seed=0)
+    (directory / "image-007.png").write_bytes(b"damaged")
+    (directory / "held-out-002.png").unlink()
+    bundle = deployment.bundles / "clients" / "North"
+    result = run_gpsl("client", "--check", "--bundle", bundle, "--data-dir", directory, exit_code=1)
+    listed_ids = [line.split(":")[0].strip() for line in result.stdout.splitlines() if line.startswith(" ")]
+    assert listed_ids == ["image-007.png", "held-out-002.png"]
+    assert "64 bytes of activations and 8 bytes of labels" in result.stdout
+    assert "no TLS connection to 3 of 3 replicas; 1 of 10 training samples" in result.stderr
+
+
+def test_client_fails_before_it_connects(deployment, tmp_path):
+    arguments = ["client", "--bundle", deployment.bundles / "clients" / "North", "--state-dir", tmp_path]
+    assert "importing task" in run_gpsl(*arguments, "--task", "absent_module:Task", exit_code=1).stderr
+    assert "not a directory" in run_gpsl(*arguments, "--data-dir", tmp_path / "absent", exit_code=1).stderr
+    with mock.patch("gpsl.logs.configure_logging"):
+        with lock_directory(tmp_path):
+            assert "in use by another process" in run_gpsl(*arguments, "--leave", exit_code=1).stderr
+        result = run_gpsl(*arguments, "--leave", "--timeout", 0.1, exit_code=1)
+        assert "no leader announced a run" in result.stderr
+
+
+@pytest.mark.parametrize("address", ["9400", ":9400", "127.0.0.1:http", "127.0.0.1:70000"])
+def test_coordinator_refuses_a_bad_metrics_address(tmp_path, address):
+    result = run_gpsl(
+        "coordinator", "--bundle", tmp_path, "--state-dir", tmp_path, "--metrics", address, exit_code=1
+    )
+    assert "must have the form HOST:PORT" in result.stderr
+
+
+class CollectingOperator:
+    """Commits `steps_per_call` steps between calls, and holds the states from `first_readable_step` on."""
+
+    def __init__(self, steps_per_call, first_readable_step):
+        self.steps_per_call, self.first_readable_step, self.step = steps_per_call, first_readable_step, 0
+
+    async def call_leader(self, request, reply_type):
+        if isinstance(request, api.ListRuns):
+            self.step += self.steps_per_call
+            checkpoint = Checkpoint(self.step, self.step, bytes([self.step]))
+            return api.RunList([PastRun(b"run", RunSettings(), 1, [checkpoint])], None)
+        if request.digest[0] < self.first_readable_step:
+            raise RequestFailedError("the blob is missing")
+        return api.Blob(memoryview(request.digest))
+
+
+def test_export_retries_a_collected_state():
+    _, checkpoint, state = uvloop.run(fetch_state(CollectingOperator(1, 3), "", None))
+    assert (checkpoint.step, state) == (3, b"\x03")
+    with pytest.raises(GpslError, match="gpsl run pause"):
+        uvloop.run(fetch_state(CollectingOperator(1, MAX_READ_ATTEMPTS + 1), "", None))
+    with pytest.raises(GpslError, match="the blob is missing"):
+        uvloop.run(fetch_state(CollectingOperator(0, 1), "", None))
