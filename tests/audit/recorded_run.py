@@ -28,6 +28,10 @@ def compute_digest(*values):
     return hashlib.sha256(repr(values).encode()).digest()
 
 
+def encode_records(records):
+    return b"".join(encode_record(msgspec.msgpack.encode(record)) for record in records)
+
+
 def get_skewed_classes(client, indices):
     """Half of a client's samples have one class, and its sample list is sorted by class within each 64."""
     return np.where(indices % 64 < 32, client % 5, indices % 3).astype(np.int64)
@@ -182,15 +186,22 @@ class RecordedRun:
     def drop_samples(self, client, positions, detail="OSError"):
         self.change_membership(commands.DropSamples(client, self.state.step_count, positions, detail))
 
-    def write_files(self, directory):
+    def get_run_directory(self, directory, client):
+        return directory / "records" / self.names[client] / self.run_id.hex()
+
+    def write_commits(self, directory):
         write_ledger(directory / "ledger", self.entries)
-        for client, name in enumerate(self.names):
-            run_directory = directory / "records" / name / self.run_id.hex()
+        for client in range(len(self.names)):
+            run_directory = self.get_run_directory(directory, client)
             run_directory.mkdir(parents=True, exist_ok=True)
             (run_directory / CHAIN_FILE_NAME).write_bytes(MAGIC + self.chains.get(client, self.links))
+
+    def write_files(self, directory):
+        self.write_commits(directory)
+        for client, name in enumerate(self.names):
             header = RecordsHeader(RECORDS_FORMAT_VERSION, name, self.training.batch_size)
-            payloads = map(msgspec.msgpack.encode, [header, *self.records[client]])
-            (run_directory / "samples-000000").write_bytes(b"".join(map(encode_record, payloads)))
+            path = self.get_run_directory(directory, client) / "samples-000000"
+            path.write_bytes(encode_records([header, *self.records[client]]))
 
     def audit(self, directory):
         self.write_files(directory)

@@ -117,6 +117,7 @@ def test_a_departure_voids_the_boundary_step(tmp_path):
     run.open_epoch(absent_clients=[0])
     result = run.commit_windows().audit(tmp_path)
     assert result.passed and result.committed_steps == 81 and result.dropped_samples > 0
+    assert [epoch.absent_clients for epoch in result.epochs] == [[], ["clinic-0"]]
 
 
 def test_duplicate_records_and_chains_of_other_lengths_pass(tmp_path):

@@ -51,6 +51,7 @@ class EpochReplay:
         self.is_present = np.ones(client_count, bool)
         self.first_row = 0
         self.is_closed = False
+        self.absent_clients: list[int] = []
         self._unreadable_counts = np.zeros(client_count, np.int64)
         self._unreadable_keys: set[int] = set()
         self._next_positions = np.zeros(client_count, np.int64)

@@ -204,6 +204,7 @@ class _RunReplay:
         for client in sorted(self._departed_clients & members):
             self._add_drop("return", client, 0, "new epoch")
         self._departed_clients -= members
+        epoch.absent_clients = sorted(self._departed_clients)
         self._expected_members, self._opening, self._has_new_pool = members, None, True
         head_pool = epoch.registered - [len(set(share.excluded)) if share else 0 for share in epoch.shares]
         if (epoch.head_counts > head_pool).any():

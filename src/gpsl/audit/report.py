@@ -19,7 +19,7 @@ def render_report(result: AuditResult, history: History) -> str:
         "Training": create_progress_section(history),
         "Sampling": create_sampling_section(result),
         "Validation by clinic size": create_evaluation_section(history),
-        "Epochs": [_create_epoch_table(result)],
+        "Epochs": _create_epoch_section(result),
         "Drops": _create_drop_section(result),
     }
     head = create_element(
@@ -88,12 +88,13 @@ def _create_verdicts(result: AuditResult) -> list[Element]:
     return elements
 
 
-def _create_epoch_table(result: AuditResult) -> Element:
-    return create_table(
+def _create_epoch_section(result: AuditResult) -> list[Element]:
+    table = create_table(
         [
             "Epoch",
             "State",
             "Clinics",
+            "Absent",
             "Registered",
             "Used",
             "Dropped",
@@ -105,6 +106,7 @@ def _create_epoch_table(result: AuditResult) -> Element:
                 epoch.epoch,
                 "closed" if epoch.is_closed else "open",
                 epoch.client_count,
+                len(epoch.absent_clients),
                 epoch.registered,
                 epoch.used,
                 epoch.dropped,
@@ -115,6 +117,11 @@ def _create_epoch_table(result: AuditResult) -> Element:
         ],
         text_columns=(0, 1),
     )
+    text = (
+        "An epoch's last step is completed with the first samples of the next epoch, after the run's last "
+        "epoch too. That extra epoch stays open."
+    )
+    return [table, create_note(text)]
 
 
 def _create_drop_section(result: AuditResult) -> list[Element]:

@@ -24,8 +24,8 @@ def create_sampling_section(result: AuditResult) -> list[Element]:
     text = (
         "The expected count adds up, span by span, what the pool that remained at that moment predicts. A "
         "sampler that defers a clinic therefore deviates even if it exhausts the pool. The bands hold about "
-        "95% and 99.9% of the counts of a correct run; red marks a rejected test. A variance ratio near 0 "
-        "means rounded quotas."
+        "95% and 99.9% of the counts of a correct run; red marks a rejected test. Variance ratios scatter "
+        "around 1, widely if there are few spans; rounded quotas push them toward 0."
     )
     if result.unverified_clients:
         text += (

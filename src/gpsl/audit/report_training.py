@@ -64,7 +64,7 @@ def create_evaluation_section(history: History) -> list[Element]:
     clients = [entry.client for entry in entries]
     sizes, values = history.client_sizes[clients], np.array([entry.metrics[metric] for entry in entries])
     chart = Chart(
-        f"Validation {metric} of each clinic, with the mean of each size decile",
+        f"Each clinic's {metric}, and the decile means",
         Axis.from_logarithmic_range("training samples", sizes.min(), sizes.max()),
         Axis.from_range(metric, values.min(), values.max()),
     )

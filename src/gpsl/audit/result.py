@@ -61,6 +61,8 @@ class EpochSummary(msgspec.Struct, frozen=True):
     borrowed: int
     """The used samples that completed the previous epoch's last step."""
     is_closed: bool
+    absent_clients: list[str]
+    """Clients that departed before the epoch and are not in it. Their samples are not registered."""
 
 
 class CountStatistics(msgspec.Struct, frozen=True):

@@ -140,6 +140,7 @@ def _summarize_epochs(history: History) -> list[EpochSummary]:
             dropped=int(epoch.dropped.sum()),
             borrowed=int(epoch.head_counts.sum()),
             is_closed=epoch.is_closed,
+            absent_clients=[history.client_names[client] for client in epoch.absent_clients],
         )
         for epoch in history.epochs
     ]
