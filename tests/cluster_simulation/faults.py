@@ -21,7 +21,7 @@ class ClusterFaultInjector(FaultInjector):
         self._scenario = simulation.scenario
         self._scheduler = simulation.cluster.scheduler
         self._mean_interval = random.choice([1.0, 2.5, 6.0])
-        self._faults += [self._wipe_majority_member, self._delay_local_stream]
+        self._faults += [self._wipe_majority_member, self._delay_local_stream, self._fail_trainer]
         faults = [
             self._crash_client,
             self._pause_client,
@@ -97,13 +97,19 @@ class ClusterFaultInjector(FaultInjector):
         self._scheduler.schedule(self._random.uniform(0.3, 1.2), wipe_disk)
 
     def _delay_local_stream(self, node):
-        if node.process is not None:
-            replica, gateway = (
-                node.process.application,
-                self._random.choice(node.process.application.gateways),
-            )
-            streams = [replica.trainer_requests, replica.trainer_replies, gateway.commands, gateway.events]
+        if node.process is None:
+            return
+        replica = node.process.application
+        gateway = self._random.choice(replica.gateways)
+        streams = [replica.trainer_requests, replica.trainer_replies, gateway.commands, gateway.events]
+        if self._random.random() < 0.3:
+            replica.consensus_outputs.hold_for(self._random.uniform(0, 4))
+        else:
             self._random.choice(streams).hold_for(self._random.random())
+
+    def _fail_trainer(self, node):
+        if node.process is not None:
+            node.process.application.trainer.fails_next_window = True
 
     # Clients
 
@@ -204,10 +210,10 @@ class ClusterFaultInjector(FaultInjector):
     def _drop_client(self, client, duration):
         operator = self._simulation.operator
         if client.index in self._simulation.history.roster:
-            client.mark_disturbed(math.inf)
-            operator.submit_request(
-                self._random.choice([api.DropClients([client.name]), api.RevokeClient(client.name)])
-            )
+            request = self._random.choice([api.DropClients([client.name]), api.RevokeClient(client.name)])
+            if isinstance(request, api.RevokeClient):
+                client.mark_disturbed(math.inf)  # A replica that lags refuses it also after its registration.
+            operator.submit_request(request)
             if self._random.random() < 0.7:
                 self._scheduler.schedule(duration, self._simulation.register_client, client)
 

@@ -8,6 +8,7 @@ from gpsl.storage.blobs import get_blob_path
 from gpsl.storage.chain import decode_links
 from gpsl.storage.ledger import scan_log
 from gpsl.transport import client_messages as wire
+from gpsl.transport import operator_messages as api
 from tests.cluster_simulation import model
 from tests.cluster_simulation.reference import Sample
 from tests.cluster_simulation.run_checker import TIMEOUT_REASONS, RunChecker, digest_values, require
@@ -94,7 +95,7 @@ class History:
         return next(reversed(self.runs.values()), None)
 
     def observe_connection(self, client, endpoint):
-        run_id = link_count = None
+        run_id = link_count = joined_run_id = None
 
         def check_gateway_message(message):
             nonlocal run_id, link_count
@@ -109,6 +110,8 @@ class History:
                 case wire.ForwardRequest():
                     self._check_weights(run_id, message.spec.weights_version, message.weights)
                     self._replies[run_id].record_request(client, message)
+                case wire.Departed():
+                    self._check_departure_confirmation(run_id, client, message)
                 case wire.ValidationRequest():
                     self._check_weights(run_id, message.weights_version, message.weights)
 
@@ -118,7 +121,6 @@ class History:
                 joined_run_id = message.run_id
             self._replies[joined_run_id].record_reply(client, message)
 
-        joined_run_id = None
         endpoint.on_send, endpoint.remote.on_send = record_client_message, check_gateway_message
 
     def check_new_entries(self):
@@ -128,6 +130,31 @@ class History:
             self._checked_count += 1
             if entry.payload:
                 self._check_record(commands.decode_record(entry.payload), entry)
+
+    def check_confirmation(self, request, previous_index):
+        """Check a confirmed operator's `request` that was first sent after entry `previous_index`."""
+        self.check_new_entries()
+        entries = self._cluster.checker.committed_entries[previous_index:]
+        new_commands = [commands.decode_record(entry.payload).command for entry in entries if entry.payload]
+        match request:
+            case api.StartRun():
+                is_committed = request.run_id in self.runs
+            case api.PauseRun():
+                is_committed = any(
+                    isinstance(c, commands.PauseRun) and c.step is not None for c in new_commands
+                )
+            case api.ResumeRun():
+                is_committed = commands.PauseRun(None) in new_commands
+            case api.RegisterClients():
+                is_committed = commands.RegisterClients(request.certificates) in new_commands
+            case api.RevokeClient():
+                is_committed = commands.RevokeClient(int(request.name)) in new_commands
+            case api.DropClients():
+                clients = set(map(int, request.names))
+                is_committed = any(clients <= run.ever_departed_clients for run in self.runs.values())
+            case api.StopRun():
+                is_committed = any(run.is_finished for run in self.runs.values())
+        require(is_committed, f"{request} is confirmed before its commit")
 
     def _check_record(self, record, entry):
         command = record.command
@@ -145,6 +172,7 @@ class History:
             case commands.StartRun():
                 if self.run:
                     self.run.check_end()
+                    self._coverage["second runs"] += 1
                 replies, scenario = self._replies[command.run_id], self._simulation.scenario
                 self.runs[command.run_id] = RunChecker(
                     command, replies, self.roster, scenario, self._coverage
@@ -160,6 +188,14 @@ class History:
         require(
             client.disturbed_until > time - self._simulation.scenario.departure_timeout,
             f"{departure} at time {time:.3f}, but its last fault ended at {client.disturbed_until:.3f}",
+        )
+
+    def _check_departure_confirmation(self, run_id, client, message):
+        self.check_new_entries()
+        run = self.runs[run_id]
+        require(
+            run.is_finished or client in run.ever_departed_clients,
+            f"P4: client {client} is told {message}, but the ledger has no departure",
         )
 
     def _get_committed_run(self, run_id, version):

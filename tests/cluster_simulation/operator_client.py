@@ -12,9 +12,10 @@ MAX_DELAY = 0.02
 
 
 class OperatorClient:
-    def __init__(self, cluster):
+    def __init__(self, cluster, history):
         self.schedule = cluster.scheduler.schedule
         self._cluster = cluster
+        self._history = history
         self._requests = deque()
         self._endpoint = None
         self._deadline = 0.0
@@ -25,7 +26,7 @@ class OperatorClient:
         return not self._requests
 
     def submit_request(self, request, on_reply=lambda _: None):
-        self._requests.append((request, on_reply))
+        self._requests.append((request, on_reply, len(self._cluster.checker.committed_entries)))
         if self._endpoint is None:
             self._send_request()
 
@@ -54,7 +55,9 @@ class OperatorClient:
     def _handle_reply(self, reply):
         self._close_connection()
         if not isinstance(reply, api.NotLeader):
-            _, on_reply = self._requests.popleft()
+            request, on_reply, previous_index = self._requests.popleft()
+            if isinstance(reply, api.Done):
+                self._history.check_confirmation(request, previous_index)
             on_reply(reply)
             if self._endpoint is None:
                 self._send_request()

@@ -77,9 +77,9 @@ class ReferenceEpoch:
 
 
 class ReferenceModel:
-    def __init__(self, training):
+    def __init__(self, training, initial_state):
         self.step_count = 0
-        self.states = [model.build_initial_state(training.seed)]
+        self.states = [initial_state or model.build_initial_state(training.seed)]
         """Indexed by weights version."""
         self._training = training
 

@@ -102,9 +102,10 @@ class ReplicaApplication:
         self._endpoints = []
         self._is_advance_scheduled = False
         self.gateways = [GatewayProcess(self, index, cluster) for index in range(GATEWAY_COUNT)]
+        self.consensus_outputs = Stream(cluster, process, 0.0)
         self.trainer_requests = Stream(cluster, process, process.random.choice([0.002, 0.05]))
         self.trainer_replies = Stream(cluster, process, process.random.choice([0.002, 0.05]))
-        self._trainer = HashTrainer(
+        self.trainer = HashTrainer(
             lambda reply: self.trainer_replies.send(self._handle_trainer_reply, reply),
             simulation.scenario.has_validation,
         )
@@ -136,8 +137,7 @@ class ReplicaApplication:
 
     def handle_output(self, output):
         self._simulation.history.check_new_entries()
-        self.coordinator.handle_consensus_output(output)
-        self._schedule_advance()
+        self.consensus_outputs.send(self._handle_consensus_output, output)
 
     def handle_gateway_event(self, gateway, event):
         self.coordinator.handle_gateway_events(gateway, [event])
@@ -152,7 +152,7 @@ class ReplicaApplication:
             self._simulation.faults.handle_proposal(message.payload)
 
     def send_to_trainer(self, request):
-        self.trainer_requests.send(self._trainer.handle_request, request)
+        self.trainer_requests.send(self.trainer.handle_request, request)
 
     def send_to_gateway(self, gateway, command):
         receiver = self.gateways[gateway]
@@ -163,6 +163,10 @@ class ReplicaApplication:
 
     def open_chain(self, run_id):
         return self._files.chains[run_id]
+
+    def _handle_consensus_output(self, output):
+        self.coordinator.handle_consensus_output(output)
+        self._schedule_advance()
 
     def _handle_trainer_reply(self, reply):
         self.coordinator.handle_trainer_reply(reply)

@@ -8,6 +8,7 @@ from gpsl.coordinator import commands
 from gpsl.sampling import iterate_batches
 from tests.cluster_simulation import model
 from tests.cluster_simulation.reference import ReferenceEpoch, ReferenceModel, Sample
+from tests.cluster_simulation.trainer import INJECTED_ERROR
 from tests.deterministic.checker import SafetyViolation
 
 TIMEOUT_REASONS = ("no_contact", "no_progress")
@@ -33,8 +34,9 @@ class RunChecker:
         self.link_entries = []
         """The log entry behind each link of the chain."""
         self.link_steps = []
-        self.reference = ReferenceModel(start.settings.training)
+        self.reference = ReferenceModel(start.settings.training, scenario.initial_state)
         self.departures = {}
+        self.ever_departed_clients = set()
         self.barred_clients = set()
         self.dropped_count = 0
         self.evaluated_step = None
@@ -86,7 +88,7 @@ class RunChecker:
             case commands.DropSamples():
                 self._check_unreadable_samples(command)
             case commands.PauseRun():
-                require(not command.error, f"the run failed: {command.error}")
+                require(command.error in ("", INJECTED_ERROR), f"the run failed: {command.error}")
                 self._pause_step = command.step
             case commands.StopRun():
                 self._is_stopped = True
@@ -222,6 +224,7 @@ class RunChecker:
                 self._recorded_drops[client] += remaining_count
                 self.epoch.departed_clients.add(client)
             self.departures[client] = departure
+            self.ever_departed_clients.add(client)
             if departure.reason in ("operator", "revoked"):
                 self.barred_clients.add(client)
         holdings = members or dict.fromkeys(self._roster, 0)

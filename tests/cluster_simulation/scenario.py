@@ -6,7 +6,7 @@ from random import Random
 from gpsl.consensus.environment import Limits
 from gpsl.settings import ClusterSettings, RunSettings, TrainingSettings
 
-MAX_WINDOW_COUNT = 24
+WINDOW_COUNT_RANGES = [(1, 8), (8, 16), (8, 16), (16, 28)]
 
 
 @dataclass(frozen=True)
@@ -21,6 +21,8 @@ class Scenario:
     unreadable_samples: list[tuple[int, int]]
     """The pairs of client and sample index that may become unreadable."""
     runs: list[RunSettings]
+    initial_state: tuple[int, int] | None
+    """The operator's initial weights for every run."""
     has_validation: bool
     block_slots: int
     max_return_fraction: float
@@ -34,13 +36,14 @@ class Scenario:
 
 def draw_scenario(seed):
     random = Random(f"scenario {seed}")
-    while (scenario := _draw_candidate(random)) is None:
+    window_count_range = random.choice(WINDOW_COUNT_RANGES)
+    while (scenario := _draw_candidate(random, *window_count_range)) is None:
         pass
     return scenario
 
 
-def _draw_candidate(random):
-    """Return None if the runs would be too long, or could not finish after the permanent failures."""
+def _draw_candidate(random, min_window_count, max_window_count):
+    """Return None if the runs have the wrong length, or could not finish after the permanent failures."""
     client_count = random.randint(2, 6)
     sample_counts = [random.choice([0, 1, 2, 3, 5, 8, 13, 21]) for _ in range(client_count)]
     initial_client_count = client_count - (random.random() < 0.3)
@@ -57,7 +60,8 @@ def _draw_candidate(random):
     )
     trainings = [_draw_training_settings(random) for _ in range(1 + (random.random() < 0.15))]
     window_count = sum(t.epochs * (1 + len(samples) / t.batch_size / t.window_steps) for t in trainings)
-    if window_count > MAX_WINDOW_COUNT or any(t.batch_size > reliable_count for t in trainings):
+    max_batch_size = max(training.batch_size for training in trainings)
+    if not min_window_count <= window_count <= max_window_count or max_batch_size > reliable_count:
         return None
     return Scenario(
         replica_count=random.choice([3, 3, 5]),
@@ -72,6 +76,7 @@ def _draw_candidate(random):
         failing_clients=failing_clients,
         unreadable_samples=unreadable_samples,
         runs=[RunSettings(training, cluster) for training in trainings],
+        initial_state=random.choice([None, None, (11, 12)]),
         has_validation=random.random() < 0.3,
         block_slots=random.choice([5, 11, 2**16]),
         max_return_fraction=random.choice([0.01, 0.3, 100.0]),

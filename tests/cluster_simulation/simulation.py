@@ -9,6 +9,7 @@ from unittest.mock import patch
 from gpsl.coordinator import evaluation, run_leader
 from gpsl.sampling import draws, schedule
 from gpsl.transport import operator_messages as api
+from tests.cluster_simulation import model
 from tests.cluster_simulation.client import Client
 from tests.cluster_simulation.faults import ClusterFaultInjector
 from tests.cluster_simulation.history import History
@@ -30,7 +31,7 @@ class Simulation:
         self.cluster = Cluster(seed, scenario.replica_count, self._start_replica, scenario.limits, is_tracing)
         self.history = History(self)
         self.clients = [Client(self, index) for index in range(len(scenario.sample_counts))]
-        self.operator = OperatorClient(self.cluster)
+        self.operator = OperatorClient(self.cluster, self.history)
         self.faults = ClusterFaultInjector(self)
         self._files = [DerivedFiles() for _ in self.cluster.nodes]
         self._applications = {}
@@ -54,6 +55,7 @@ class Simulation:
         self._wait_until(self._are_runs_finished)
         self._wait_until(self._is_result_delivered)
         cluster.wait_for_convergence()
+        self._wait_until(self._have_replicas_applied_end)
         self._check_final_state()
         self.coverage["elections"] = len(cluster.checker.leader_names)
         self.coverage["replica restarts"] = sum(node.start_count - 1 for node in cluster.nodes)
@@ -63,15 +65,16 @@ class Simulation:
         self.operator.submit_request(api.RegisterClients([client.certificate]))
 
     def _start_replica(self, process):
-        if previous := self._applications.get(process.replica_id):
-            previous.reset_connections() if process.random.random() < 0.7 else None
+        if (previous := self._applications.get(process.replica_id)) and process.random.random() < 0.7:
+            previous.reset_connections()
         application = ReplicaApplication(self, process, self._files[process.replica_id])
         self._applications[process.replica_id] = application
         return application
 
     def _start_next_run(self):
-        index = len(self.history.runs)
-        self.operator.submit_request(api.StartRun(b"run %d" % index, self.scenario.runs[index]))
+        index, state = len(self.history.runs), self.scenario.initial_state
+        weights = state and model.encode_values(*state)
+        self.operator.submit_request(api.StartRun(b"run %d" % index, self.scenario.runs[index], weights))
 
     def _request_status(self):
         self.cluster.scheduler.schedule(STATUS_INTERVAL, self._request_status)
@@ -115,6 +118,12 @@ class Simulation:
             if client.process and self.history.roster.get(client.index) and not client.has_failed_permanently
         )
 
+    def _have_replicas_applied_end(self):
+        runs = [
+            node.process and node.process.application.coordinator.state.run for node in self.cluster.nodes
+        ]
+        return all(run and run.run_id == self.history.run.run_id and run.is_finished for run in runs)
+
     def _wait_until(self, condition):
         if not self.cluster.scheduler.run_until(condition, LIVENESS_TIMEOUT, interval=0.25):
             status = self._status and (self._status.problem or self._status.leader)
@@ -126,17 +135,11 @@ class Simulation:
         run.check_end()
         referenced_blobs = self.cluster.checker.get_referenced_blobs()
         for node in self.cluster.nodes:
-            coordinator = node.process.application.coordinator
-            self._wait_until(
-                lambda c=coordinator: (
-                    c.state.run and c.state.run.run_id == run.run_id and c.state.run.is_finished
-                )
-            )
-            status = coordinator.get_status().run
+            status = node.process.application.coordinator.get_status().run
+            expected = run.reference.step_count, run.dropped_count
             require(
-                (status.committed_steps, status.dropped_samples)
-                == (run.reference.step_count, run.dropped_count),
-                f"P4: replica {node.replica_id} reports {status}, but {run.dropped_count} samples are dropped",
+                (status.committed_steps, status.dropped_samples) == expected,
+                f"P4: replica {node.replica_id} reports {status}, expected steps and drops {expected}",
             )
         for finished_run in self.history.runs.values():
             if finished_run.link_entries:

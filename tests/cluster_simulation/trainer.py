@@ -7,9 +7,12 @@ from gpsl.training import messages
 from tests.cluster_simulation import model
 from tests.deterministic.checker import SafetyViolation
 
+INJECTED_ERROR = "injected trainer failure"
+
 
 class HashTrainer:
     def __init__(self, send, has_validation):
+        self.fails_next_window = False
         self._send = send
         self._has_validation = has_validation
         self._attempt = None
@@ -25,11 +28,17 @@ class HashTrainer:
             case messages.Initialize():
                 self._attempt = None
                 state = model.encode_values(*model.build_initial_state(self._training.seed))
+                state = request.initial_weights or state
                 self._send(messages.Initialized(request.attempt, state[:4], state))
             case messages.Restore():
                 self._attempt = request.attempt
                 self._client_weight, self._server_weight = model.decode_values(request.state)
                 self._trained_windows.clear()
+            case messages.TrainWindow() | messages.ApplyGradient() if (
+                self.fails_next_window and self._attempt
+            ):
+                self._send(messages.TrainerFailed(self._attempt, INJECTED_ERROR))
+                self.fails_next_window, self._attempt = False, None
             case messages.TrainWindow() if request.attempt == self._attempt:
                 self._train_window(request)
             case messages.ApplyGradient() if request.attempt == self._attempt:

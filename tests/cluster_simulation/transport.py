@@ -8,6 +8,8 @@ import msgspec
 from gpsl.storage.chain import LINK_BYTES
 from gpsl.transport import client_messages as wire
 
+BACKLOG_BYTES = 2**30
+
 _encoder = msgspec.msgpack.Encoder()
 
 
@@ -30,6 +32,9 @@ class Stream:
         if arrival_time > self._arrival_time:
             self._arrival_time = arrival_time
         self._scheduler.schedule_at(self._arrival_time, self.receiver.run_event, callback, arguments)
+
+    def is_held(self):
+        return self._arrival_time > self._scheduler.now + self._max_delay + 1e-9
 
     def hold_for(self, duration):
         self._arrival_time = max(self._arrival_time, self._scheduler.now + duration)
@@ -73,7 +78,7 @@ class Endpoint:
             self.outgoing.send(self.remote.close)
 
     def get_unsent_bytes(self):
-        return 0
+        return BACKLOG_BYTES if self.outgoing.is_held() else 0
 
     def set_max_frame_bytes(self, max_frame_bytes):
         pass

@@ -1,0 +1,93 @@
+"""Deliberate coordinator defects that the simulation must detect. Each takes pytest's `monkeypatch`."""
+
+from gpsl.coordinator import membership
+from gpsl.coordinator.commands import CommitWindow
+from gpsl.coordinator.environment import broadcast_command
+from gpsl.coordinator.gateway_messages import ChainExtended
+from gpsl.coordinator.pipeline import Pipeline
+from gpsl.coordinator.proposer import Proposer
+from gpsl.coordinator.run_leader import RunLeader
+from gpsl.coordinator.run_state import RunState
+from gpsl.coordinator.window import Phase, Window
+from gpsl.sampling.schedule import EpochSchedule
+
+
+def release_weights_before_commit(monkeypatch):
+    """The pipeline and the gateways act on a window's proposal."""
+    initialize, propose, extend_chain = RunLeader.__init__, Proposer.propose, RunState._extend_chain
+    links = []
+
+    def initialize_from_proposed_state(self, *arguments):
+        initialize(self, *arguments)
+        self._committed = self._run
+
+    def record_link(self, *arguments):
+        links.append(extend_chain(self, *arguments))
+        return links[-1]
+
+    def propose_and_release(self, command, *arguments, **keywords):
+        propose(self, command, *arguments, **keywords)
+        if isinstance(command, CommitWindow):
+            run = self.proposed.run
+            self._environment.open_chain(run.run_id).write_links(run.link_count - 1, links[-1])
+            broadcast_command(self._environment, ChainExtended(run.link_count, is_final=False))
+
+    monkeypatch.setattr(RunLeader, "__init__", initialize_from_proposed_state)
+    monkeypatch.setattr(RunState, "_extend_chain", record_link)
+    monkeypatch.setattr(Proposer, "propose", propose_and_release)
+
+
+def apply_obsolete_gradient(monkeypatch):
+    """A gradient survives the end of its attempt, and replaces the client's next one for the same window."""
+    add_reply, first_gradients = Window.add_reply, {}
+
+    def add_first_reply(self, phase, client, *tensors):
+        if phase is Phase.BACKWARD:
+            tensors = first_gradients.setdefault(
+                (self.spec.weights_digest, self.spec.window, client), tensors
+            )
+        return add_reply(self, phase, client, *tensors)
+
+    initialize = RunLeader.__init__
+
+    def initialize_without_gradients(self, *arguments):
+        first_gradients.clear()
+        initialize(self, *arguments)
+
+    monkeypatch.setattr(Window, "add_reply", add_first_reply)
+    monkeypatch.setattr(RunLeader, "__init__", initialize_without_gradients)
+
+
+def commit_without_one_gradient(monkeypatch):
+    """A window stops waiting for its last gradient after half a second."""
+    advance = Pipeline.advance
+
+    def advance_without_last_gradient(self):
+        for window in self.windows.values():
+            is_late = self._environment.get_time() > window.phase_started_at + 0.5
+            if is_late and len(window.missing_clients) == 1:
+                window.add_reply(Phase.BACKWARD, min(window.missing_clients), memoryview(bytes(4)))
+        advance(self)
+
+    monkeypatch.setattr(Pipeline, "advance", advance_without_last_gradient)
+
+
+def disable_drop_guard(monkeypatch):
+    monkeypatch.setattr(membership, "check_drop_guard", lambda *_: "")
+
+
+def append_returned_slots(monkeypatch):
+    """A returning client's skipped slots go to the end of the sequence."""
+    readmit_client = EpochSchedule.readmit_client
+
+    def readmit_at_end(self, client, offsets):
+        offsets = offsets.copy()
+        offsets[:] = range(len(self.sequence), len(self.sequence) + len(offsets))
+        readmit_client(self, client, offsets)
+
+    monkeypatch.setattr(EpochSchedule, "readmit_client", readmit_at_end)
+
+
+def ignore_timeouts_of_reentering_clients(monkeypatch):
+    """A departed client that the pending boundary step needs cannot depart again."""
+    monkeypatch.setattr(RunState, "is_present", lambda self, client: client not in self.departures)

@@ -1,0 +1,81 @@
+import logging
+from collections import Counter
+
+import pytest
+
+from tests.cluster_simulation import planted_bugs
+from tests.cluster_simulation.simulation import run_seed
+from tests.deterministic import planted_bugs as consensus_bugs
+from tests.deterministic.checker import LivenessViolation, SafetyViolation
+
+SEED_COUNT = 150
+MAX_SEEDS_PER_BUG = 300
+EXPECTED_EVENTS = [
+    "boundary steps",
+    "departures: announced",
+    "departures: no_contact",
+    "departures: no_progress",
+    "departures: operator",
+    "departures: revoked",
+    "entries: DropSamples",
+    "entries: RecordEvaluation",
+    "entries: VoidOpening",
+    "late joins",
+    "openings voided by a membership change",
+    "replica restarts",
+    "returns at an epoch",
+    "returns with reinserted slots",
+    "runs compared with iterate_batches",
+    "second runs",
+    "starts from a snapshot",
+    "status replies with the drop guard",
+    "status replies with too small a pool",
+]
+
+
+@pytest.fixture(autouse=True)
+def disable_logging():
+    logging.disable()
+    yield
+    logging.disable(logging.NOTSET)
+
+
+def test_random_faults_break_no_promise():
+    coverage = Counter()
+    for seed in range(SEED_COUNT):
+        try:
+            coverage += run_seed(seed).coverage
+        except Exception as error:
+            error.add_note(f"replay: python -m tests.cluster_simulation --replay {seed}")
+            raise
+    assert [event for event in EXPECTED_EVENTS if not coverage[event]] == []
+
+
+def test_a_seed_replays_exactly(capsys):
+    results = [
+        (run_seed(7, is_tracing=True).cluster.checker.committed_entries, capsys.readouterr().out)
+        for _ in range(2)
+    ]
+    assert results[0] == results[1]
+    assert "CommitWindow" in results[0][1]
+
+
+@pytest.mark.parametrize(
+    ("plant_bug", "violation", "message"),
+    [
+        (consensus_bugs.acknowledge_before_log_fsync, SafetyViolation, "durable on"),
+        (consensus_bugs.acknowledge_before_blob_write, SafetyViolation, "durable on"),
+        (consensus_bugs.vote_before_recovery, AssertionError, "committed|durable on|both lead"),
+        (planted_bugs.release_weights_before_commit, SafetyViolation, "released before its commit"),
+        (planted_bugs.apply_obsolete_gradient, SafetyViolation, "differs from the reference"),
+        (planted_bugs.commit_without_one_gradient, SafetyViolation, "without the gradients|the reference"),
+        (planted_bugs.disable_drop_guard, SafetyViolation, "drop guard"),
+        (planted_bugs.append_returned_slots, SafetyViolation, "P6: window"),
+        (planted_bugs.ignore_timeouts_of_reentering_clients, LivenessViolation, "_are_runs_finished"),
+    ],
+)
+def test_random_faults_detect_a_planted_bug(plant_bug, violation, message, monkeypatch):
+    plant_bug(monkeypatch)
+    with pytest.raises(violation, match=message):
+        for seed in range(MAX_SEEDS_PER_BUG):
+            run_seed(seed)
