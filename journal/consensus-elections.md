@@ -22,7 +22,7 @@ term: SIGKILL 35 to 127 ms (6 runs), SIGSTOP 391 to 464 ms (5 runs).
 
 Chunks and a separate data connection were not enough. With a 100 ms timeout, the first 130 MB proposals
 caused an election: the frame splitter joined the whole frame in one call on the event loop.
-`LargeFrameSplitter` copies each part on arrival. Two alternating runs of 8 proposals each:
+`FrameSplitter` now copies each part of a large frame on arrival. Two alternating runs of 8 proposals each:
 
 | Splitter | Leader's longest CPU time between ticks | Leader's peak memory |
 | --- | --- | --- |

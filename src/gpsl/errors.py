@@ -11,3 +11,7 @@ class ConfigurationError(GpslError):
 
 class TaskError(GpslError):
     """The user's Task failed to import, raised an exception or returned an unsupported value."""
+
+
+class DataError(GpslError):
+    """A client cannot use its data now. The message names no sample, so the leader may see it."""

@@ -24,10 +24,20 @@ class _JsonFormatter(logging.Formatter):
         return json.dumps(fields)
 
 
+class _TerminalFormatter(logging.Formatter):
+    def formatMessage(self, record: logging.LogRecord) -> str:
+        return escape_text(super().formatMessage(record))
+
+
+def escape_text(text: str) -> str:
+    """Replace each character that a terminal would interpret, newline included, by its escape sequence."""
+    return "".join(character if character.isprintable() else ascii(character)[1:-1] for character in text)
+
+
 def configure_logging(process_name: str) -> None:
     handler = logging.StreamHandler()
     if sys.stderr.isatty():
-        handler.setFormatter(logging.Formatter("%(asctime)s %(levelname)s %(message)s"))
+        handler.setFormatter(_TerminalFormatter("%(asctime)s %(levelname)s %(message)s"))
     else:
         handler.setFormatter(_JsonFormatter(process_name))
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)

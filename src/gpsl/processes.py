@@ -128,7 +128,9 @@ def run_event_loop(main: Coroutine[Any, Any, T]) -> T:
 
         def handle_exception(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
             error = context.get("exception")
-            if error is None or isinstance(error, ConnectionError | TimeoutError | ssl.SSLError):
+            # uvloop raises RuntimeError if a connection closes just as its handshake completes.
+            is_transport_error = context["message"].startswith("Fatal error on SSL")
+            if error is None or is_transport_error or isinstance(error, ConnectionError | ssl.SSLError):
                 logging.getLogger(__name__).warning("%s: %r", context["message"], error)
             else:
                 errors.append(error)

@@ -9,6 +9,8 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import typer
 
+from gpsl.logs import escape_text
+
 if TYPE_CHECKING:
     from gpsl.deployment.operator import Operator
     from gpsl.transport.operator_messages import OperatorReply, OperatorRequest
@@ -46,11 +48,6 @@ def exit_on_signals() -> None:
     """Make SIGTERM and SIGINT a clean exit during start-up, before the event loop handles them."""
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         signal.signal(signal_number, lambda *_: sys.exit(0))
-
-
-def escape_text(text: str) -> str:
-    """Replace each character that a terminal would interpret, newline included, by its escape sequence."""
-    return "".join(character if character.isprintable() else ascii(character)[1:-1] for character in text)
 
 
 def print_lines(*lines: str, to_stderr: bool = False) -> None:

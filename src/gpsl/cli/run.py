@@ -127,7 +127,7 @@ def show_metrics(
 
     operator = load_operator(bundle, timeout_s)
     run_list = call_leader(operator, api.ListRuns(), api.RunList)
-    if (evaluation := run_list.evaluation) is None:
+    if (evaluation := run_list.runs[-1].evaluation if run_list.runs else None) is None:
         raise GpslError(
             "there is no validation result yet; a Task with load_validation_dataset is evaluated "
             "at checkpoints and at the end of the run"

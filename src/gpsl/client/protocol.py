@@ -16,7 +16,7 @@ from collections.abc import Callable, Generator, Iterator
 from typing import Any, Protocol
 
 from gpsl.client.sample_list import SampleListChangedError
-from gpsl.errors import GpslError
+from gpsl.errors import ConfigurationError, DataError, GpslError
 from gpsl.storage.chain import LINK_BYTES, ChainError, ChainStore, count_valid_links, read_link
 from gpsl.transport import client_messages as wire
 
@@ -171,7 +171,7 @@ class ClientProtocol:
                 )
             case wire.ValidationRequest():
                 self._check_weights(worker, message.weights_version, message.weights)
-                self._schedule(_VALIDATION_PRIORITY, worker.run_validation(message), lambda: True)
+                self._schedule(_VALIDATION_PRIORITY, self._run_validation(worker, message), lambda: True)
 
     def _extend_chain(self, chain: ChainStore, update: wire.ChainUpdate) -> None:
         links = update.links
@@ -224,6 +224,19 @@ class ClientProtocol:
 
         self._schedule((request.window, 0), run_and_release(), lambda: self._work.get(request.window) is work)
 
+    def _run_validation(
+        self, worker: Worker, request: wire.ValidationRequest
+    ) -> Generator[None, None, wire.ClientMessage]:
+        """A failure here is reported in the reply, so that it does not disturb the client's training."""
+        try:
+            return (yield from worker.run_validation(request))
+        except (GpslError, OSError) as error:
+            self._environment.report_failure(error)
+            empty = memoryview(b"")
+            return wire.ValidationReply(
+                request.evaluation_id, request.first_row, 0, empty, empty, _describe_kind(error)
+            )
+
     def _accept_return(self, worker: Worker, offer: wire.ReturnOffer) -> wire.ReturnRequest:
         worker.check_share(offer.share)
         return wire.ReturnRequest()
@@ -256,7 +269,9 @@ class ClientProtocol:
             return
         # An error message may name a file, and sample ids stay at the client.
         detail = (
-            str(error) if isinstance(error, ChainError) else f"{_describe_kind(error)}; see the client's log"
+            str(error)
+            if isinstance(error, ChainError | DataError | ConfigurationError)
+            else f"{_describe_kind(error)}; see the client's log"
         )
         self._send(wire.Problem(detail[: wire.MAX_DETAIL_CHARACTERS]))
         self._has_failed = True

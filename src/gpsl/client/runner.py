@@ -8,6 +8,7 @@ import logging
 import random
 import ssl
 import time
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -123,7 +124,7 @@ class ClientRunner:
         self._resources = resources
         self._dialer = dialer or Dialer()
         self._on_failure = on_failure
-        self._last_failure = ""
+        self._recent_failures: deque[str] = deque(maxlen=len(config.replica_addresses))
         self._tls_context = build_client_context(config.credentials)
         self._links: dict[int, _ReplicaLink] = {}
         interval_s = wire.get_heartbeat_interval_s(ClusterSettings().departure_timeout_s)
@@ -163,8 +164,8 @@ class ClientRunner:
         )
 
     def report_failure(self, error: Exception) -> None:
-        if str(error) != self._last_failure:
-            self._last_failure = str(error)
+        if str(error) not in self._recent_failures:
+            self._recent_failures.append(str(error))
             logger.error("client %s: %s", self.protocol.name, error)
         self._on_failure(error)
 

@@ -1,5 +1,6 @@
 """Loads batches from a Task's dataset, and tells an unreadable sample from an unreadable dataset."""
 
+import itertools
 import logging
 from collections.abc import Sized
 from typing import Any
@@ -8,7 +9,7 @@ import numpy as np
 import torch
 from torch.utils.data import Dataset, default_collate
 
-from gpsl.errors import TaskError
+from gpsl.errors import DataError, TaskError
 from gpsl.sampling.draws import Array
 from gpsl.training.client_engine import ClientEngine
 from gpsl.training.loading import convert_task_errors, describe_exception
@@ -20,6 +21,7 @@ logger = logging.getLogger(__name__)
 PROBE_ROW_COUNT = 32
 MIN_ROWS_FOR_OUTAGE = 4
 """If no probe of a dataset with this many rows is readable, the cause is taken to be the dataset."""
+MAX_LOGGED_ROWS = 10
 CHUNK_BYTES = 8 * 2**20
 MAX_CHUNK_ROWS = 1024
 
@@ -33,7 +35,13 @@ class SampleLoader:
         self.chunk_size = engine.training.client_chunk_size or 1
         self._dataset = dataset
         self._engine = engine
-        if (row := self._find_readable_row()) is not None:
+        row, error = self._probe_rows()
+        if error and not isinstance(error, FloatingPointError):
+            if self.row_count >= MIN_ROWS_FOR_OUTAGE:
+                raise TaskError(
+                    f"no sample of the dataset is readable: {describe_exception(error)}"
+                ) from error
+        elif row is not None:
             with convert_task_errors("the client model's forward pass"):
                 inputs, labels = self.load_rows(np.array([row, row]), "probe")
                 self.layout = engine.measure_layout(inputs, labels)
@@ -59,15 +67,19 @@ class SampleLoader:
     def find_unreadable_rows(self, rows: Array) -> dict[int, str]:
         """Return the kind of error for each index of `rows` that is unreadable.
 
-        Raise `TaskError` if the whole dataset is unreadable, because an outage must not drop samples.
+        Raise `DataError` if the whole dataset is unreadable, because an outage must not drop samples.
         """
         errors = {index: error for index, row in enumerate(rows.tolist()) if (error := self.check_row(row))}
-        if errors:
-            self._find_readable_row()
-        for index, error in errors.items():
+        # An error's message may name a file, and sample ids stay at the client.
+        kinds = {
+            index: "NaN or infinity" if isinstance(error, FloatingPointError) else type(error).__name__
+            for index, error in errors.items()
+        }
+        for index, error in itertools.islice(errors.items(), MAX_LOGGED_ROWS):
             logger.warning("dataset row %d is unreadable: %s", rows[index], describe_exception(error))
-        # An error message may name a file, and sample ids stay at the client.
-        return {index: type(error).__name__ for index, error in errors.items()}
+        if errors and self.row_count >= MIN_ROWS_FOR_OUTAGE and self._probe_rows()[1]:
+            raise DataError(f"no sample of its dataset is readable ({min(kinds.values())})")
+        return kinds
 
     def check_row(self, row: int) -> Exception | None:
         """Return the error that makes `row` unreadable, if any."""
@@ -79,13 +91,12 @@ class SampleLoader:
             return error
         return None
 
-    def _find_readable_row(self) -> int | None:
-        error = None
+    def _probe_rows(self) -> tuple[int | None, Exception | None]:
+        """Return the first readable one of a few evenly spaced rows, or else the last with its error."""
+        row, error = None, None
         for row in np.linspace(
             0, self.row_count - 1, min(self.row_count, PROBE_ROW_COUNT), dtype=int
         ).tolist():
             if (error := self.check_row(row)) is None:
-                return int(row)
-        if error and self.row_count >= MIN_ROWS_FOR_OUTAGE:
-            raise TaskError(f"no sample of the dataset is readable: {describe_exception(error)}") from error
-        return None
+                break
+        return row, error

@@ -14,7 +14,7 @@ from gpsl.client.protocol import Work
 from gpsl.client.records import CHAIN_FILE_NAME, MAX_RECORDED_LABEL_BYTES, RecordWriter, SampleRecord
 from gpsl.client.sample_list import SampleList
 from gpsl.client.sample_loader import SampleLoader
-from gpsl.errors import TaskError
+from gpsl.errors import DataError, TaskError
 from gpsl.sampling.draws import Array
 from gpsl.sampling.permutation import INDEX_DTYPE, build_sample_order
 from gpsl.storage.chain import ChainFile
@@ -243,7 +243,7 @@ class ClientWorker:
             raise _UnreadableChunkError from error
         if loader.layout is None:
             del self._epochs[chunk.data.share.epoch]  # type: ignore[union-attr]
-            raise OSError("the dataset became readable after it was loaded; it will be loaded again")
+            raise DataError("the dataset became readable after it was loaded; it will be loaded again")
         if get_row_type(labels) != loader.layout.label:
             raise TaskError(
                 f"labels have type {get_row_type(labels)}, but earlier ones had {loader.layout.label}"

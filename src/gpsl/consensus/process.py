@@ -14,7 +14,6 @@ import msgspec
 
 from gpsl.consensus.environment import Limits
 from gpsl.consensus.interface import ApplicationMessage, ConsensusOutput
-from gpsl.consensus.large_frames import LargeFrameSplitter
 from gpsl.consensus.network import FlowControlledConnection, PeerNetwork
 from gpsl.consensus.replica import Replica
 from gpsl.consensus.stored_state import StoredState, load_stored_state
@@ -22,7 +21,7 @@ from gpsl.storage.blobs import BLOB_DIRECTORY
 from gpsl.storage.files import LocalFileSystem, StorageError, lock_directory
 from gpsl.storage.ledger import LOG_DIRECTORY
 from gpsl.transport.connection import attach_local_socket
-from gpsl.transport.framing import MAX_FRAME_BYTES, FrameError
+from gpsl.transport.framing import FrameError
 from gpsl.transport.tls import Credentials
 
 TICKS_PER_ELECTION_TIMEOUT = 40
@@ -71,7 +70,6 @@ class _ReplicaDriver:
             lambda message: self._run_event(self._replica.handle_application_message, message),
             lambda error: self._finish(error if isinstance(error, FrameError) else None),
         )
-        self._application.splitter = LargeFrameSplitter(MAX_FRAME_BYTES)
         self._application.on_resume = self._schedule_advance
         self._network = PeerNetwork(
             config.replica_id,

@@ -101,10 +101,10 @@ class Recovery:
     def describe_problem(self) -> str:
         unreachable_ids = self._get_unreachable_ids()
         if not unreachable_ids or self.is_overridden or self.rejoin_index is not None:
-            return "recovering: catching up with the other replicas' log and blobs"
+            return "catching up with the other replicas' log and blobs"
         names = " and ".join(f"replica {peer_id}" for peer_id in unreachable_ids)
         return (
-            f"recovering: waiting for {names}, because "
+            f"waiting for {names}, because "
             "this disk may be out of date and an unreachable replica may hold the only copy of committed "
             f"entries. Start it, or run `gpsl coordinator override-recovery --replica {self._replica_id}`, "
             "which can lose committed entries if this disk was wiped or restored"

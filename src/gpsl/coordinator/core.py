@@ -6,6 +6,8 @@ current. The leader also proposes. The caller passes in events, and calls `advan
 
 import logging
 
+import msgspec
+
 from gpsl.consensus import interface as consensus
 from gpsl.coordinator import commands, status
 from gpsl.coordinator import gateway_messages as local
@@ -13,7 +15,7 @@ from gpsl.coordinator.environment import Environment, broadcast_command
 from gpsl.coordinator.operations import propose_change
 from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.run_leader import RunLeader
-from gpsl.coordinator.state import ClusterState, summarize_run
+from gpsl.coordinator.state import ClusterState
 from gpsl.errors import GpslError
 from gpsl.settings import RunSettings
 from gpsl.training import messages as trainer
@@ -59,7 +61,10 @@ class Coordinator:
                 self._apply_entry(entry)
             self._answer_step_requests()
             return
-        if output != self.consensus_status:
+        if (
+            msgspec.structs.replace(output, leader_id=self.consensus_status.leader_id)
+            != self.consensus_status
+        ):
             logger.info("%s in term %d%s", output.role, output.term, output.problem and f": {output.problem}")
         self.consensus_status = output
         if self._proposer and (output.role != "leader" or output.term != self._proposer.term):
@@ -178,10 +183,14 @@ class Coordinator:
                 logger.warning("operator %r overrides recovery", operator)
                 self._environment.send_to_consensus(consensus.OverrideRecovery())
                 self._reply(requester, api.Done())
+            elif isinstance(request, api.ReadLedger | api.ReadBlob):
+                self._reply(requester, self._read_storage(request))
             elif proposer is None:
                 self._reply(requester, api.NotLeader())
-            elif isinstance(request, api.ReadRequest):
-                self._reply(requester, self._read_state(request))
+            elif isinstance(request, api.ListClients):
+                self._reply(requester, status.list_clients(self.state, self._run_leader))
+            elif isinstance(request, api.ListRuns):
+                self._reply(requester, status.list_runs(self.state))
             else:
                 previous_run = proposer.proposed.run
                 propose_change(request, operator, proposer, self._run_leader)
@@ -192,23 +201,19 @@ class Coordinator:
         except GpslError as error:
             self._reply(requester, api.Failed(str(error)))
 
-    def _read_state(self, request: api.ReadRequest) -> api.OperatorReply:
-        state = self.state
-        match request:
-            case api.ListClients():
-                return status.list_clients(state, self._run_leader)
-            case api.ListRuns():
-                runs = [*state.past_runs, *([summarize_run(state.run)] if state.run else [])]
-                return api.RunList(runs, state.run.evaluation if state.run else None)
-            case api.ReadBlob():
-                return api.Blob(memoryview(self._environment.read_blob(request.digest)))
-            case api.ReadLedger():
-                entries, page_bytes = [], 0
-                for entry in self._environment.read_entries(max(request.first_index, 1), state.applied_index):
-                    entries.append(entry)
-                    if (page_bytes := page_bytes + len(entry.payload)) >= LEDGER_PAGE_BYTES:
-                        break
-                return api.LedgerPage(entries, state.applied_index)
+    def _read_storage(self, request: api.ReadLedger | api.ReadBlob) -> api.OperatorReply:
+        if isinstance(request, api.ReadBlob):
+            return api.Blob(memoryview(self._environment.read_blob(request.digest)))
+        entries, page_bytes, last_index = [], 0, self.state.applied_index
+        try:
+            for entry in self._environment.read_entries(max(request.first_index, 1), last_index):
+                entries.append(entry)
+                if (page_bytes := page_bytes + len(entry.payload)) >= LEDGER_PAGE_BYTES:
+                    break
+        except GpslError as error:
+            logger.error("%s; to repair it, delete this replica's `snapshot` file and restart it", error)
+            raise
+        return api.LedgerPage(entries, last_index)
 
     def _answer_step_requests(self) -> None:
         run = self.state.run

@@ -66,6 +66,10 @@ class Evaluation:
         """Return what is wrong with `reply`, or an empty string."""
         if reply.evaluation_id != self._id or reply.first_row != self._next_rows.get(client):
             return ""
+        if reply.error:
+            return self._exclude_client(
+                client, f"its validation failed with {reply.error}; see the client's log"
+            )
         activation, label = self._layout.activation, self._layout.label
         row_count = len(reply.labels) // label.row_bytes
         if (len(reply.activations), len(reply.labels)) != (

@@ -18,7 +18,7 @@ import msgspec
 
 from gpsl.coordinator import gateway_messages as local
 from gpsl.sampling.permutation import INDEX_DTYPE
-from gpsl.storage.chain import LINK_BYTES, ChainStore, read_link
+from gpsl.storage.chain import LINK_BYTES, ChainError, ChainStore, count_valid_links, read_link
 from gpsl.transport import client_messages as wire
 from gpsl.transport import operator_messages
 from gpsl.transport.layout import ElementType, is_finite
@@ -61,6 +61,12 @@ class Peer:
     max_reply_bytes: int = 0
     received_bytes: int = 0
     silent_intervals: int = 0
+
+    @property
+    def is_silent(self) -> bool:
+        """Sending to such a peer would keep it from noticing a one-way failure and reconnecting."""
+        is_unheard = self.channel.received_bytes == self.received_bytes
+        return is_unheard and self.silent_intervals >= wire.SILENT_HEARTBEAT_LIMIT
 
 
 class _InvalidReplyError(Exception):
@@ -112,11 +118,7 @@ class Gateway:
                 has_session = self._sessions.get(peer.client) is peer
                 if has_session and not is_silent:
                     contacts.append(peer.client)
-                # A client that is not heard gets no heartbeats, so it reconnects after a one-way failure.
-                if (
-                    peer.silent_intervals < wire.SILENT_HEARTBEAT_LIMIT
-                    and not peer.channel.get_unsent_bytes()
-                ):
+                if not peer.is_silent and not peer.channel.get_unsent_bytes():
                     peer.channel.send(
                         *(self._take_chain_updates(peer) if has_session else ()), wire.Heartbeat()
                     )
@@ -160,10 +162,13 @@ class Gateway:
                 self._attempt = command
                 for peer in list(self._sessions.values()):
                     peer.outstanding.clear()
-                    if peer.channel.get_unsent_bytes() > MAX_OBSOLETE_BACKLOG_BYTES:
-                        self._abort_peer(peer)  # Bounds the memory behind a client that does not read.
+                    # The second condition bounds the memory behind a client that does not read.
+                    if peer.is_silent or peer.channel.get_unsent_bytes() > MAX_OBSOLETE_BACKLOG_BYTES:
+                        self._abort_peer(peer)
             case local.SendToClient():
-                if session := self._sessions.get(command.client):
+                if (session := self._sessions.get(command.client)) and session.is_silent:
+                    self._abort_peer(session)
+                elif session:
                     self._allow_reply(session, command.reply_bytes)
                     session.channel.send(*self._take_chain_updates(session), command.request)
             case local.CloseSession():
@@ -226,6 +231,7 @@ class Gateway:
         leadership = self._leadership
         if leadership is None or (join.term, join.run_id) != (leadership.term, leadership.run_id):
             return
+        self._verify_links(leadership.run_id, max(join.link_count - 1, 0))
         if join.fingerprint != leadership.fingerprint:
             self._refuse_peer(
                 peer, "the client's Task builds a different client model than the coordinator's"
@@ -242,6 +248,14 @@ class Gateway:
             peer.link_count = max(join.link_count - 1, 0)  # The client compares its last link too.
             peer.channel.send(*self._take_chain_updates(peer))
             self._emit(local.SessionOpened(client))
+
+    def _verify_links(self, run_id: bytes, first_index: int) -> None:
+        """Raise if this replica's own chain is damaged, so that no client is blamed. A restart rebuilds it."""
+        if first_index < self._link_count:
+            previous_hash = read_link(self._chain, first_index - 1).chain_hash if first_index else run_id
+            links = self._chain.read_links(first_index, self._link_count - first_index)
+            if (index := first_index + count_valid_links(previous_hash, links)) < self._link_count:
+                raise ChainError(f"the chain file of run {run_id.hex()} is corrupt at link {index}")
 
     def _take_chain_updates(self, peer: Peer) -> list[wire.ChainUpdate]:
         updates = []
@@ -335,4 +349,4 @@ def _check_tensor(name: str, data: memoryview, expected_bytes: int, dtype: Eleme
             f"its {name} have the wrong shape: {len(data)} bytes, expected {expected_bytes}"
         )
     if not is_finite(data, dtype):
-        raise _InvalidReplyError(f"its {name} contain NaN or infinity")
+        raise _InvalidReplyError(f"its {name} contain NaN or infinity (if training diverges, lower the rate)")

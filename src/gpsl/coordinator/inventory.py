@@ -1,6 +1,7 @@
 """Collects the clients' sample counts before an epoch, and draws the boundary step's head."""
 
 from collections import Counter
+from collections.abc import Collection
 
 import numpy as np
 
@@ -69,13 +70,19 @@ class InventoryRound:
         )
         return layouts.most_common(1)[0][0] if layouts else None
 
-    def check_pool(self) -> str:
+    def check_pool(self, mismatched_clients: Collection[int]) -> str:
         """Return why the epoch cannot open with these inventories, or an empty string."""
         batch_size = self._run.settings.training.batch_size
         pool_samples = sum(inventory.sample_count for inventory in self.inventories.values())
         excluded_count = sum(len(set(inventory.excluded)) for inventory in self.inventories.values())
         if pool_samples < batch_size or pool_samples - excluded_count < -self._tail_count % batch_size:
             return f"the pool has {pool_samples} samples, too few for batch_size = {batch_size}"
+        mismatched_samples = sum(self.inventories[client].sample_count for client in mismatched_clients)
+        if mismatched_samples > self._run.settings.cluster.max_drop_fraction * pool_samples:
+            return (
+                f"drop guard: clients with {mismatched_samples} of {pool_samples} samples send other tensor "
+                "shapes or types than the rest; fix them, or drop them with `gpsl clients drop`"
+            )
         if pool_samples > MAX_POOL_SAMPLES:
             return f"the pool has {pool_samples} samples, more than the limit of {MAX_POOL_SAMPLES}"
         return ""

@@ -127,6 +127,11 @@ class Membership:
         reason = check_drop_guard(run, suspects, len(self._proposer.proposed.clients)) if expired else ""
         if reason and not self.guard_reason:
             logger.error("%s", reason)
+        if self.guard_reason and not reason:
+            # An outage is ending, or the operator has acted. The last clients get time to reconnect too.
+            for client in suspects:
+                self.timers.record_progress(client)
+            expired = set()
         self.guard_reason, self.guarded_clients = reason, sorted(expired) if reason else []
         if expired and not reason:
             self.depart_clients({client: timeouts[client].reason for client in expired})

@@ -225,17 +225,22 @@ class RunLeader:
     def _open_epoch(self, inventory: InventoryRound) -> None:
         run = self._run
         layout = run.initialization.layout if run.initialization else inventory.get_majority_layout()
-        mismatched = [
-            client for client, entry in inventory.inventories.items() if entry.layout not in (None, layout)
-        ]
-        for client in mismatched:
+        mismatched = {
+            client: entry
+            for client, entry in inventory.inventories.items()
+            if entry.layout not in (None, layout)
+        }
+        for client, entry in mismatched.items():
             self.membership.report_problem(
-                client, f"it sends {inventory.inventories.pop(client).layout}, expected {layout}"
+                client, f"its {entry.sample_count} samples have {entry.layout}, expected {layout}"
             )
-        if departing := [client for client in mismatched if client not in run.departures]:
+            if client in run.departures:
+                del inventory.inventories[client]
+        departing = mismatched.keys() - run.departures.keys()
+        self.pool_problem = inventory.check_pool(departing)
+        if departing and not self.pool_problem:
             self.membership.depart_clients(dict.fromkeys(departing, "wrong_layout"))
             return
-        self.pool_problem = inventory.check_pool()
         if self.pool_problem:
             return
         if layout is None:

@@ -21,6 +21,7 @@ class PastRun(msgspec.Struct, frozen=True):
     settings: RunSettings
     first_log_index: int
     checkpoints: list[Checkpoint]
+    evaluation: commands.RecordEvaluation | None
 
 
 class ClusterState(msgspec.Struct):
@@ -86,7 +87,7 @@ def summarize_run(run: RunState) -> PastRun:
     checkpoints = list(run.checkpoints)
     if run.initialization and run.latest_checkpoint not in checkpoints:
         checkpoints.append(run.latest_checkpoint)
-    return PastRun(run.run_id, run.settings, run.first_log_index, checkpoints)
+    return PastRun(run.run_id, run.settings, run.first_log_index, checkpoints, run.evaluation)
 
 
 def _encode_array(array: Any) -> tuple[str, bytes]:

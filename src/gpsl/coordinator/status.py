@@ -10,7 +10,7 @@ from gpsl.coordinator import commands
 from gpsl.coordinator.evaluation import find_unevaluated_checkpoint
 from gpsl.coordinator.run_leader import RunLeader
 from gpsl.coordinator.run_state import RunState
-from gpsl.coordinator.state import ClusterState
+from gpsl.coordinator.state import ClusterState, summarize_run
 from gpsl.sampling.draws import Array
 from gpsl.transport import operator_messages as api
 
@@ -88,6 +88,11 @@ def list_clients(state: ClusterState, leader: RunLeader | None) -> api.ClientLis
             row.state = "departed"
         rows.append(row)
     return api.ClientList(rows)
+
+
+def list_runs(state: ClusterState) -> api.RunList:
+    runs = [*state.past_runs, *([summarize_run(state.run)] if state.run else [])]
+    return api.RunList(runs)
 
 
 def sum_by_size_decile(sample_counts: Array, values: Array) -> list[int]:

@@ -103,9 +103,19 @@ class Operator:
         deadline = asyncio.get_running_loop().time() + self._timeout_s
         while asyncio.get_running_loop().time() < deadline:
             if status := await self.get_leader_status():
-                with contextlib.suppress(OSError):
+                try:
                     if isinstance(reply := await self.call_replica(status.replica_id, request), reply_type):
                         return reply
+                except OSError:
+                    pass
+                except RequestFailedError:
+                    if not isinstance(request, api.ReadLedger | api.ReadBlob):
+                        raise
+                    for replica in range(len(self.addresses)):  # The leader's copy may be corrupt.
+                        with contextlib.suppress(OSError, RequestFailedError):
+                            if isinstance(reply := await self.call_replica(replica, request), reply_type):
+                                return reply
+                    raise
             await asyncio.sleep(RETRY_DELAY_S)
         raise NoLeaderError(
             f"no leader answered within {self._timeout_s:g} s: {await self.describe_replicas()}"

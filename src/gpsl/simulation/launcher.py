@@ -126,10 +126,12 @@ class _Launcher:
     is_resumed: bool
     last_status: api.ReplicaStatus | None = None
 
+    def __post_init__(self) -> None:
+        self.population = build_population(self.workload.population, self.workload.training.seed)
+
     async def run(self) -> _Outcome:
-        population = build_population(self.workload.population, self.workload.training.seed)
-        cluster = LocalCluster(self.workload, population, self.directory, self.options)
-        injector = FaultInjector(self.workload, population, cluster)
+        cluster = LocalCluster(self.workload, self.population, self.directory, self.options)
+        injector = FaultInjector(self.workload, self.population, cluster)
         interruption = GpslError(f"interrupted; the same command resumes the run in {self.directory.root}")
         for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
             asyncio.get_running_loop().add_signal_handler(signal_number, cluster.report_failure, interruption)
@@ -197,8 +199,7 @@ class _Launcher:
     async def _wait_until_finished(
         self, cluster: LocalCluster, injector: FaultInjector, firing: asyncio.Task[None]
     ) -> api.RunStatus:
-        longest_stall_s = max((stall.max_ms / 1000 for stall in self.workload.stalls), default=0)
-        unblocked_at = time.monotonic()
+        unblocked_at, committed_steps = time.monotonic(), 0
         while True:
             is_done_firing = firing.done() and firing.result() is None
             status = await cluster.operator.get_leader_status()
@@ -209,17 +210,40 @@ class _Launcher:
                 raise GpslError(run.error)
             if run and leader and run.phase == "finished" and is_done_firing and not leader.is_evaluating:
                 return run
-            is_blocked = (
-                bool(leader and leader.blocked_reason) if status else injector.has_permanent_replica_fault
-            )
-            if not is_blocked or injector.recoveries:
-                unblocked_at = time.monotonic()
-            elif time.monotonic() > unblocked_at + DEADLOCK_GRACE_S + (
-                longest_stall_s if leader else DEADLOCK_GRACE_S
-            ):
-                cause = leader.blocked_reason if leader else await cluster.operator.describe_replicas()
-                raise GpslError(f"the run cannot continue without an operator: {cause}")
+            cause, grace_s = self._diagnose_blockage(status, injector)
+            if not cause or injector.recoveries or (run and run.committed_steps != committed_steps):
+                unblocked_at, committed_steps = (
+                    time.monotonic(),
+                    run.committed_steps if run else committed_steps,
+                )
+            elif time.monotonic() > unblocked_at + grace_s:
+                details = "" if status else f": {await cluster.operator.describe_replicas()}"
+                raise GpslError(f"the run cannot continue without an operator: {cause}{details}")
             await asyncio.sleep(POLL_INTERVAL_S)
+
+    def _diagnose_blockage(
+        self, status: api.ReplicaStatus | None, injector: FaultInjector
+    ) -> tuple[str, float]:
+        """Return what waiting will not resolve, if anything, and how long it must last to be sure."""
+        if status is None:
+            return "no replica leads" if injector.has_permanent_replica_fault else "", 2 * DEADLOCK_GRACE_S
+        if status.leader is None or status.run is None:
+            return "", 0.0
+        departed = {departure.client for departure in status.run.departures}
+        problems = {
+            name: text for name, text in status.leader.client_problems.items() if name not in departed
+        }
+        example = next((f"client {name}: {text}" for name, text in problems.items()), "")
+        grace_s = DEADLOCK_GRACE_S + max((stall.max_ms / 1000 for stall in self.workload.stalls), default=0)
+        if status.leader.blocked_reason:
+            return status.leader.blocked_reason + (example and f" ({example})"), grace_s
+        counts = self.population.sample_counts
+        if (
+            counts[[int(name) for name in problems]].sum()
+            > self.workload.cluster.max_drop_fraction * counts.sum()
+        ):
+            return f"more clients keep failing than max_drop_fraction allows to drop ({example})", grace_s
+        return "", 0.0
 
 
 async def _supervise_replicas(cluster: LocalCluster) -> None:

@@ -6,6 +6,7 @@ version v of the client-side weights. Format 1 is `MAGIC` followed by fixed-size
 
 import hashlib
 import os
+import re
 import struct
 from collections.abc import Iterator
 from pathlib import Path
@@ -77,10 +78,10 @@ class ChainFile:
         self._descriptor = -1
         self._descriptor = os.open(path, os.O_RDWR | os.O_CREAT if is_writable else os.O_RDONLY, 0o600)
         header = os.pread(self._descriptor, len(MAGIC), 0)
-        if is_writable and not header.strip(b"\0"):
-            os.pwrite(self._descriptor, MAGIC, 0)
-        elif header != MAGIC:
-            raise ChainError(f"{path} is not a chain file of format 1")
+        if header != MAGIC:
+            if not is_writable or re.fullmatch(rb"gpsl-chain-[0-9]\n", header):
+                raise ChainError("a chain file is not of format 1; upgrade gpsl to read it")
+            os.pwrite(self._descriptor, MAGIC, 0)  # New or damaged. The links carry their own hashes.
 
     def __del__(self) -> None:
         if self._descriptor >= 0:

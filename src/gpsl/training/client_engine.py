@@ -8,6 +8,7 @@ from collections import OrderedDict
 from typing import Any
 
 import torch
+from torch.utils._pytree import tree_map_only
 
 from gpsl.errors import TaskError
 from gpsl.settings import RunSettings
@@ -57,8 +58,15 @@ class ClientEngine:
         self.fingerprint = compute_fingerprint(self.training.task, self._model)
 
     def measure_layout(self, inputs: Any, labels: torch.Tensor) -> Layout:
+        buffers = {name: buffer.clone() for name, buffer in self._model.named_buffers()}
         with torch.no_grad():
             outputs = self._model(self._copy_to_device(inputs))
+        for name, buffer in self._model.named_buffers():
+            if name not in buffers or encode_tensor(buffer) != encode_tensor(buffers[name]):
+                raise TaskError(
+                    f"the client model changes buffer {name!r} in its forward pass, but only its parameters "
+                    "are synchronized between clients; move that layer to the server model"
+                )
         if not isinstance(outputs, torch.Tensor) or not outputs.is_floating_point():
             raise TaskError("the client model must return one floating-point tensor")
         if outputs.shape[:1] != labels.shape[:1] or outputs.numel() == 0 or labels.numel() == 0:
@@ -108,8 +116,4 @@ class ClientEngine:
         """Copy even on the CPU: an in-place first layer must not change the inputs of the backward pass."""
         if isinstance(inputs, torch.Tensor):
             return inputs.to(self.device, copy=True)
-        if isinstance(inputs, dict):
-            return {key: self._copy_to_device(value) for key, value in inputs.items()}
-        if isinstance(inputs, list | tuple):
-            return [self._copy_to_device(value) for value in inputs]
-        return inputs
+        return tree_map_only(torch.Tensor, self._copy_to_device, inputs)

@@ -6,6 +6,7 @@ from collections import defaultdict
 import torch
 
 from gpsl.coordinator.commands import ClientMetrics, RecordEvaluation
+from gpsl.errors import TaskError
 from gpsl.settings import TrainingSettings
 from gpsl.training import messages
 from gpsl.training.loading import build_client_model, build_server_model, describe_exception
@@ -40,7 +41,7 @@ class Evaluator:
                         return self._evaluate_rows(request)
                     case messages.FinishEvaluation():
                         return self._finish_evaluation(request)
-        except Exception as error:
+        except (Exception, SystemExit) as error:
             return messages.EvaluationFailed(request.evaluation_id, describe_exception(error))
 
     def _begin_evaluation(self, request: messages.BeginEvaluation) -> messages.EvaluationBegun:
@@ -58,7 +59,10 @@ class Evaluator:
         activations = decode_rows(request.activations, self._layout.activation)
         dtype = get_torch_dtype(self._layout.compute_dtype)
         batches = activations.split(self._training.batch_size)
-        outputs = torch.cat([self._model(batch.to(self._device, dtype)).cpu() for batch in batches])
+        parts = [self._model(batch.to(self._device, dtype)) for batch in batches]
+        if not isinstance(parts[0], torch.Tensor):
+            raise TaskError("in evaluation mode, the server model must return one tensor")
+        outputs = torch.cat(parts).cpu()
         self._rows[request.client].append((outputs, decode_rows(request.labels, self._layout.label)))
         return messages.RowsEvaluated(request.evaluation_id, request.client)
 

@@ -118,4 +118,7 @@ def select_device(name: str) -> torch.device:
 def _check_module(model: object, method_name: str) -> torch.nn.Module:
     if not isinstance(model, torch.nn.Module):
         raise TaskError(f"{method_name} returned {type(model).__name__}, not a torch.nn.Module")
+    for key, value in model.state_dict().items():
+        if not isinstance(value, torch.Tensor):
+            raise TaskError(f"{method_name}: state_dict entry {key!r} is not a tensor")
     return model

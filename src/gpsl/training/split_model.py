@@ -38,7 +38,7 @@ class ModelHalf:
         self._build_optimizer = build_optimizer
 
     def reset_optimizer(self, total_steps: int) -> None:
-        self._scheduler_steps_left = total_steps
+        self._scheduler_steps_left = total_steps - 1
         if not self.parameters:
             return
         with convert_task_errors(f"building the {self.name}-side optimizer and scheduler"):
@@ -48,7 +48,7 @@ class ModelHalf:
             self.scheduler = self._task.build_scheduler(self.optimizer, total_steps)
 
     def advance_scheduler(self, step_count: int) -> None:
-        """Stop at the horizon. Clients or samples that enter later can make a run longer than that."""
+        """Stop at the last planned step's rate. Clients or samples that enter later lengthen a run."""
         step_count = min(step_count, self._scheduler_steps_left)
         self._scheduler_steps_left -= step_count
         if self.scheduler:

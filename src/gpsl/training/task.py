@@ -66,7 +66,7 @@ class Task(ABC):
     def build_scheduler(self, optimizer: torch.optim.Optimizer, total_steps: int) -> LRScheduler | None:
         """Return a learning-rate scheduler for one half, or None for a constant rate.
 
-        It advances once per step, `total_steps` times at most. If the pool grows, the last rate stays.
+        It advances once per step. If the pool grows and the run exceeds `total_steps`, the last rate stays.
         """
         return None
 

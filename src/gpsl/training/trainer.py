@@ -71,7 +71,7 @@ class Trainer:
                         self._finish_window(request)
                 case _:
                     self._send(self._evaluator.handle_request(request))
-        except Exception as error:
+        except (Exception, SystemExit) as error:
             self._fail_attempt(error)
 
     def run_next_step(self) -> None:
@@ -79,7 +79,7 @@ class Trainer:
             next(self._jobs[0])
         except StopIteration:
             self._jobs.popleft()
-        except Exception as error:
+        except (Exception, SystemExit) as error:
             self._fail_attempt(error)
 
     def _begin_attempt(self, attempt: int | None) -> None:
@@ -87,7 +87,7 @@ class Trainer:
         self._jobs.clear()
         self._trained.clear()
 
-    def _fail_attempt(self, error: Exception) -> None:
+    def _fail_attempt(self, error: BaseException) -> None:
         self._send(messages.TrainerFailed(self._attempt, describe_exception(error)))
         self._begin_attempt(None)
 

@@ -107,6 +107,7 @@ class ValidationReply(Message):
     total_rows: Count
     activations: memoryview
     labels: memoryview
+    error: Detail = ""
 
 
 class Leave(Message):

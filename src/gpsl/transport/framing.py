@@ -4,6 +4,7 @@ A frame is a little-endian uint32 length and one `msgspec.Struct`. Decoding chec
 type `memoryview` refers to the received bytes without a copy.
 """
 
+import mmap
 import struct
 from collections.abc import Iterator
 
@@ -11,6 +12,8 @@ import msgspec
 
 HEADER = struct.Struct("<I")
 MAX_FRAME_BYTES = 2**32 - 1
+LARGE_FRAME_BYTES = 8 * 2**20
+"""A larger frame is copied part by part on arrival, because joining it at the end would block heartbeats."""
 
 _encoder = msgspec.msgpack.Encoder()
 
@@ -39,11 +42,18 @@ class FrameSplitter:
         self.max_frame_bytes = max_frame_bytes
         self._chunks: list[bytes | memoryview] = []
         self._missing_bytes = 0
+        self._large_frame: mmap.mmap | None = None
 
     def split_frames(self, data: bytes) -> Iterator[memoryview]:
         """Yield the payloads that `data` completes."""
         view = memoryview(data)
-        if self._chunks:
+        if (frame := self._large_frame) is not None:
+            view = view[frame.write(view[: len(frame) - frame.tell()]) :]
+            if frame.tell() < len(frame):
+                return
+            self._large_frame = None
+            yield memoryview(frame)[HEADER.size :]
+        elif self._chunks:
             if len(view) < self._missing_bytes:
                 self._chunks.append(view)
                 self._missing_bytes -= len(view)
@@ -57,8 +67,12 @@ class FrameSplitter:
                 if length > self.max_frame_bytes:
                     raise FrameError(f"frame of {length} bytes exceeds the limit of {self.max_frame_bytes}")
                 frame_end += length
-            if len(view) < frame_end:
+            if len(view) >= frame_end:
+                yield view[HEADER.size : frame_end]
+            elif frame_end > LARGE_FRAME_BYTES:
+                # Unlike a bytearray, an anonymous mapping is not zeroed in advance.
+                self._large_frame = mmap.mmap(-1, frame_end, mmap.MAP_PRIVATE)
+                self._large_frame.write(view)
+            else:
                 self._chunks, self._missing_bytes = [bytes(view)], frame_end - len(view)
-                return
-            yield view[HEADER.size : frame_end]
             view = view[frame_end:]

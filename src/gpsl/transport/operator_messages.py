@@ -99,6 +99,14 @@ class OverrideRecovery(Message):
     pass
 
 
+class ReadLedger(Message):
+    first_index: int
+
+
+class ReadBlob(Message):
+    digest: bytes
+
+
 # Requests that only the leader answers. Those that change the state are answered after their commit.
 
 
@@ -108,14 +116,6 @@ class ListClients(Message):
 
 class ListRuns(Message):
     pass
-
-
-class ReadLedger(Message):
-    first_index: int
-
-
-class ReadBlob(Message):
-    digest: bytes
 
 
 class StartRun(Message):
@@ -174,8 +174,6 @@ class ClientList(Message):
 class RunList(Message):
     runs: list[PastRun]
     """Oldest first, including the current run."""
-    evaluation: RecordEvaluation | None
-    """The current run's latest evaluation."""
 
 
 class LedgerPage(Message):
