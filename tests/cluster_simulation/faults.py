@@ -43,6 +43,8 @@ class ClusterFaultInjector(FaultInjector):
         self._client_fault_interval = random.choice([0.4, 1.0, 2.5])
         self._reaction_probability = random.choice([0.0, 0.2, 0.6])
         self._schedule_client_fault()
+        if random.random() < 0.4:
+            self._scheduler.schedule(random.uniform(1, 5), self._fail_permanently)
 
     def handle_proposal(self, payload):
         """Concentrate faults around the rare entries: epoch openings and changes of membership."""
