@@ -1,8 +1,8 @@
 """A small Task whose model, data, optimizer and failures are chosen by its `[task]` table.
 
 Keys: `variant`, `optimizer`, `scheduler`, `learning_rate`, `is_random` (dropout and augmentation),
-`sample_counts`, `unreadable` (client id to indices), `failing_method`, and `overrides_path`, a JSON file with
-further keys that `load_dataset` reads on each call.
+`sample_counts`, `unreadable` and `non_finite` (client id to indices), `failing_method`, and `overrides_path`, a
+JSON file with further keys that `load_dataset` reads on each call.
 """
 
 import json
@@ -119,6 +119,9 @@ VARIANTS = {
 
 INVALID_VARIANTS = {
     "client_batch_norm": Variant(lambda: nn.Sequential(nn.Linear(FEATURES, CUT), nn.BatchNorm1d(CUT))),
+    "client_spectral_norm": Variant(
+        lambda: nn.utils.parametrizations.spectral_norm(nn.Linear(FEATURES, CUT))
+    ),
     "linear_regression": Variant(
         lambda: nn.Linear(FEATURES, CUT),
         lambda: nn.Linear(CUT, 1),
@@ -224,13 +227,15 @@ class ConfigurableTask(gpsl.Task):
         config, index = self.config, int(client.client_id)
         if "overrides_path" in config:
             config = config | json.loads(Path(config["overrides_path"]).read_text())
-        return ClientDataset(
+        dataset = ClientDataset(
             index,
             config["sample_counts"][index] if "sample_counts" in config else client.sample_count,
             self.variant.build_item,
             config.get("is_random", False),
             config.get("unreadable", {}).get(client.client_id, ()),
         )
+        dataset.features[config.get("non_finite", {}).get(client.client_id, [])] = torch.nan
+        return dataset
 
     def get_sample_ids(self, dataset):
         self.raise_if_failing("get_sample_ids")

@@ -5,7 +5,6 @@ from collections import Counter
 import msgspec
 import numpy as np
 import pytest
-import safetensors.torch
 import torch
 
 from gpsl.errors import GpslError, TaskError
@@ -61,9 +60,8 @@ def test_value_that_needs_pickle_is_refused_by_type():
 
 
 def test_later_format_is_refused():
-    structure = torch.frombuffer(bytearray(msgspec.msgpack.encode([2, {}])), dtype=torch.uint8)
     with pytest.raises(GpslError, match="format 2"):
-        decode_state(safetensors.torch.save({"structure": structure}))
+        decode_state(msgspec.msgpack.encode([2, {}]))
 
 
 @pytest.mark.parametrize("dtype", DTYPES)

@@ -6,10 +6,12 @@ import torch
 from torch.utils.data import default_collate
 
 import gpsl
+from gpsl.errors import TaskError
 from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings
 from gpsl.training import messages
 from gpsl.training.client_engine import ClientEngine
 from gpsl.training.export import read_state_dicts
+from gpsl.training.state_codec import decode_state
 from gpsl.training.task import prefix_state_dicts
 from gpsl.training.tensors import encode_tensor
 from gpsl.training.trainer import Trainer
@@ -211,6 +213,21 @@ def test_diverging_training_fails_and_leaves_a_finite_state():
 @pytest.mark.parametrize("scheduler", ["one_cycle", "cosine"])
 def test_rate_stays_at_its_final_value_beyond_the_horizon(scheduler):
     """Clients that join, and samples that are added, extend a run beyond `total_steps`."""
-    run = SplitRun({"scheduler": scheduler})
-    weights_at_horizon = run.train_windows()
-    assert_weights_close(run.train_windows(), weights_at_horizon, 1e-4)
+    run, rates = SplitRun({"scheduler": scheduler}), []
+
+    def record_rates(run):
+        fail_over(run)
+        rates.append(
+            [half["optimizer"]["param_groups"][0]["lr"] for half in decode_state(run.state).values()]
+        )
+
+    for _ in range(2):
+        run.train_windows(before_window=record_rates)
+    assert rates[STEP_COUNT - 2] != rates[STEP_COUNT - 1]
+    assert rates[STEP_COUNT:] == [rates[STEP_COUNT - 1]] * STEP_COUNT
+
+
+def test_client_model_that_changes_a_buffer_is_refused():
+    """Nothing carries a client's buffers back, so the run would silently differ from plain PyTorch."""
+    with pytest.raises(TaskError, match="_u"):
+        SplitRun({"variant": "client_spectral_norm"})

@@ -1,0 +1,210 @@
+"""A synchronous handle on a `LocalCluster` that runs one training run after another."""
+
+import asyncio
+import contextlib
+import os
+import time
+from collections import defaultdict
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+import uvloop
+
+from gpsl.audit.result import AuditResult
+from gpsl.audit.run import audit_entries, format_audit
+from gpsl.client.records import read_sample_records
+from gpsl.coordinator import commands
+from gpsl.settings import RunSettings
+from gpsl.simulation.cluster import LaunchOptions, LocalCluster
+from gpsl.simulation.directory import SimulationDirectory
+from gpsl.simulation.population import build_population
+from gpsl.simulation.workload import Workload
+from gpsl.training.export import read_state_dicts
+from gpsl.training.task import prefix_state_dicts
+from gpsl.transport import operator_messages as api
+from tests.training.tasks import TASK_NAME
+
+CLIENT_COUNT = 6
+SAMPLE_COUNTS = [240, 60, 50, 40, 12, 1]
+BATCH_SIZE = 8
+WAIT_TIMEOUT_S = 90
+POLL_INTERVAL_S = 0.1
+
+
+@dataclass
+class RunResult:
+    weights: dict
+    steps: list[list[tuple[int, int, int]]]
+    """The epoch, client and sample index of each row, from the clients' own records."""
+    commands: list
+    audit: AuditResult | None = None
+
+    def list_commands(self, command_type):
+        return [command for command in self.commands if isinstance(command, command_type)]
+
+    def list_departures(self):
+        return [d for command in self.list_commands(commands.DepartClients) for d in command.departures]
+
+    def list_indices(self, epoch, client):
+        return sorted(row[2] for step in self.steps for row in step if row[:2] == (epoch, client))
+
+
+def read_run(entries, records_directory, run_id, weights):
+    """Join the ledger's commits with the clients' records. Assert P1, and that no epoch repeats a sample."""
+    ledger = [commands.decode_record(entry.payload).command for entry in entries if entry.payload]
+    start = next(i for i, c in enumerate(ledger) if isinstance(c, commands.StartRun) and c.run_id == run_id)
+    result, batch_size = RunResult(weights, [], ledger[start:]), ledger[start].settings.training.batch_size
+    windows = defaultdict(dict)
+    for directory in records_directory.glob(f"*/{run_id.hex()}"):
+        for header, records in read_sample_records(directory):
+            for record in records:
+                epochs = [epoch for epoch, _, row_count in record.segments for _ in range(row_count)]
+                offsets, indices = (
+                    np.frombuffer(b, "<u4").tolist() for b in (record.offsets, record.indices)
+                )
+                for offset, epoch, index in zip(offsets, epochs, indices, strict=True):
+                    row = (epoch, int(header.client_name), index)
+                    assert windows[record.window, record.attempt].setdefault(offset, row) == row
+    for commit in result.list_commands(commands.CommitWindow):
+        rows = windows[commit.window, commit.attempt]
+        assert sorted(rows) == list(range(commit.step_count * batch_size))
+        result.steps += [[rows[i + j] for j in range(batch_size)] for i in range(0, len(rows), batch_size)]
+    assert all(len({row[1:] for row in step}) == batch_size for step in result.steps)
+    assert len({row for step in result.steps for row in step}) == batch_size * len(result.steps)
+    return result
+
+
+def assert_same_result(actual, expected):
+    assert actual.steps == expected.steps
+    assert actual.weights.keys() == expected.weights.keys()
+    for key, tensor in expected.weights.items():
+        assert actual.weights[key].numpy().tobytes() == tensor.numpy().tobytes(), key
+
+
+class Cluster:
+    """The event loop runs only inside `run`, which every method that waits calls."""
+
+    def __init__(self, root, replica_count, round_trip_ms=0):
+        self.directory = SimulationDirectory(root)
+        self.run_id = None
+        self._runner = asyncio.Runner(loop_factory=uvloop.new_event_loop)
+        self._workload = msgspec.convert(
+            {
+                "training": {"task": TASK_NAME, "batch_size": BATCH_SIZE},
+                "cluster": {"replicas": replica_count},
+                "population": {"sample_counts": SAMPLE_COUNTS},
+                "network": {"round_trip_ms": round_trip_ms},
+            },
+            Workload,
+        )
+
+    def __enter__(self):
+        async def create_processes():
+            population = build_population(self._workload.population, 1)
+            return LocalCluster(self._workload, population, self.directory, LaunchOptions(host_count=1))
+
+        with contextlib.ExitStack() as stack:
+            stack.enter_context(self._runner)
+            self.processes = self.run(create_processes())
+            stack.callback(self.processes.close)
+            self.run(self.processes.start(set(), is_resumed=False))
+            self.operator = self.processes.operator
+            self.act_on_clients("start", range(CLIENT_COUNT))
+            self._stack = stack.pop_all()
+        return self
+
+    def __exit__(self, *_):
+        self._stack.close()
+
+    def run(self, coroutine):
+        return self._runner.run(coroutine)
+
+    def sleep(self, duration_s):
+        self.run(asyncio.sleep(duration_s))
+
+    def call_leader(self, request, reply_type=api.Done):
+        return self.run(self.operator.call_leader(request, reply_type))
+
+    def act_on_clients(self, action, clients):
+        async def act():
+            await asyncio.wait_for(self.processes.act_on_clients(action, clients), WAIT_TIMEOUT_S)
+
+        self.run(act())
+
+    @contextlib.contextmanager
+    def freeze_clients(self, clients):
+        self.act_on_clients("freeze", clients)
+        try:
+            yield
+        finally:
+            self.act_on_clients("unfreeze", clients)
+
+    def start_run(self, task=None, pause_step=None, cluster=None, **training):
+        """Start a run. With `pause_step`, return the status when it has paused there."""
+        document = {
+            "training": {"task": TASK_NAME, "batch_size": BATCH_SIZE, "window_steps": 2, "pipeline_depth": 2}
+            | training,
+            "cluster": cluster or {},
+            "task": {"sample_counts": SAMPLE_COUNTS} | (task or {}),
+        }
+        self.run_id = os.urandom(16)
+        self.call_leader(api.StartRun(self.run_id, msgspec.convert(document, RunSettings), None, pause_step))
+        return self.wait_for_pause() if pause_step else None
+
+    def resume_run(self, pause_step=None):
+        self.call_leader(api.PauseRun(pause_step) if pause_step else api.ResumeRun())
+        return self.wait_for_pause() if pause_step else None
+
+    def wait_for_pause(self):
+        status = self.wait_until(lambda status: status.run.phase == "paused")
+        assert not status.run.error, status.run.error
+        return status
+
+    def poll_until(self, get_value):
+        """Return the first true result of `get_value`. Meanwhile restart the replicas that exit."""
+        deadline = time.monotonic() + WAIT_TIMEOUT_S
+        while not (value := get_value()):
+            assert time.monotonic() < deadline, self.get_statuses()
+            self.processes.restart_exited_replicas()
+            self.sleep(POLL_INTERVAL_S)
+        return value
+
+    def get_statuses(self):
+        return self.run(self.operator.get_statuses())
+
+    def wait_until(self, predicate):
+        """Return the leader's first status that satisfies `predicate`, or that reports a failed run."""
+
+        def get_matching_status():
+            status = self.run(self.operator.get_leader_status())
+            return (
+                status
+                and status.run
+                and (status.run.error or (status.leader and predicate(status)))
+                and status
+            )
+
+        return self.poll_until(get_matching_status)
+
+    def finish_run(self):
+        """Wait for the end of the run, and assert that its audit passes."""
+        status = self.wait_until(lambda status: status.run.phase == "finished")
+        assert not status.run.error, status.run.error
+        checkpoint = self.call_leader(api.ListRuns(), api.RunList).runs[-1].checkpoints[-1]
+        state = self.call_leader(api.ReadBlob(checkpoint.state_digest), api.Blob).content
+        entries = self.run(self.operator.read_ledger())
+        weights = prefix_state_dicts(*read_state_dicts(state))
+        result = read_run(entries, self.directory.records, self.run_id, weights)
+        result.audit, _ = audit_entries(entries, self.directory.records, self.run_id)
+        assert result.audit.passed, format_audit(result.audit)
+        assert result.audit.dropped_samples == status.run.dropped_samples
+        assert len(result.steps) == status.run.committed_steps
+        for epoch in result.audit.epochs:
+            assert epoch.used == sum(row[0] == epoch.epoch for step in result.steps for row in step)
+            assert not epoch.is_closed or epoch.used + epoch.dropped == epoch.registered
+        return result
+
+    def train(self, task=None, **settings):
+        self.start_run(task, **settings)
+        return self.finish_run()

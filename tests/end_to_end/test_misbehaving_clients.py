@@ -1,0 +1,173 @@
+"""A client with a real certificate and a faulty connection costs time only, and the status names it."""
+
+import contextlib
+
+import msgspec
+import numpy as np
+import pytest
+import torch
+
+import gpsl
+from gpsl.client.runner import ClientConfig, ClientRunner, ComputeResources, Dialer
+from gpsl.transport import client_messages as wire
+from gpsl.transport.connection import Connection
+from gpsl.transport.framing import HEADER, encode_frames
+from gpsl.transport.tls import Credentials
+from tests.end_to_end.cluster import SAMPLE_COUNTS, assert_same_result
+from tests.training.tasks import TASK_NAME
+
+CLIENT = 1
+CONFIG = {"is_random": True, "optimizer": "adamw"}
+TRAINING = {"max_steps": 12}
+
+
+class FaultyDialer(Dialer):
+    """While `fault` is set, it chooses the bytes to write for each reply."""
+
+    fault = None
+
+    def create_connection(self, replica, on_message, on_close):
+        decoder = msgspec.msgpack.Decoder(wire.GatewayMessage)
+        self.connection = FaultyConnection(decoder, on_message, on_close)
+        self.connection.dialer = self
+        return self.connection
+
+
+class FaultyConnection(Connection):
+    is_dead = False
+
+    def send(self, message):
+        if self.is_dead or not self.is_open or self.transport.is_closing():
+            return
+        if self.dialer.fault and isinstance(message, wire.ForwardReply | wire.BackwardReply):
+            self.transport.write(self.dialer.fault(self, message))
+        else:
+            super().send(message)
+
+
+def replace_field(name, transform):
+    def corrupt_reply(connection, reply):
+        if hasattr(reply, name):
+            reply = msgspec.structs.replace(reply, **{name: transform(getattr(reply, name))})
+        return encode_frames(reply)
+
+    return corrupt_reply
+
+
+def set_last_value(value):
+    return lambda data: bytes(data[:-4]) + np.float32(value).tobytes()
+
+
+def stop_reading(connection, reply):
+    connection.transport.pause_reading()
+    return b""
+
+
+INVALID_REPLIES = {
+    "nan_activations": (replace_field("activations", set_last_value("nan")), "activations contain NaN"),
+    "infinite_gradient": (replace_field("gradient", set_last_value("inf")), "gradients contain NaN or inf"),
+    "short_activations": (replace_field("activations", lambda data: data[4:]), "activations have the wrong"),
+    "long_labels": (replace_field("labels", lambda data: bytes(data) * 2), "labels have the wrong shape"),
+    "empty_gradient": (replace_field("gradient", lambda data: b""), "gradients have the wrong shape"),
+    "other_weights": (
+        replace_field("echo", lambda echo: msgspec.structs.replace(echo, weights_digest=bytes(32))),
+        "other positions or weights",
+    ),
+    "oversized_frame": (lambda *_: HEADER.pack(2**31), "exceeds the limit"),
+    "malformed_frame": (lambda *_: HEADER.pack(1) + b"\xc1", "malformed frame"),
+    "deeply_nested_frame": (
+        lambda *_: HEADER.pack(50_012) + b"\x92\xa9Heartbeat" + b"\x91" * 50_000 + b"\x00",
+        "malformed frame",
+    ),
+}
+MISSING_REPLIES = {
+    "never_answers": lambda *_: b"",
+    "never_sends_gradients": lambda _, reply: encode_frames(reply) * isinstance(reply, wire.ForwardReply),
+    "never_reads": stop_reading,
+}
+
+
+@contextlib.contextmanager
+def replace_client(cluster):
+    """Run `CLIENT` in this process, and yield its dialer."""
+    directory, name, dialer = cluster.directory, str(CLIENT), FaultyDialer()
+    config = ClientConfig(
+        gpsl.ClientContext(name),
+        Credentials.from_directory(directory.bundles / "clients" / name),
+        cluster.operator.addresses,
+        TASK_NAME,
+        directory.get_client_state(CLIENT),
+        directory.records / name,
+    )
+
+    async def start_runner():
+        return ClientRunner(config, ComputeResources(torch.device("cpu")), dialer)
+
+    cluster.act_on_clients("kill", [CLIENT])
+    runner = cluster.run(start_runner())
+    try:
+        yield dialer
+    finally:
+        runner.stop()
+
+
+@pytest.fixture(scope="module")
+def expected(shared_cluster):
+    return shared_cluster.train(CONFIG, **TRAINING)
+
+
+@pytest.fixture
+def dialer(cluster):
+    with replace_client(cluster) as dialer:
+        yield dialer
+
+
+@pytest.mark.parametrize(("fault", "problem"), INVALID_REPLIES.values(), ids=INVALID_REPLIES)
+def test_invalid_reply_is_named_and_never_used(expected, cluster, dialer, fault, problem):
+    term = cluster.start_run(CONFIG, pause_step=4, **TRAINING).term
+    dialer.fault = fault
+    cluster.resume_run()
+    status = cluster.wait_until(lambda status: status.leader.client_problems or status.term != term)
+    assert status.term == term, "the replica restarted"
+    assert list(status.leader.client_problems) == [str(CLIENT)]
+    assert problem in status.leader.client_problems[str(CLIENT)]
+    assert status.run.committed_steps == 4
+    dialer.fault = None
+    assert_same_result(cluster.finish_run(), expected)
+
+
+def test_duplicated_replies_count_once(expected, cluster, dialer):
+    dialer.fault = lambda _, reply: encode_frames(reply, reply)
+    assert_same_result(cluster.train(CONFIG, **TRAINING), expected)
+
+
+def test_silently_dead_connection_is_replaced_before_the_timeout(expected, cluster, dialer):
+    cluster.start_run(
+        CONFIG, pause_step=4, cluster={"departure_timeout_s": 9, "max_drop_fraction": 1}, **TRAINING
+    )
+    dead_connection = dialer.connection
+    dead_connection.is_dead = True
+    dead_connection.transport.pause_reading()
+    dead_connection.abort = lambda: dead_connection.on_close(None)  # The gateway sees no reset.
+    cluster.resume_run()
+    cluster.wait_until(lambda status: [awaited.client for awaited in status.leader.awaited] == [str(CLIENT)])
+    assert_same_result(cluster.finish_run(), expected)
+    dead_connection.transport.abort()
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [*MISSING_REPLIES.values(), INVALID_REPLIES["nan_activations"][0]],
+    ids=[*MISSING_REPLIES, "always_nan"],
+)
+def test_client_that_makes_no_progress_is_named_and_departs(cluster, dialer, fault):
+    cluster.start_run(pause_step=4, cluster={"departure_timeout_s": 3, "max_drop_fraction": 0.2})
+    dialer.fault = fault
+    cluster.resume_run()
+    cluster.wait_until(lambda status: [awaited.client for awaited in status.leader.awaited] == [str(CLIENT)])
+    result = cluster.finish_run()
+    departures = result.list_departures()
+    assert {(d.client, d.reason, d.step) for d in departures[:1]} == {(CLIENT, "no_progress", 4)}
+    assert {d.client for d in departures} == {CLIENT} and len(departures) <= 2
+    assert not any(client == CLIENT for step in result.steps[4:] for _, client, _ in step)
+    assert len(result.list_indices(0, CLIENT)) + result.audit.dropped_samples == SAMPLE_COUNTS[CLIENT]

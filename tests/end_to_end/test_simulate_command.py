@@ -1,0 +1,148 @@
+"""The life cycle and the error messages of `gpsl simulate`."""
+
+import os
+import signal
+
+import pytest
+
+from gpsl.storage.chain import LINK_BYTES
+from tests.end_to_end.cluster import SAMPLE_COUNTS, assert_same_result
+from tests.end_to_end.command import Simulation, wait_until
+
+RANDOM_TASK = {"is_random": True, "optimizer": "adamw", "scheduler": "one_cycle"}
+
+
+def count_commits_seen(simulation):
+    return (
+        sum(path.stat().st_size for path in simulation.output_directory.glob("records/0/*/chain"))
+        // LINK_BYTES
+    )
+
+
+def read_files(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def test_interrupted_run_leaves_no_process_and_resumes_to_the_same_weights(cluster, tmp_path):
+    simulation = Simulation(tmp_path, training={"epochs": 2}, task=RANDOM_TASK, network={"round_trip_ms": 60})
+    with simulation.start() as process:
+        wait_until(lambda: count_commits_seen(simulation) >= 5)
+        os.killpg(process.pid, signal.SIGINT)
+        assert "resumes" in simulation.wait_for_exit(process, 1)
+    with simulation.start() as process:
+        wait_until(lambda: count_commits_seen(simulation) >= 30)
+        assert len(simulation.list_processes()) > 1
+        process.kill()
+        wait_until(lambda: not simulation.list_processes())
+
+    summary, result = simulation.run_to_end()
+    assert "resuming after step" in simulation.output
+    assert (summary["committed_steps"], summary["borrowed_samples"], summary["dropped_samples"]) == (
+        101,
+        2,
+        0,
+    )
+    assert summary["max_staleness_steps"] == 4
+    assert_same_result(result, cluster.train(RANDOM_TASK, epochs=2))
+
+    files = read_files(simulation.output_directory)
+    assert "different run" in simulation.run_to_error("training.seed=2")
+    assert read_files(simulation.output_directory) == files
+
+
+@pytest.mark.parametrize(
+    ("content", "cause"),
+    [
+        (b"[population\n", "line 1"),
+        (b"[population]\nsample_counts = [500]\n[training]\nbatchsize = 4\n", "batchsize"),
+        (b"[population]\nsample_counts = [500]\n[training]\nepochs = 0\n", "training.epochs"),
+        (b"[population]\nsample_counts = [5]\n", "batch_size = 256"),
+    ],
+    ids=["syntax", "unknown_key", "out_of_range", "small_pool"],
+)
+def test_invalid_workload_is_refused_before_anything_is_written(tmp_path, content, cause):
+    simulation = Simulation(tmp_path)
+    simulation.workload_path.write_bytes(content)
+    assert cause in simulation.run_to_error()
+    assert not simulation.output_directory.exists()
+
+
+def mark_slow(*values):
+    return pytest.param(*values, marks=pytest.mark.slow)
+
+
+@pytest.mark.parametrize(
+    ("override", "cause"),
+    [
+        ("training.task=no_such_module:Task", "No module named 'no_such_module'"),
+        ("task.variant=client_batch_norm", "GroupNorm"),
+        ("task.failing_method=load_dataset", "injected failure in load_dataset"),
+        mark_slow("training.task=tests.training.tasks:Missing", "Missing"),
+        mark_slow("training.task=gpsl:Task", "abstract"),
+        mark_slow("task.variant=mismatched_cut", "shapes cannot be multiplied"),
+        *(
+            mark_slow(f"task.failing_method={name}", f"injected failure in {name}")
+            for name in (
+                "__init__",
+                "build_client_model",
+                "build_server_model",
+                "build_optimizer",
+                "build_scheduler",
+                "compute_loss",
+                "get_sample_ids",
+            )
+        ),
+    ],
+)
+def test_invalid_task_gives_a_short_error(tmp_path, override, cause):
+    assert cause in Simulation(tmp_path).run_to_error(override)
+
+
+@pytest.mark.parametrize(
+    ("activation_dtype", "learning_rate"), [mark_slow("float32", 50.0), ("float16", 2.0)]
+)
+def test_diverging_run_gives_a_short_error(tmp_path, activation_dtype, learning_rate):
+    """With float16, the activations overflow while the weights and the loss are still finite."""
+    simulation = Simulation(
+        tmp_path,
+        training={"activation_dtype": activation_dtype, "window_steps": 1, "pipeline_depth": 1},
+        task={"variant": "linear_regression", "learning_rate": learning_rate},
+    )
+    error = simulation.run_to_error()
+    assert "finite" in error or "infinity" in error
+
+
+@pytest.mark.slow
+def test_corrected_task_may_reuse_the_directory_of_a_run_without_steps(tmp_path):
+    simulation = Simulation(tmp_path)
+    simulation.run_to_error("task.failing_method=compute_loss")
+    summary, _ = simulation.run_to_end()
+    assert simulation.run_to_end()[0] == summary
+    assert "already finished" in simulation.output
+
+
+def test_membership_faults_appear_in_the_output_and_the_summary(tmp_path):
+    faults = [(10, "depart", [1]), (20, "join", [2])]
+    simulation = Simulation(tmp_path, faults, training={"epochs": 2}, task=RANDOM_TASK)
+    summary, result = simulation.run_to_end()
+    dropped_samples = SAMPLE_COUNTS[1] - len(result.list_indices(0, 1))
+    (event,) = summary["membership_events"]
+    assert (event["client"], event["step"], event["dropped_samples"]) == ("1", 10, dropped_samples)
+    assert summary["dropped_samples"] == dropped_samples > 0
+    assert f"{dropped_samples} samples dropped" in simulation.output
+    assert result.list_indices(0, 2) == result.list_indices(1, 1) == []
+    assert result.list_indices(1, 2) == list(range(SAMPLE_COUNTS[2]))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("replica_count", "faults", "cause"),
+    [
+        (1, [(5, "kill", "smallest:3")], "drop guard"),
+        (3, [(5, "kill", "follower"), (9, "kill", "leader")], "unreachable"),
+    ],
+)
+def test_permanent_outage_ends_the_simulation_with_its_cause(tmp_path, replica_count, faults, cause):
+    settings = {"replicas": replica_count, "departure_timeout_s": 3}
+    simulation = Simulation(tmp_path, faults, cluster=settings, network={"round_trip_ms": 60})
+    assert cause in simulation.run_to_error()
