@@ -1,0 +1,63 @@
+"""The trainer's time for one step of the synthetic task, alone on its cores: the limit of any step rate."""
+
+import argparse
+import json
+import statistics
+import time
+import warnings
+from pathlib import Path
+
+import torch
+
+from gpsl.settings import PipelineSettings, RunSettings, load_toml
+from gpsl.simulation.synthetic import CUT_SIZE, build_task_config
+from gpsl.simulation.workload import Workload
+from gpsl.training import messages
+from gpsl.training.tensors import encode_tensor
+from gpsl.training.trainer import Trainer
+from gpsl.transport.layout import Layout, RowType
+
+WORKLOAD_PATH = Path(__file__).parents[1] / "workloads" / "lan.toml"
+WINDOW_STEPS, WINDOW_COUNT = 128, 16
+
+
+def measure_step_ms(thread_count: int) -> float:
+    workload = load_toml(WORKLOAD_PATH, Workload, [f"training.trainer_threads={thread_count}"])
+    replies, pipeline, total_steps = [], PipelineSettings(WINDOW_STEPS, 16), 100_000
+    layout = Layout(RowType("float32", (CUT_SIZE,)), RowType("int64", ()), "float32")
+    trainer = Trainer(torch.device("cpu"), replies.append)
+    trainer.handle_request(
+        messages.Prepare(b"", RunSettings(workload.training, task=build_task_config(workload)))
+    )
+    trainer.handle_request(messages.Initialize(1, pipeline, total_steps, None))
+    trainer.handle_request(messages.Restore(2, pipeline, total_steps, layout, replies[1].state))
+    row_count = WINDOW_STEPS * workload.training.batch_size
+    activations = encode_tensor(torch.randn(row_count, CUT_SIZE).relu())
+    labels = encode_tensor(torch.randint(workload.population.classes, (row_count,)))
+    gradient, durations_s = encode_tensor(torch.randn(replies[0].gradient_bytes // 4)), []
+    for window in range(WINDOW_COUNT):
+        started_at = time.perf_counter()
+        trainer.handle_request(messages.TrainWindow(2, window, window * WINDOW_STEPS, activations, labels))
+        while trainer.has_work:
+            trainer.run_next_step()
+        trainer.handle_request(messages.ApplyGradient(2, window, gradient))
+        durations_s.append(time.perf_counter() - started_at)
+        assert isinstance(replies[-1], messages.WindowFinished), replies[-1]
+        replies.clear()
+    return round(statistics.median(durations_s) / WINDOW_STEPS * 1000, 3)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--threads", type=int, nargs="+", default=[1, 2, 4])
+    warnings.simplefilter("ignore")
+    torch.set_flush_denormal(True)
+    print(
+        json.dumps(
+            {"step_ms_by_threads": {count: measure_step_ms(count) for count in parser.parse_args().threads}}
+        )
+    )
+
+
+if __name__ == "__main__":
+    main()
