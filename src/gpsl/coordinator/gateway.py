@@ -250,7 +250,7 @@ class Gateway:
             self._emit(local.SessionOpened(client))
 
     def _verify_links(self, run_id: bytes, first_index: int) -> None:
-        """Raise if this replica's own chain is damaged, so that no client is blamed. A restart rebuilds it."""
+        """Raise if this replica's chain is damaged, so that no client is blamed. A restart rebuilds it."""
         if first_index < self._link_count:
             previous_hash = read_link(self._chain, first_index - 1).chain_hash if first_index else run_id
             links = self._chain.read_links(first_index, self._link_count - first_index)

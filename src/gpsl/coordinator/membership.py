@@ -114,7 +114,7 @@ class Membership:
     def check_timeouts(self, now: float, awaited_clients: set[int] | None) -> list[int]:
         """Depart the clients that timed out, if the guard allows. Return those that had departed before."""
         run, timeout_s = self._run, self._run.settings.cluster.departure_timeout_s
-        self.timers.advance_time(now, awaited_clients)
+        self.timers.advance_time(now, awaited_clients, timeout_s)
         needed_clients = set(awaited_clients or ())
         if run.epoch:
             needed_clients.update(np.flatnonzero(run.epoch.schedule.get_remaining_counts()).tolist())

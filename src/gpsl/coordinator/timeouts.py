@@ -6,7 +6,8 @@ from typing import Literal, NamedTuple
 from gpsl.coordinator.commands import TIMEOUT_REASONS
 from gpsl.coordinator.run_state import RunState
 
-MAX_TICK_S = 1.0
+MAX_TICK_FRACTION = 0.01
+MIN_TICK_LIMIT_S = 0.25
 """A longer interval between ticks means that the leader itself was paused, which is no client's fault."""
 
 
@@ -29,11 +30,14 @@ class ClientTimers:
         self._last_contact[client] = self._elapsed_s
         self._waiting_since.pop(client, None)
 
-    def advance_time(self, now: float, awaited_clients: Iterable[int] | None) -> None:
-        """Run the progress timers of `awaited_clients`. None, between two attempts, leaves them running."""
-        self._elapsed_s += min(now - self._last_tick, MAX_TICK_S)
+    def advance_time(self, now: float, awaited_clients: Iterable[int] | None, timeout_s: float) -> None:
+        """Run the progress timers of `awaited_clients`. None, between two attempts, suspends them."""
+        tick_s = min(now - self._last_tick, max(MAX_TICK_FRACTION * timeout_s, MIN_TICK_LIMIT_S))
+        self._elapsed_s += tick_s
         self._last_tick = now
-        if awaited_clients is not None:
+        if awaited_clients is None:
+            self._waiting_since = {client: since + tick_s for client, since in self._waiting_since.items()}
+        else:
             self._waiting_since = {c: self._waiting_since.get(c, self._elapsed_s) for c in awaited_clients}
 
     def find_timeouts(self, clients: Iterable[int], timeout_s: float) -> dict[int, Timeout]:
