@@ -10,6 +10,7 @@ from gpsl.transport import operator_messages as api
 from tests.deterministic.faults import FaultInjector
 
 DEFECTS = ["hang", "exception", "wrong shape", "NaN gradient"]
+TRANSIENT_DEFECTS = [*DEFECTS, "wrong layout"]
 _FREQUENT_COMMANDS = (commands.CommitWindow, commands.DrawBlock)
 
 
@@ -173,7 +174,7 @@ class ClusterFaultInjector(FaultInjector):
                 client.defect = None
 
         client.mark_disturbed(duration)
-        client.defect = self._random.choice(DEFECTS)
+        client.defect = self._random.choice(TRANSIENT_DEFECTS)
         self._scheduler.schedule(duration, remove_defect)
 
     def _fill_client_disk(self, client, duration):

@@ -9,6 +9,7 @@ import struct
 from gpsl.transport.layout import Layout, RowType
 
 LAYOUT = Layout(RowType("float32", (1,)), RowType("float32", (1,)), "float32")
+WRONG_LAYOUT = Layout(RowType("float32", (2,)), LAYOUT.label, "float32")
 FINGERPRINT = bytes(32)
 _STATE_MODULUS = 16_777_213
 _GRADIENT_MODULUS = 65_521

@@ -36,6 +36,8 @@ class HashWorker:
             excluded.update(order[position] for position in request.tail_positions)
         digest = hashlib.sha256(b"%d" % sample_count).digest()
         layout = model.LAYOUT if sample_count else None
+        if layout and request.epoch and self._client.defect == "wrong layout":
+            layout = model.WRONG_LAYOUT
         return wire.Inventory(request.request_id, sample_count, digest, tuple(sorted(excluded)), layout)
 
     def check_share(self, share):
@@ -69,6 +71,8 @@ class HashWorker:
 
     def run_validation(self, request):
         yield
+        if self._client.defect == "exception":
+            raise TaskError("the validation pass failed")
         all_labels = model.get_validation_labels(self._index)
         labels = all_labels[request.first_row :][: request.max_rows]
         (weight,) = model.decode_values(request.weights)
