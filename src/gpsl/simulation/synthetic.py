@@ -117,7 +117,7 @@ class SyntheticTask(Task):
         """Return plain Adam at 1 x 1; otherwise Adam with lower betas and a higher rate for the biases.
 
         Stale gradients inflate the weights relative to the biases, so more ReLUs are inactive and the cut
-        loses information. The higher bias rate restores the ratio. See journal/staleness-recipe.md.
+        loses information. The higher bias rate keeps them active. See journal/staleness-recipe.md.
         """
         if self.pipeline.max_staleness_steps == 1:
             return self.build_optimizer(parameters)
