@@ -51,13 +51,14 @@ def test_random_faults_break_no_promise():
     assert [event for event in EXPECTED_EVENTS if not coverage[event]] == []
 
 
-def test_a_seed_replays_exactly(capsys):
-    results = [
-        (run_seed(7, is_tracing=True).cluster.checker.committed_entries, capsys.readouterr().out)
-        for _ in range(2)
-    ]
-    assert results[0] == results[1]
-    assert "CommitWindow" in results[0][1]
+def test_seeds_replay_exactly(capsys):
+    def replay_seeds():
+        logs = [run_seed(seed, is_tracing=True).cluster.checker.committed_entries for seed in range(8)]
+        return logs, capsys.readouterr().out
+
+    logs, trace = replay_seeds()
+    assert "CommitWindow" in trace
+    assert replay_seeds() == (logs, trace)
 
 
 @pytest.mark.parametrize(
