@@ -11,9 +11,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from gpsl.data.decoder_process import DecoderProcess, import_gdcm
 from gpsl.errors import ConfigurationError, GpslError
 
 try:
+    import_gdcm()
     import pydicom
     from PIL import Image, ImageOps, UnidentifiedImageError
     from pydicom.pixels.processing import apply_color_lut, apply_modality_lut
@@ -26,6 +28,8 @@ except ImportError as error:
 MAX_PIXEL_COUNT = 80_000_000
 MAX_FILE_BYTES = 2**29
 LUMA_WEIGHTS = np.array([0.299, 0.587, 0.114], np.float32)  # ITU-R BT.601, as in Pillow and JPEG
+
+_decoder_process = DecoderProcess()
 
 
 class UnreadableImageError(GpslError):
@@ -64,7 +68,9 @@ def _decode_dicom(contents: bytes) -> NDArray[np.float32]:
     if (frame_count := int(dataset.get("NumberOfFrames") or 1)) > 1:
         raise ValueError(f"it has {frame_count} frames; expected 1")
     _check_pixel_count(dataset.Rows, dataset.Columns)
-    pixels = dataset.pixel_array  # pydicom converts YBR to RGB.
+    is_compressed = dataset.file_meta.TransferSyntaxUID.is_compressed
+    # pydicom converts YBR to RGB.
+    pixels = _decoder_process.decode_pixels(contents) if is_compressed else dataset.pixel_array
     interpretation = dataset.PhotometricInterpretation
     if interpretation == "PALETTE COLOR":
         pixels = apply_color_lut(pixels, dataset)
