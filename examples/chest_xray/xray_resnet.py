@@ -43,7 +43,7 @@ class ResidualBlock(nn.Module):
         return torch.relu(outputs + self.downsample(inputs))
 
 
-def build_resnet(architecture: Architecture, class_count: int) -> nn.Sequential:
+def build_resnet(architecture: Architecture, class_count: int, dropout: float = 0.0) -> nn.Sequential:
     layers: OrderedDict[str, nn.Module] = OrderedDict(
         conv1=build_convolution(3, 64, 7, 2),
         bn1=nn.BatchNorm2d(64),
@@ -58,5 +58,10 @@ def build_resnet(architecture: Architecture, class_count: int) -> nn.Sequential:
             blocks.append(ResidualBlock(channels, 64 * 2**stage, stride, architecture == "resnet50"))
             channels = blocks[-1].out_channels
         layers[f"layer{stage + 1}"] = nn.Sequential(*blocks)
-    layers.update(avgpool=nn.AdaptiveAvgPool2d(1), flatten=nn.Flatten(), fc=nn.Linear(channels, class_count))
+    layers.update(
+        avgpool=nn.AdaptiveAvgPool2d(1),
+        flatten=nn.Flatten(),
+        dropout=nn.Dropout(dropout),
+        fc=nn.Linear(channels, class_count),
+    )
     return nn.Sequential(layers)

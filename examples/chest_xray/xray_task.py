@@ -38,6 +38,8 @@ class XraySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The last client-side layer."""
     image_size: Annotated[int, msgspec.Meta(ge=32, le=2048)] = 224
     learning_rate: Annotated[float, msgspec.Meta(gt=0)] = 1e-3
+    dropout: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.0
+    """The dropout probability before the classifier."""
 
 
 def normalize_image(image: torch.Tensor) -> torch.Tensor:
@@ -74,7 +76,7 @@ class ChestXrayTask(gpsl.Task):
 
     def build_unsplit_model(self) -> torch.nn.Sequential:
         """Return the model with its initial weights. A classifier for another class count is not loaded."""
-        model = build_resnet(self.settings.architecture, len(self.settings.classes))
+        model = build_resnet(self.settings.architecture, len(self.settings.classes), self.settings.dropout)
         source = self.settings.weights or f"{HUB_PREFIX}timm/{self.settings.architecture}.a1_in1k"
         if source != "random":
             weights = read_weights(source)

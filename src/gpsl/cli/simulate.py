@@ -1,12 +1,17 @@
 """`gpsl simulate`."""
 
 import time
+from collections.abc import Sized
 from pathlib import Path
-from typing import Annotated, Any
+from typing import TYPE_CHECKING, Annotated, Any, cast
 
 import typer
 
 from gpsl.errors import ConfigurationError
+
+if TYPE_CHECKING:
+    from gpsl.settings import RunSettings
+    from gpsl.simulation.workload import Workload
 
 DEMO_WORKLOAD = Path(__file__).parents[1] / "simulation" / "demo.toml"
 
@@ -31,13 +36,8 @@ def run_simulate(
 ) -> None:
     """Train a workload on a replicated cluster on this machine, and audit it."""
     launched_at = time.time()
-    from gpsl.settings import load_toml
-    from gpsl.simulation.workload import Workload
-
-    workload = load_toml(workload_path or DEMO_WORKLOAD, Workload, overrides or ())
-    data_directories = (
-        _list_data_directories(data_dir, workload.population.client_count) if data_dir else None
-    )
+    data_directories = _list_data_directories(data_dir) if data_dir else None
+    workload = _load_workload(workload_path or DEMO_WORKLOAD, overrides or [], data_directories)
 
     from gpsl.simulation.cluster import LaunchOptions
     from gpsl.simulation.launcher import run_simulation
@@ -49,18 +49,58 @@ def run_simulate(
     raise typer.Exit(0 if summary["audit_passed"] else 1)
 
 
-def _list_data_directories(data_dir: Path, client_count: int) -> list[Path]:
+def _list_data_directories(data_dir: Path) -> list[Path]:
     try:
         paths = sorted(
             path for path in data_dir.resolve().iterdir() if path.is_dir() and not path.name.startswith(".")
         )
     except OSError as error:
         raise ConfigurationError(f"cannot read --data-dir {data_dir}: {error.strerror}") from error
-    if len(paths) != client_count:
-        raise ConfigurationError(
-            f"--data-dir {data_dir} has {len(paths)} subdirectories for {client_count} clients"
-        )
+    if not paths:
+        raise ConfigurationError(f"--data-dir {data_dir} has no subdirectories; expected one for each client")
     return paths
+
+
+def _load_workload(path: Path, overrides: list[str], data_directories: list[Path] | None) -> "Workload":
+    """If `[population]` has no sample counts, take them from the datasets in `data_directories`."""
+    from gpsl.settings import load_toml
+    from gpsl.simulation.workload import PartialWorkload, Workload
+
+    partial = load_toml(path, PartialWorkload, overrides)
+    if partial.population.keys().isdisjoint(("sample_counts", "total_samples")):
+        if not data_directories:
+            raise ConfigurationError(
+                f"{path}: [population] needs sample_counts, or both clients and total_samples; "
+                "alternatively, pass --data-dir to count the samples of each subdirectory"
+            )
+        _check_client_count(data_directories, partial.population.get("clients", len(data_directories)))
+        overrides = [*overrides, f"population.sample_counts={_count_samples(partial, data_directories)}"]
+    workload = load_toml(path, Workload, overrides)
+    if data_directories:
+        _check_client_count(data_directories, workload.population.client_count)
+    return workload
+
+
+def _check_client_count(data_directories: list[Path], client_count: object) -> None:
+    if len(data_directories) != client_count:
+        raise ConfigurationError(
+            f"--data-dir {data_directories[0].parent} has {len(data_directories)} subdirectories "
+            f"for {client_count!r} clients"
+        )
+
+
+def _count_samples(settings: "RunSettings", data_directories: list[Path]) -> list[int]:
+    from gpsl.settings import SYNTHETIC_TASK
+    from gpsl.training.loading import convert_task_errors, load_task
+    from gpsl.training.task import ClientContext
+
+    if settings.training.task == SYNTHETIC_TASK:
+        raise ConfigurationError("the synthetic task does not read --data-dir; set training.task")
+    task, counts = load_task(settings), []
+    for index, directory in enumerate(data_directories):
+        with convert_task_errors(f"load_dataset for {directory}"):
+            counts.append(len(cast(Sized, task.load_dataset(ClientContext(str(index), 0, directory)))))
+    return counts
 
 
 def _format_summary(summary: dict[str, Any]) -> str:
@@ -76,5 +116,8 @@ def _format_summary(summary: dict[str, Any]) -> str:
                 f" (centralized: {{centralized_{key}:.2%}})" if f"centralized_{key}" in summary else ""
             )
             rows[label] = f"{{{key}:.2%}}{comparison}"
+    metrics = summary.get("validation") or {}
+    if names := [name for name in ("loss", "accuracy", "auroc_mean") if name in metrics]:
+        rows["Validation"] = ", ".join(f"{name} {metrics[name]:.4f}" for name in names)
     rows["Audit"] = "passed" if summary["audit_passed"] else "FAILED"
     return "\n".join(f"{label + ':':<16}{template.format_map(summary)}" for label, template in rows.items())

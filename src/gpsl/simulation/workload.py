@@ -5,7 +5,7 @@ validation error with the table's path, and `load_toml` converts that to a `Conf
 """
 
 import re
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 from msgspec import Meta
 
@@ -148,6 +148,12 @@ class Fault(Table, frozen=True):
     @property
     def targets_replicas(self) -> bool:
         return self.target in REPLICA_TARGETS
+
+
+class PartialWorkload(RunSettings, frozen=True, forbid_unknown_fields=False):
+    """The run settings of a workload file whose `[population]` may still lack the sample counts."""
+
+    population: dict[str, Any] = {}  # noqa: RUF012 (msgspec copies the default)
 
 
 class Workload(RunSettings, frozen=True, kw_only=True):
