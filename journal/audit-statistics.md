@@ -56,3 +56,5 @@ With one-step stalls, the 30% column is -3.5, -5.7, -77 and -157.
 The reference epoch takes 11 to 17 s on one core of a loaded machine. In a 16 s profile, parsing 789,000 records took
 4 s, the span statistics 3 s and the random accesses by row 2 s. A process pool was planned and not built: the target is
 30 s, and the checks of forks and of doubly filled slots share state between clients.
+At 10,000 clients and 300 million samples (58 million records, 21 GB of files), one run took 586 s and 2.9 GiB. A pool
+would pay there.
