@@ -1,4 +1,4 @@
-"""Seeded sequences of departures, returns and restarts at full load, in small pools with unreadable samples."""
+"""Seeded departures, returns and restarts at full load, in small pools with unreadable samples."""
 
 import random
 

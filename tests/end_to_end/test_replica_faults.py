@@ -1,17 +1,19 @@
 """Lost majorities, corrupt files and full disks on real processes."""
 
 import contextlib
-import errno
-import itertools
+import os
+import re
 import shutil
 import signal
 import subprocess
+import tempfile
 
 import pytest
 
 from gpsl.storage.chain import ChainFile
 from gpsl.transport import operator_messages as api
 from tests.end_to_end.cluster import CLIENT_COUNT, Cluster, assert_same_result
+from tests.end_to_end.command import wait_until
 
 TASK = {"is_random": True, "optimizer": "adamw", "scheduler": "cosine"}
 OBSERVATION_S = 3
@@ -60,8 +62,9 @@ def read_log(cluster, replica):
 
 
 def corrupt_file(path, fraction=0.5):
-    with path.open("r+b") as file:
-        offset = file.seek(int(path.stat().st_size * fraction))
+    """Invert one byte. A running replica may have collected the file, if it is an unreferenced blob."""
+    with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+        offset = file.seek(int(file.seek(0, os.SEEK_END) * fraction))
         byte = file.read(1)[0]
         file.seek(offset)
         file.write(bytes([byte ^ 0xFF]))
@@ -184,13 +187,16 @@ def mount_small_disk(directory):
 
 @contextlib.contextmanager
 def fill_disk(directory):
-    path = directory / "filler"
-    with path.open("wb", buffering=0) as file, pytest.raises(OSError) as raised:
-        for _ in itertools.count():
-            file.write(bytes(4096))
-    assert raised.value.errno == errno.ENOSPC
-    yield
-    path.unlink()
+    """Existing files stay open, so that collecting a blob frees no space."""
+    with contextlib.ExitStack() as stack:
+        for path in directory.rglob("*"):
+            with contextlib.suppress(FileNotFoundError, IsADirectoryError):
+                stack.enter_context(path.open("rb"))
+        filler = stack.enter_context(tempfile.TemporaryFile(buffering=0, dir=directory))
+        with pytest.raises(OSError, match="No space left"):
+            while True:
+                filler.write(bytes(4096))
+        yield
 
 
 def test_full_disk_of_a_client_and_of_the_only_replica_is_named_and_costs_time_only(expected, tmp_path):
@@ -228,3 +234,36 @@ def test_majority_continues_while_one_replica_has_a_full_disk(expected, tmp_path
             assert_same_result(cluster.finish_run(), expected)
             wait_for_replica(cluster, replica, lambda status: "No space left" in status.problem)
         wait_for_catch_up(cluster, 101)
+
+
+@pytest.mark.slow
+def test_replica_that_restarts_on_a_full_disk_names_it_and_recovers_later(expected, tmp_path):
+    disk = tmp_path / "replicas" / "0"
+    with mount_small_disk(disk), Cluster(tmp_path, replica_count=3, round_trip_ms=20) as cluster:
+        cluster.start_run(TASK, pause_step=10, epochs=2)
+        wait_for_catch_up(cluster, 10)
+        cluster.processes.kill_replica(0)
+        with fill_disk(disk):
+            cluster.resume_run()
+            assert_same_result(cluster.finish_run(), expected)
+            cluster.processes.start_replica(0)
+            wait_until(lambda: "No space left" in read_log(cluster, 0))  # The replica may wait or exit.
+            cluster.sleep(OBSERVATION_S)
+        wait_for_catch_up(cluster, 101)
+        assert "Traceback" not in read_log(cluster, 0)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("pattern", ["consensus/log/*", "consensus/blobs/*"])
+def test_only_replica_does_not_start_without_its_committed_data(tmp_path, pattern):
+    with Cluster(tmp_path, replica_count=1) as cluster:
+        cluster.start_run(TASK, pause_step=40, epochs=2)
+        cluster.processes.kill_replica(0)
+        for path in list_replica_files(cluster, 0, pattern):
+            corrupt_file(path)
+        contents = [path.read_bytes() for path in list_replica_files(cluster, 0, "consensus/log/*")]
+        log_length = len(read_log(cluster, 0))
+        cluster.processes.start_replica(0)
+        wait_until(lambda: re.search("from a backup|leader in term", read_log(cluster, 0)[log_length:]))
+        assert "from a backup" in read_log(cluster, 0)
+        assert [path.read_bytes() for path in list_replica_files(cluster, 0, "consensus/log/*")] == contents

@@ -110,6 +110,7 @@ def test_16_bit_activations_approximate_float32(cluster, activation_dtype):
             )
         ),
         ({"variant": "client_batch_norm"}, {}, "GroupNorm"),
+        ({"variant": "exiting_loss"}, {}, "SystemExit: 3"),
         ({"variant": "mismatched_cut"}, {}, "shapes cannot be multiplied"),
         ({"variant": "linear_regression", "learning_rate": 50.0}, {}, "not finite"),
         ({}, {"max_in_flight_bytes": 1000}, "max_in_flight_bytes"),

@@ -1,12 +1,13 @@
 """A small Task whose model, data, optimizer and failures are chosen by its `[task]` table.
 
 Keys: `variant`, `optimizer`, `scheduler`, `learning_rate`, `is_random` (dropout and augmentation),
-`sample_counts`, `unreadable` and `non_finite` (client id to indices), `failing_method`, and `overrides_path`, a
-JSON file with further keys that `load_dataset` reads on each call.
+`sample_counts`, `unreadable` and `non_finite` (client id to indices), `failing_method`, and `overrides_path`,
+a JSON file with further keys that `load_dataset` reads on each call.
 """
 
 import json
 import random
+import sys
 from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
@@ -22,6 +23,11 @@ import gpsl
 
 TASK_NAME = "tests.training.tasks:ConfigurableTask"
 FEATURES, CUT, CLASSES = 16, 8, 4
+
+
+class Fields(NamedTuple):
+    features: torch.Tensor
+    tokens: torch.Tensor
 
 
 class FieldsModel(nn.Module):
@@ -57,6 +63,11 @@ def freeze_first_layer(model):
 
 def compute_tokens(features):
     return (features[:3].abs() * 4).long().clamp(max=9)
+
+
+class NamedFieldsModel(FieldsModel):
+    def forward(self, inputs):
+        return super().forward((inputs.features, inputs.tokens))
 
 
 class Variant(NamedTuple):
@@ -95,6 +106,9 @@ VARIANTS = {
         FieldsModel, build_item=lambda x, label: ({"features": x, "tokens": compute_tokens(x)}, label)
     ),
     "tuple_inputs": Variant(FieldsModel, build_item=lambda x, label: ((x, compute_tokens(x)), label)),
+    "named_tuple_inputs": Variant(
+        NamedFieldsModel, build_item=lambda x, label: (Fields(x, compute_tokens(x)), label)
+    ),
     "sparse_embedding": Variant(
         lambda: nn.EmbeddingBag(10, CUT, sparse=True), build_item=lambda x, label: (compute_tokens(x), label)
     ),
@@ -128,6 +142,7 @@ INVALID_VARIANTS = {
         lambda features, _: (features, features[:1]),
         functional.mse_loss,
     ),
+    "exiting_loss": Variant(compute_loss=lambda outputs, labels: sys.exit(3)),
     "mismatched_cut": Variant(build_server_model=lambda: nn.Linear(CUT + 1, CLASSES)),
 }
 
