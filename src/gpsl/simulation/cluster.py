@@ -6,7 +6,6 @@ import heapq
 import logging
 import signal
 import socket
-import time
 from collections import deque
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -89,7 +88,6 @@ class LocalCluster:
         self.replica_count = workload.cluster.replicas
         self.failure: asyncio.Future[GpslError] = asyncio.get_running_loop().create_future()
         """Set when a Task raises in a client, or a process keeps exiting."""
-        self.trace_started_at = 0.0
         self.operator: Operator
         self._workload = workload
         self._options = options
@@ -141,8 +139,6 @@ class LocalCluster:
         for replica in range(self.replica_count):
             self.start_replica(replica)
         await asyncio.gather(*(host.ready for host in self._hosts))
-        self.trace_started_at = time.time()
-        await self._broadcast(messages.StartTrace(time.monotonic()))
 
     def start_replica(self, replica: int) -> None:
         peer_addresses = [
@@ -188,7 +184,8 @@ class LocalCluster:
     async def set_partitioned_replicas(self, replicas: set[int]) -> None:
         for pair, (proxy, _) in self._proxies.items():
             proxy.set_frozen(not replicas.isdisjoint(pair))
-        await self._broadcast(messages.SetPartitionedReplicas(replicas))
+        command = messages.SetPartitionedReplicas(replicas)
+        await asyncio.gather(*(host.send_command(command) for host in self._hosts))
 
     def act_on_clients(
         self, action: messages.ClientAction, clients: Iterable[int]
@@ -203,9 +200,6 @@ class LocalCluster:
                 for host, group in groups.items()
             )
         )
-
-    async def _broadcast(self, command: messages.HostCommand) -> None:
-        await asyncio.gather(*(host.send_command(command) for host in self._hosts))
 
     def _provision_bundles(self, absent_clients: set[int]) -> None:
         provision_cluster(

@@ -11,7 +11,7 @@ from gpsl.client.runner import ClientConfig, ClientRunner, ComputeResources
 from gpsl.errors import TaskError
 from gpsl.simulation import host_messages as messages
 from gpsl.simulation.directory import SimulationDirectory
-from gpsl.simulation.links import SimulatedLink
+from gpsl.simulation.links import HostNetwork, SimulatedLink
 from gpsl.simulation.population import build_population
 from gpsl.simulation.stalls import build_link_profiles
 from gpsl.training.loading import select_device
@@ -40,19 +40,15 @@ class _Host:
         self._population = build_population(config.workload.population, config.workload.training.seed)
         self._profiles = build_link_profiles(config.workload, self._population)
         self._resources = ComputeResources(select_device(config.device))
-        self._trace_origin = 0.0
-        self._partitioned_replicas: set[int] = set()
+        self._network = HostNetwork()
         self._links: dict[int, SimulatedLink] = {}
         self._runners: dict[int, ClientRunner] = {}
         self._departures: set[asyncio.Task[None]] = set()
 
     def _handle_command(self, command: messages.HostCommand) -> None:
         match command:
-            case messages.StartTrace():
-                self._trace_origin = command.origin
             case messages.SetPartitionedReplicas():
-                self._partitioned_replicas.clear()
-                self._partitioned_replicas.update(command.replicas)
+                self._network.partitioned_replicas = command.replicas
             case messages.ActOnClients():
                 for client in command.clients:
                     self._act_on_client(command.action, client)
@@ -60,9 +56,7 @@ class _Host:
 
     def _act_on_client(self, action: messages.ClientAction, client: int) -> None:
         if client not in self._links:
-            self._links[client] = SimulatedLink(
-                self._profiles[client], self._trace_origin, self._partitioned_replicas
-            )
+            self._links[client] = SimulatedLink(self._profiles[client], self._network)
         if action in ("freeze", "unfreeze"):
             self._links[client].freeze_count += 1 if action == "freeze" else -1
         elif action == "depart":

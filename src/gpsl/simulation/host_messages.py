@@ -18,12 +18,6 @@ class HostConfig(msgspec.Struct):
     device: str
 
 
-class StartTrace(Message):
-    """The first command. Time 0 of the stall traces is `origin` on this machine's monotonic clock."""
-
-    origin: float
-
-
 class ActOnClients(Message):
     action: ClientAction
     clients: list[int]
@@ -41,5 +35,5 @@ class TaskFailed(Message):
     detail: str
 
 
-HostCommand = StartTrace | ActOnClients | SetPartitionedReplicas
+HostCommand = ActOnClients | SetPartitionedReplicas
 HostEvent = Acknowledgement | TaskFailed

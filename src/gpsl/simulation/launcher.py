@@ -93,9 +93,6 @@ def run_simulation(
         export_weights(outcome.state, outcome.run.committed_steps, directory.model)
         write_ledger(directory.ledger, outcome.entries)
         summary = summarize_ledger(outcome.entries, outcome.run, launched_at) | outcome.details
-        summary["stall_trace_offset_seconds"] = (
-            launched_at + summary["startup_seconds"] - summary.pop("trace_started_at")
-        )
         if isinstance(task, SyntheticTask):
             for model, state_dict in zip(models, read_state_dicts(outcome.state), strict=True):
                 model.load_state_dict(state_dict)
@@ -192,7 +189,6 @@ class _Launcher:
             "cores": count_usable_cores(),
             "client_hosts": cluster.host_count,
             "gateways": cluster.gateway_count,
-            "trace_started_at": cluster.trace_started_at,
         }
         return _Outcome(run, await operator.read_ledger(), state, details)
 

@@ -5,12 +5,14 @@ import ssl
 import time
 from collections import deque
 from collections.abc import Callable
+from dataclasses import dataclass, field
 from typing import Any
 
 import msgspec
 
 from gpsl.client.runner import Dialer
 from gpsl.simulation.stalls import LinkProfile
+from gpsl.transport.client_messages import ForwardRequest
 from gpsl.transport.connection import Connection
 from gpsl.transport.framing import encode_frames
 
@@ -19,19 +21,27 @@ TIMER_RESOLUTION_S = 0.001
 FROZEN_POLL_INTERVAL_S = 0.02
 
 
+@dataclass
+class HostNetwork:
+    """The state that the links of one host share."""
+
+    partitioned_replicas: set[int] = field(default_factory=set)
+    trace_origin: float | None = None
+    """Stalls begin, in steady state, with the first forward request, however long start-up took."""
+
+
 class SimulatedLink(Dialer):
     """One client's link. Its connections share its bandwidth in each direction."""
 
-    def __init__(self, profile: LinkProfile, trace_origin: float, partitioned_replicas: set[int]) -> None:
+    def __init__(self, profile: LinkProfile, network: HostNetwork) -> None:
         self.freeze_count = 0
         """The number of active pause and partition faults on this client."""
         self._profile = profile
-        self._trace_origin = trace_origin
-        self._partitioned_replicas = partitioned_replicas
+        self._network = network
         self._uplink_free_at = self._downlink_free_at = 0.0
 
     def is_frozen(self, replica: int) -> bool:
-        return self.freeze_count > 0 or replica in self._partitioned_replicas
+        return self.freeze_count > 0 or replica in self._network.partitioned_replicas
 
     def get_arrival_time(self, now: float, byte_count: int) -> float:
         """Return when the client reads bytes that a replica sent at `now`."""
@@ -48,7 +58,12 @@ class SimulatedLink(Dialer):
     def create_connection(
         self, replica: int, on_message: Callable[[Any], None], on_close: Callable[[Exception | None], None]
     ) -> Connection:
-        return _DelayedConnection(self, replica, super().create_connection(replica, on_message, on_close))
+        def handle_message(message: Any) -> None:
+            if self._network.trace_origin is None and isinstance(message, ForwardRequest):
+                self._network.trace_origin = time.monotonic() - self._profile.one_way_delay_s
+            on_message(message)
+
+        return _DelayedConnection(self, replica, super().create_connection(replica, handle_message, on_close))
 
     async def open_connection(
         self, replica: int, address: tuple[str, int], context: ssl.SSLContext, connection: Connection
@@ -65,7 +80,9 @@ class SimulatedLink(Dialer):
         return byte_count / self._profile.bytes_per_s if self._profile.bytes_per_s else 0.0
 
     def _get_resume_time(self, now: float) -> float:
-        trace_time = now - self._trace_origin
+        if self._network.trace_origin is None:
+            return now
+        trace_time = now - self._network.trace_origin
         return now + (self._profile.get_resume_time(trace_time) - trace_time)
 
 
