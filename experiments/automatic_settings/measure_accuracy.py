@@ -47,16 +47,19 @@ def main() -> None:
     parser.add_argument("pipelines", nargs="+", help='"automatic" or WINDOW,DEPTH,RAMP,POWER')
     parser.add_argument("--learning-rate", type=float, help="default: 0.001 for Adam, 0.03 for SGD")
     parser.add_argument("--client-momentum", type=float, help="default: that of the task's optimizer")
+    parser.add_argument("--recipe", action="store_true", help="use the task's tuned client-side optimizer")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
     options = parser.parse_args()
     torch.set_num_threads(1)
     run = {
         key: getattr(options, key)
-        for key in ("task", "optimizer", "learning_rate", "steps", "client_momentum")
+        for key in ("task", "optimizer", "learning_rate", "steps", "client_momentum", "recipe")
     }
     for text, seed in itertools.product(options.pipelines, options.seeds):
         problem = build_problem(options.task, options.optimizer, options.learning_rate, options.steps, seed)
         pipeline = parse_pipeline(text, problem, options.steps)
+        if not options.recipe:
+            problem.task.build_client_optimizer = problem.task.build_optimizer
         if options.client_momentum is not None:
             replace_client_momentum(problem.task, options.client_momentum)
         model = train_split_model(problem.task, problem.batches, pipeline, options.steps, seed)

@@ -16,6 +16,8 @@ def main() -> None:
         pipeline = tuple(run["pipeline"])
         if run.get("client_momentum") is not None:
             pipeline += (f"momentum={run['client_momentum']}",)
+        if run.get("recipe"):
+            pipeline += ("recipe",)
         problems[problem][SYNCHRONOUS if pipeline[:2] == SYNCHRONOUS else pipeline][run["seed"]] = run
     for (task, optimizer, learning_rate, steps), pipelines in sorted(problems.items()):
         print(f"{task}, {optimizer} at {learning_rate or 'the default rate'}, {steps} steps")

@@ -29,8 +29,9 @@ EXTRA_STALLS = {  # In addition to the reference stalls.
 POOLS = {"wait": CatchUpPool, "catch-up": CatchUpPool, "redraw": RedrawPool}
 
 
-def load_workload(stalls: str, seed: int) -> Workload:
-    workload = load_toml(REFERENCE_WORKLOAD, Workload, [f"training.seed={seed}"])
+def load_workload(stalls: str, seed: int, depth: int) -> Workload:
+    overrides = [f"training.seed={seed}", "training.window_steps=128", f"training.pipeline_depth={depth}"]
+    workload = load_toml(REFERENCE_WORKLOAD, Workload, overrides)
     tables = () if stalls == "none" else workload.stalls + EXTRA_STALLS[stalls]
     return msgspec.structs.replace(workload, stalls=tables)
 
@@ -76,7 +77,7 @@ def measure_accuracy(slots: np.ndarray, workload: Workload) -> dict[str, float]:
 
 
 def run_study(options: argparse.Namespace) -> dict:
-    workload = load_workload(options.stalls, options.seed)
+    workload = load_workload(options.stalls, options.seed, options.depth)
     if options.design == "pipeline":
         return {"minutes": round(estimate_train_seconds(workload, STEP_S, COMMIT_S) / 60, 1)}
     population = build_population(workload.population, options.seed)
@@ -98,9 +99,10 @@ def run_study(options: argparse.Namespace) -> dict:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("design", choices=[*POOLS, "pipeline"], help="pipeline: the workload's own settings")
+    parser.add_argument("design", choices=[*POOLS, "pipeline"], help="pipeline: gpsl at 128 x DEPTH")
     parser.add_argument("stalls", choices=["none", *EXTRA_STALLS])
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--depth", type=int, default=16)
     parser.add_argument("--timeout-ms", type=float, default=85, help="the longest round trip is 80 ms")
     parser.add_argument("--train", action="store_true", help="also train on the committed batches")
     options = parser.parse_args()
