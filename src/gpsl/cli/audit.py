@@ -1,23 +1,22 @@
 """`gpsl audit` and `gpsl report`."""
 
+import os
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from gpsl.cli.common import load_operator
 from gpsl.errors import ConfigurationError, GpslError
 
 if TYPE_CHECKING:
     from gpsl.audit.history import History
     from gpsl.audit.result import AuditResult
-    from gpsl.consensus.interface import Entry
 
 DirectoryArgument = Annotated[
     Path | None, typer.Argument(metavar="[DIR]", help="The output directory of `gpsl simulate`.")
 ]
-BundleOption = Annotated[
-    Path | None, typer.Option(help="An operator's bundle. Downloads the ledger of its cluster.")
-]
+BundleOption = Annotated[Path | None, typer.Option(help="An operator's bundle. Default: $GPSL_BUNDLE.")]
 RecordsOption = Annotated[
     Path | None, typer.Option(help="Holds a copy of each client's records directory, under its name.")
 ]
@@ -44,8 +43,12 @@ def run_audit(
                 "--sample-id and --state-dir go together, without DIR, --bundle or --run-id"
             )
         from gpsl.audit.sample_lookup import find_sample_uses, format_lookup
+        from gpsl.client.records import RECORDS_DIRECTORY_NAME
+        from gpsl.client.sample_list import SAMPLE_LISTS_DIRECTORY_NAME
 
-        lookup = find_sample_uses(sample_id, state_dir / "sample-lists", records or state_dir / "records")
+        lookup = find_sample_uses(
+            sample_id, state_dir / SAMPLE_LISTS_DIRECTORY_NAME, records or state_dir / RECORDS_DIRECTORY_NAME
+        )
         typer.echo(msgspec.json.encode(lookup) if as_json else format_lookup(lookup))
         raise typer.Exit(0 if any(use.is_committed for use in lookup.uses) else 1)
 
@@ -57,8 +60,10 @@ def run_audit(
 
 
 def write_report(
-    output: Annotated[Path, typer.Option(metavar="FILE", help="The HTML file to write.")],
     directory: DirectoryArgument = None,
+    output: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="Default: report.html, in DIR if given.")
+    ] = None,
     bundle: BundleOption = None,
     records: RecordsOption = None,
     run_id: RunIdOption = None,
@@ -67,6 +72,7 @@ def write_report(
     from gpsl.audit.report import render_report
     from gpsl.storage.files import write_file_atomically
 
+    output = output or (directory or Path()) / "report.html"
     if output.is_dir() or not output.parent.is_dir():
         raise ConfigurationError(f"--output {output} must be a file in an existing directory")
     result, history = _audit_source(directory, bundle, records, run_id)
@@ -93,19 +99,10 @@ def _audit_source(
         return audit_entries(
             read_ledger(directory / "ledger"), records or directory / "records", run_id_bytes
         )
-    if bundle and not directory:
-        return audit_entries(_download_ledger(bundle), records, run_id_bytes)
+    if not directory and (bundle_name := bundle or os.environ.get("GPSL_BUNDLE")):
+        from gpsl.processes import run_event_loop
+
+        return audit_entries(
+            run_event_loop(load_operator(Path(bundle_name)).read_ledger()), records, run_id_bytes
+        )
     raise ConfigurationError("pass either the output directory of a simulation or --bundle")
-
-
-def _download_ledger(bundle: Path) -> list["Entry"]:
-    import asyncio
-
-    from gpsl.deployment.bundle import load_bundle
-    from gpsl.deployment.operator import Operator
-
-    async def read_entries() -> list["Entry"]:
-        async with Operator(load_bundle(bundle, "operator")) as operator:
-            return await operator.read_ledger()
-
-    return asyncio.run(read_entries())

@@ -64,8 +64,8 @@ def run_client(
         return
 
     from gpsl.client.daemon import leave_run, serve_client
+    from gpsl.client.records import RECORDS_DIRECTORY_NAME
     from gpsl.client.runner import ClientConfig
-    from gpsl.client.worker import RECORDS_DIRECTORY_NAME
     from gpsl.logs import configure_logging
     from gpsl.processes import run_event_loop
     from gpsl.training.loading import import_task_class, select_device

@@ -5,11 +5,12 @@ A records directory has one subdirectory for each run, named by the run id in he
 - `samples-NNNNNN`: one file for each start of the client, with a `RecordsHeader` and then `SampleRecord`s,
   framed by `gpsl.storage.records`.
 
-A record is written before its reply is sent. It counts only if the chain's link `window + 1` has the same
+A record is on disk before its reply is sent. It counts only if the chain's link `window + 1` has the same
 attempt, and it may occur more than once. Records hold indices, never sample ids.
 """
 
 import itertools
+import os
 from collections.abc import Iterator
 from pathlib import Path
 from typing import BinaryIO
@@ -17,12 +18,14 @@ from typing import BinaryIO
 import msgspec
 
 from gpsl.errors import GpslError
+from gpsl.storage.files import LocalFileSystem
 from gpsl.storage.records import encode_record, iterate_records
 from gpsl.transport.layout import RowType
 
 RECORDS_FORMAT_VERSION = 1
 MAX_RECORDED_LABEL_BYTES = 1024
 CHAIN_FILE_NAME = "chain"
+RECORDS_DIRECTORY_NAME = "records"
 
 
 class RecordsHeader(msgspec.Struct, frozen=True):
@@ -52,7 +55,10 @@ class SampleRecord(msgspec.Struct, array_like=True):
 
 
 class RecordWriter:
-    def __init__(self, run_directory: Path, client_name: str, batch_size: int) -> None:
+    def __init__(
+        self, run_directory: Path, client_name: str, batch_size: int, is_synced: bool = True
+    ) -> None:
+        self._is_synced = is_synced
         self._run_directory = run_directory
         self._header = RecordsHeader(RECORDS_FORMAT_VERSION, client_name, batch_size)
         self._file: BinaryIO | None = None
@@ -61,12 +67,17 @@ class RecordWriter:
         """Write `record`. After a failed write, the next record starts a new file behind the torn one."""
         data = encode_record(msgspec.msgpack.encode(record))
         file, self._file = self._file, None
+        is_new_file = file is None
         if file is None:
             paths = (self._run_directory / f"samples-{number:06d}" for number in itertools.count())
             file = next(path for path in paths if not path.exists()).open("xb")
             data = encode_record(msgspec.msgpack.encode(self._header)) + data
         file.write(data)
         file.flush()
+        if self._is_synced:
+            os.fdatasync(file.fileno())
+            for name in ("", "..") if is_new_file else ():
+                LocalFileSystem(self._run_directory).sync(name)
         self._file = file
 
 

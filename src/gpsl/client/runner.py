@@ -79,6 +79,8 @@ class ClientConfig:
     """The only Task that this client runs, whatever a coordinator asks for."""
     state_directory: Path
     records_directory: Path
+    syncs_records: bool = True
+    """Off only in a simulation, where hundreds of clients would queue behind each other's fsyncs."""
 
 
 class Dialer:
@@ -160,7 +162,12 @@ class ClientRunner:
             )
         engine = self._resources.get_engine(announcement)
         return ClientWorker(
-            engine, announcement, config.context, config.state_directory, config.records_directory
+            engine,
+            announcement,
+            config.context,
+            config.state_directory,
+            config.records_directory,
+            config.syncs_records,
         )
 
     def report_failure(self, error: Exception) -> None:

@@ -19,6 +19,7 @@ from gpsl.sampling.draws import Array
 from gpsl.storage.files import write_file_atomically
 
 SAMPLE_LIST_FORMAT_VERSION = 1
+SAMPLE_LISTS_DIRECTORY_NAME = "sample-lists"
 MISSING_ROW = -1
 
 

@@ -12,7 +12,7 @@ import torch
 
 from gpsl.client.protocol import Work
 from gpsl.client.records import CHAIN_FILE_NAME, MAX_RECORDED_LABEL_BYTES, RecordWriter, SampleRecord
-from gpsl.client.sample_list import SampleList
+from gpsl.client.sample_list import SAMPLE_LISTS_DIRECTORY_NAME, SampleList
 from gpsl.client.sample_loader import SampleLoader
 from gpsl.errors import DataError, TaskError
 from gpsl.sampling.draws import Array
@@ -25,9 +25,6 @@ from gpsl.training.task import ClientContext
 from gpsl.training.tensors import encode_tensor, get_row_type
 from gpsl.transport import client_messages as wire
 from gpsl.transport.layout import is_finite
-
-SAMPLE_LISTS_DIRECTORY_NAME = "sample-lists"
-RECORDS_DIRECTORY_NAME = "records"
 
 
 @dataclasses.dataclass
@@ -64,6 +61,7 @@ class ClientWorker:
         context: ClientContext,
         state_directory: Path,
         records_directory: Path,
+        syncs_records: bool = True,
     ) -> None:
         run_directory = records_directory / announcement.run_id.hex()
         run_directory.mkdir(parents=True, exist_ok=True)
@@ -74,7 +72,9 @@ class ClientWorker:
         self._client_index = announcement.client_index
         self._context = context
         self._lists_directory = state_directory / SAMPLE_LISTS_DIRECTORY_NAME
-        self._records = RecordWriter(run_directory, context.client_id, engine.training.batch_size)
+        self._records = RecordWriter(
+            run_directory, context.client_id, engine.training.batch_size, syncs_records
+        )
         self._epochs: dict[int, _EpochData] = {}
         self._unreadable_heads: dict[tuple[int, bytes], set[int]] = {}
 

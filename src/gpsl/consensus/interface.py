@@ -39,6 +39,12 @@ class Propose(Message):
     released_blobs: list[bytes]
 
 
+class SetReadiness(Message):
+    """A replica whose application could not serve at once campaigns later, so that a ready one wins."""
+
+    is_ready: bool
+
+
 class OverrideRecovery(Message):
     """The operator's order to finish recovery without the unreachable replicas."""
 
@@ -63,5 +69,5 @@ class ConsensusStatus(Message):
     """Why this replica cannot participate, and what the operator can do; empty if it can."""
 
 
-ApplicationMessage = Subscribe | Propose | OverrideRecovery
+ApplicationMessage = Subscribe | Propose | SetReadiness | OverrideRecovery
 ConsensusOutput = Committed | ConsensusStatus

@@ -39,6 +39,7 @@ logger = logging.getLogger(__name__)
 STICKINESS_TIMEOUT = 0.8
 CAMPAIGN_STAGGER = 0.1
 CAMPAIGN_RETRY_RANGE = (0.25, 0.6)
+UNREADY_CAMPAIGN_DELAY = 1.0
 
 
 class Raft:
@@ -67,6 +68,7 @@ class Raft:
         self.leader: Leader | None = None
         self.leader_id: int | None = None
         self.has_diverged = False
+        self.is_application_ready = True
         # A follower acknowledges entries without waiting for its vote file, so the log's term can be higher.
         self.term = max(vote.term, log.get_last_position()[0])
         self._voted_id: int | None = None
@@ -103,9 +105,10 @@ class Raft:
             return
         if self._clock.now > self._leader_contact_time + 1:
             self.leader_id = None
+        delay = 0 if self.is_application_ready else UNREADY_CAMPAIGN_DELAY
         if self.recovery is not None:
             self.recovery.send_requests(self.term)
-        elif self._clock.now >= self._campaign_deadline and self._can_campaign():
+        elif self._clock.now >= self._campaign_deadline + delay and self._can_campaign():
             self._start_pre_vote()
 
     def handle_message(self, peer_id: int, message: TermMessage) -> None:

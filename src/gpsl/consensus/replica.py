@@ -17,6 +17,7 @@ from gpsl.consensus.interface import (
     ConsensusStatus,
     OverrideRecovery,
     Propose,
+    SetReadiness,
     Subscribe,
 )
 from gpsl.consensus.log import ReplicatedLog
@@ -114,6 +115,8 @@ class Replica:
             case Subscribe():
                 self._delivered_index = message.applied_index
                 self._status = None
+            case SetReadiness():
+                self.raft.is_application_ready = message.is_ready
             case OverrideRecovery() if self.raft.recovery is not None:
                 logger.warning("the operator overrides recovery: unreachable replicas are not polled")
                 self.raft.recovery.is_overridden = True

@@ -7,10 +7,12 @@ from dataclasses import dataclass
 from gpsl.consensus.interface import Entry
 from gpsl.storage.blobs import BLOB_DIRECTORY, BlobError, get_blob_path, list_blobs, load_blob
 from gpsl.storage.files import FileSystem, StorageError
-from gpsl.storage.ledger import CorruptLogError, LogWriter, scan_log
+from gpsl.storage.ledger import CorruptLogError, LogWriter, is_committed_by_later_record, scan_log
 from gpsl.storage.metadata import Checkpoint, Vote, load_metadata
 
 logger = logging.getLogger(__name__)
+
+_BACKUP_ADVICE = "no other replica exists, so restore the directory from a backup"
 
 
 @dataclass
@@ -47,6 +49,8 @@ def load_stored_state(file_system: FileSystem, has_peers: bool) -> StoredState:
     entries = _replay_log(file_system, committed)
     log_writer = LogWriter(file_system)
     next_index = committed.index + len(entries) + 1
+    if not has_peers and is_committed_by_later_record(file_system, next_index):
+        raise StorageError(f"log record {next_index} is corrupt; {_BACKUP_ADVICE}")
     if path := log_writer.truncate(next_index):
         logger.warning(
             "log record %d in %s is torn or corrupt; discarded the log from there on", next_index, path
@@ -56,7 +60,7 @@ def load_stored_state(file_system: FileSystem, has_peers: bool) -> StoredState:
     for digest in committed.reference_counts:
         if (error := _verify_blob(file_system, digest, blob_sizes)) is not None:
             if not has_peers:
-                raise BlobError(f"{error}; no other replica exists, so restore the directory from a backup")
+                raise BlobError(f"{error}; {_BACKUP_ADVICE}")
             logger.error("%s; it will be fetched from the other replicas", error)
     for position, entry in enumerate(entries):
         errors = [
@@ -81,9 +85,7 @@ def _load_checkpoint(file_system: FileSystem, has_peers: bool) -> Checkpoint:
         next(scan_log(file_system, max(checkpoint.index, 1), checkpoint.index), None)
     except CorruptLogError as error:
         if not has_peers:
-            raise StorageError(
-                f"{error}; no other replica exists, so restore the directory from a backup"
-            ) from error
+            raise StorageError(f"{error}; {_BACKUP_ADVICE}") from error
         logger.error("%s; the log from there on will be fetched from the other replicas", error)
         file_system.delete(Checkpoint.file_name)
         file_system.sync("")

@@ -77,6 +77,7 @@ class Coordinator:
     def handle_trainer_reply(self, reply: trainer.TrainerReply) -> None:
         if isinstance(reply, trainer.Prepared):
             self._prepared = reply if reply.run_id == self._preparing_run_id else None
+            self._environment.send_to_consensus(consensus.SetReadiness(self._prepared is not None))
         elif isinstance(reply, trainer.TrainerFailed) and reply.attempt is None:
             logger.error("the trainer cannot load the Task: %s", reply.detail)
             self._prepare_error = reply.detail
@@ -104,6 +105,7 @@ class Coordinator:
             )
         if run and run.run_id != self._preparing_run_id:
             self._preparing_run_id, self._prepared, self._prepare_error = run.run_id, None, ""
+            self._environment.send_to_consensus(consensus.SetReadiness(False))
             self._environment.send_to_trainer(trainer.Prepare(run.run_id, run.settings))
         if run and proposer and proposer.is_idle and self._run_leader is None:
             if self._prepared:
@@ -126,7 +128,9 @@ class Coordinator:
             role.role,
             role.term,
             role.leader_id,
-            role.problem or self._prepare_error,
+            role.problem
+            or self._prepare_error
+            or ("loading the Task" if state.run and not self._prepared else ""),
             state.applied_index,
             len(state.clients),
             status.build_run_status(state, state.run) if state.run else None,

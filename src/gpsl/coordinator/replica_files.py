@@ -9,7 +9,7 @@ from pathlib import Path
 from gpsl.coordinator.state import ClusterState
 from gpsl.errors import GpslError
 from gpsl.storage.chain import ChainFile, read_link
-from gpsl.storage.files import write_file_atomically
+from gpsl.storage.files import LocalFileSystem, write_file_atomically
 from gpsl.storage.ledger import read_entries
 from gpsl.storage.records import encode_record, iterate_records
 
@@ -29,6 +29,9 @@ class ReplicaFiles:
 
     def save_snapshot(self, snapshot: bytes) -> None:
         try:
+            chains = LocalFileSystem(self.chains_directory)
+            for name in (*chains.list_directory(""), ""):  # A snapshot is unusable without its links.
+                chains.sync(name)
             write_file_atomically(
                 self._snapshot_path, encode_record(bytes([SNAPSHOT_FORMAT_VERSION]) + snapshot)
             )

@@ -168,7 +168,10 @@ class _ReplicaProcess:
 
     def _add_child(self, child: Child, message_type: Any, handler: Callable[[Any], None]) -> Connection:
         def handle_message(message: Any) -> None:
-            handler(message)
+            try:
+                handler(message)
+            except OSError as error:
+                raise GpslError(f"cannot use {self._config.state_directory}: {error}") from error
             self._schedule_advance()
 
         self._stack.callback(child.kill)

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import AsyncGenerator, Sequence
-from typing import Self, TypeVar
+from typing import TypeVar
 
 import msgspec
 
@@ -41,12 +41,6 @@ class Operator:
         self.addresses = addresses or [(replica.host, replica.client_port) for replica in bundle.replicas]
         self._timeout_s = timeout_s
         self._tls_context = build_client_context(bundle.credentials)
-
-    async def __aenter__(self) -> Self:
-        return self
-
-    async def __aexit__(self, *_: object) -> None:
-        pass
 
     async def call_replica(
         self, replica: int, request: api.OperatorRequest, idle_timeout_s: float = IDLE_TIMEOUT_S

@@ -79,6 +79,7 @@ class _Host:
             config.workload.training.task,
             self._directory.get_client_state(client),
             self._directory.records / name,
+            syncs_records=False,
         )
 
         def report_failure(error: Exception) -> None:

@@ -114,12 +114,12 @@ class SyntheticTask(Task):
         return torch.optim.Adam(parameters, LEARNING_RATE, fused=True)
 
     def build_client_optimizer(self, parameters: Iterable[nn.Parameter]) -> torch.optim.Optimizer:
-        """Return plain Adam at 1 x 1; otherwise Adam with lower betas and a higher rate for the biases.
+        """Return plain Adam for 1-step windows; otherwise Adam with lower betas and a higher rate for the biases.
 
         Stale gradients inflate the weights relative to the biases, so more ReLUs are inactive and the cut
         loses information. The higher bias rate keeps them active. See journal/staleness-recipe.md.
         """
-        if self.pipeline.max_staleness_steps == 1:
+        if self.pipeline.window_steps == 1:
             return self.build_optimizer(parameters)
         parameters = list(parameters)
         weights = [parameter for parameter in parameters if parameter.ndim > 1]

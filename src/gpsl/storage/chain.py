@@ -72,7 +72,7 @@ def count_valid_links(previous_hash: bytes, links: bytes) -> int:
 
 
 class ChainFile:
-    """A `ChainStore` in one file. It is not fsynced: a lost suffix is rebuilt from the ledger."""
+    """A `ChainStore` in one file. Writes are not fsynced: a lost suffix is rebuilt from the ledger."""
 
     def __init__(self, path: Path, is_writable: bool = False) -> None:
         self._descriptor = -1

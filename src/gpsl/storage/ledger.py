@@ -100,6 +100,25 @@ def scan_log(
         raise CorruptLogError(index, get_segment_path(segment))
 
 
+def is_committed_by_later_record(file_system: FileSystem, index: int) -> bool:
+    """Return whether a valid record behind the invalid record `index` states that `index` was committed.
+
+    A torn final write has no such record, so this tells corruption from a crash.
+    """
+    segments = list_segments(file_system)
+    first_segment = _find_segment(segments, index)
+    for segment in (segment for segment in segments if segment >= first_segment):
+        content = _read_segment(file_system, segment)
+        offset = _find_offset(content, segment, index) if segment == first_segment else 0
+        while (version_offset := content.find(LOG_VERSION, offset + RECORD_HEADER.size)) >= 0:
+            offset = version_offset - RECORD_HEADER.size
+            for payload in iterate_records(memoryview(content)[offset:]):
+                if _PREFIX.unpack_from(payload)[1] >= index:
+                    return True
+            offset += 1
+    return False
+
+
 def read_entries(directory: Path, first_index: int = 1, last_index: int | None = None) -> Iterator[Entry]:
     """Yield the entries of the replica in `directory`, which may be running.
 
