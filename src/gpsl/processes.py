@@ -39,6 +39,8 @@ _CHILD_ENVIRONMENT = {
     # Reuse the memory of large frames instead of mapping and faulting in new pages for each.
     "MALLOC_MMAP_THRESHOLD_": str(32 * 2**20),
     "MALLOC_TRIM_THRESHOLD_": str(128 * 2**20),
+    # Larger ones get huge pages, which divides their page faults by 512.
+    "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
 }
 
 

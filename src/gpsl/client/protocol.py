@@ -13,7 +13,7 @@ import hashlib
 import logging
 import math
 from collections.abc import Callable, Generator, Iterator
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 
 from gpsl.client.sample_list import SampleListChangedError
 from gpsl.errors import ConfigurationError, DataError, GpslError
@@ -22,10 +22,17 @@ from gpsl.transport import client_messages as wire
 
 logger = logging.getLogger(__name__)
 
-Priority = tuple[float, int]
-"""Lower runs first: oldest window first, and backward before forward."""
-_CONTROL_PRIORITY: Priority = (-1, 0)
-_VALIDATION_PRIORITY: Priority = (math.inf, 0)
+
+class Priority(NamedTuple):
+    """Lower runs first: oldest window first, and backward before forward."""
+
+    window: float
+    is_upload: bool
+    """Whether the reply carries activations."""
+
+
+_CONTROL_PRIORITY = Priority(-1, False)
+_VALIDATION_PRIORITY = Priority(math.inf, True)
 
 
 @dataclasses.dataclass
@@ -206,7 +213,7 @@ class ClientProtocol:
             self._work.clear()
         self._work[spec.window] = work = Work(request, self._link_count)
         self._schedule(
-            (spec.window, 1),
+            Priority(spec.window, True),
             worker.run_forward(work),
             lambda: self._work.get(spec.window) is work and not work.is_backward,
         )
@@ -222,7 +229,9 @@ class ClientProtocol:
             del self._work[request.window]
             return reply
 
-        self._schedule((request.window, 0), run_and_release(), lambda: self._work.get(request.window) is work)
+        self._schedule(
+            Priority(request.window, False), run_and_release(), lambda: self._work.get(request.window) is work
+        )
 
     def _run_validation(
         self, worker: Worker, request: wire.ValidationRequest

@@ -34,6 +34,8 @@ TIME_SLICE_S = 0.002
 CONNECT_TIMEOUT_S = 20.0
 MIN_RETRY_DELAY_S = 0.1
 MAX_RETRY_DELAY_S = 4.0
+MIN_UPLOAD_BACKLOG_BYTES = 2**18
+BACKLOG_POLL_INTERVAL_S = 0.01
 
 _decoder = msgspec.msgpack.Decoder(wire.GatewayMessage)
 
@@ -121,13 +123,14 @@ class ClientRunner:
         self.protocol = ClientProtocol(config.context.client_id, self)
         self.has_left = asyncio.Event()
         """Set when the departure that `protocol.announce_departure` asked for has committed."""
-        self.schedule_job = resources.schedule_job
         self._config = config
         self._resources = resources
         self._dialer = dialer or Dialer()
         self._on_failure = on_failure
         self._recent_failures: deque[str] = deque(maxlen=len(config.replica_addresses))
         self._tls_context = build_client_context(config.credentials)
+        self._last_upload_bytes = 0
+        self._deferred_jobs: list[tuple[Priority, Iterator[None]]] = []
         self._links: dict[int, _ReplicaLink] = {}
         interval_s = wire.get_heartbeat_interval_s(ClusterSettings().departure_timeout_s)
         self._timer = HeartbeatTimer(interval_s, self._handle_heartbeat_timer)
@@ -148,6 +151,13 @@ class ClientRunner:
     def send(self, replica: int, message: wire.ClientMessage) -> None:
         if link := self._links.get(replica):
             link.connection.send(message)
+            if isinstance(message, wire.ForwardReply):
+                self._last_upload_bytes = len(message.activations)
+
+    def schedule_job(self, priority: Priority, job: Iterator[None]) -> None:
+        self._resources.schedule_job(
+            priority, self._defer_upload(priority, job) if priority.is_upload else job
+        )
 
     def reconnect(self, replica: int) -> None:
         if link := self._links.get(replica):
@@ -175,6 +185,24 @@ class ClientRunner:
             self._recent_failures.append(str(error))
             logger.error("client %s: %s", self.protocol.name, error)
         self._on_failure(error)
+
+    def _defer_upload(self, priority: Priority, job: Iterator[None]) -> Iterator[None]:
+        """Start a forward pass only when the last one's activations are mostly sent.
+
+        Otherwise a backward reply, which a commit waits for, would queue behind every window in flight.
+        """
+        limit_bytes = max(MIN_UPLOAD_BACKLOG_BYTES, self._last_upload_bytes // 2)
+        if any(link.connection.get_unsent_bytes() > limit_bytes for link in self._links.values()):
+            if not self._deferred_jobs:
+                asyncio.get_running_loop().call_later(BACKLOG_POLL_INTERVAL_S, self._retry_deferred_jobs)
+            self._deferred_jobs.append((priority, job))
+        else:
+            yield from job
+
+    def _retry_deferred_jobs(self) -> None:
+        jobs, self._deferred_jobs = self._deferred_jobs, []
+        for priority, job in jobs:
+            self.schedule_job(priority, job)
 
     async def _keep_connected(self, replica: int, address: tuple[str, int]) -> None:
         delay_s, last_error = MIN_RETRY_DELAY_S, ""

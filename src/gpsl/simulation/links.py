@@ -55,6 +55,10 @@ class SimulatedLink(Dialer):
         )
         return self._uplink_free_at + self._profile.one_way_delay_s
 
+    def get_unsent_bytes(self) -> int:
+        """Return the bytes that wait for the uplink's bandwidth."""
+        return int(max(0.0, self._uplink_free_at - time.monotonic()) * (self._profile.bytes_per_s or 0))
+
     def create_connection(
         self, replica: int, on_message: Callable[[Any], None], on_close: Callable[[Exception | None], None]
     ) -> Connection:
@@ -129,6 +133,9 @@ class _DelayedConnection(Connection):
                 self._outbound.add_call(
                     now, self._link.get_delivery_time(now, len(segment)), self._write, segment
                 )
+
+    def get_unsent_bytes(self) -> int:
+        return self._link.get_unsent_bytes()
 
     def abort(self) -> None:
         """The client sees the connection closed at once. The replica does when the link carries the reset."""

@@ -114,7 +114,7 @@ class SyntheticTask(Task):
         return torch.optim.Adam(parameters, LEARNING_RATE, fused=True)
 
     def build_client_optimizer(self, parameters: Iterable[nn.Parameter]) -> torch.optim.Optimizer:
-        """Return plain Adam for 1-step windows; otherwise Adam with lower betas and a higher rate for the biases.
+        """Return plain Adam for 1-step windows; otherwise Adam with lower betas and a higher bias rate.
 
         Stale gradients inflate the weights relative to the biases, so more ReLUs are inactive and the cut
         loses information. The higher bias rate keeps them active. See journal/staleness-recipe.md.

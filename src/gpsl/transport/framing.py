@@ -4,6 +4,7 @@ A frame is a little-endian uint32 length and one `msgspec.Struct`. Decoding chec
 type `memoryview` refers to the received bytes without a copy.
 """
 
+import contextlib
 import mmap
 import struct
 from collections.abc import Iterator
@@ -72,6 +73,8 @@ class FrameSplitter:
             elif frame_end > LARGE_FRAME_BYTES:
                 # Unlike a bytearray, an anonymous mapping is not zeroed in advance.
                 self._large_frame = mmap.mmap(-1, frame_end, mmap.MAP_PRIVATE)
+                with contextlib.suppress(OSError):  # The kernel may lack transparent huge pages.
+                    self._large_frame.madvise(mmap.MADV_HUGEPAGE)
                 self._large_frame.write(view)
             else:
                 self._chunks, self._missing_bytes = [bytes(view)], frame_end - len(view)
