@@ -1,7 +1,7 @@
 """Decompresses DICOM pixel data in a child process.
 
 The native decoders crash or loop on some corrupt frames. In the client's own process, one such file would
-stop the client on every attempt; see journal/image-dataset.md.
+stop the client on every attempt; see journal/dicom-decoders.md.
 """
 
 import contextlib
