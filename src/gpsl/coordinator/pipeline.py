@@ -20,6 +20,11 @@ from gpsl.sampling.schedule import Selection
 from gpsl.training import messages as trainer
 from gpsl.transport.client_messages import WindowSpec
 
+SLOW_START_INTERVAL_S = 0.1
+SLOW_START_DURATION_S = 1.5
+"""A new attempt adds one window in flight per interval, so that its first commit does not queue behind the
+requests of all the others. This changes timing only. See journal/failover.md."""
+
 
 class Pipeline:
     def __init__(self, attempt: int, run: RunState, environment: Environment, sessions: Sessions) -> None:
@@ -33,6 +38,7 @@ class Pipeline:
         self.is_boundary = run.opening is not None
         self.needs_slots = False
         self._run = run
+        self._started_at = environment.get_time()
         self._schedule = run.epoch.schedule
         self._settings = run.initialization.pipeline
         self._environment = environment
@@ -139,6 +145,9 @@ class Pipeline:
     def _open_window(self) -> bool:
         version = self._settings.get_weights_version(self._next_to_open)
         if version > self._run.window_count or (step_count := self._get_next_step_count()) == 0:
+            return False
+        age_s = self._environment.get_time() - self._started_at
+        if age_s < min(len(self.windows) * SLOW_START_INTERVAL_S, SLOW_START_DURATION_S):
             return False
         selection = self._select_samples(step_count)
         self.needs_slots = selection is None
