@@ -78,6 +78,9 @@ class SplitServer(server.Server):
         ]
         for process in processes:
             process.start()
+        # Flower's threads contend for the GIL, and run about twice as fast on one core as on many.
+        for thread_id in os.listdir("/proc/self/task"):
+            os.sched_setaffinity(int(thread_id), [min(os.sched_getaffinity(0))])
         try:
             if not self.client_manager().wait_for(client_count, 120):
                 raise TimeoutError(f"fewer than {client_count} clients connected")

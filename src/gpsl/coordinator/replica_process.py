@@ -33,7 +33,7 @@ from gpsl.training.messages import TrainerConfig, TrainerReply, TrainerRequest
 from gpsl.transport.connection import Connection, attach_local_socket
 
 SNAPSHOT_INTERVAL_S = 5.0
-CLIENTS_PER_GATEWAY = 128
+CLIENTS_PER_GATEWAY = 100
 CORES_PER_GATEWAY = 2
 
 

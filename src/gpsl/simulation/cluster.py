@@ -38,7 +38,7 @@ logger = logging.getLogger(__name__)
 
 LOOPBACK = "127.0.0.1"
 MAX_UNPLANNED_RESTARTS = 3
-MAX_HOSTS = 20
+MAX_HOSTS = 24
 LEADER_TIMEOUT_S = 120.0
 
 
@@ -98,12 +98,9 @@ class LocalCluster:
         self._proxies: dict[tuple[int, int], tuple[FreezableProxy, tuple[str, int]]] = {}
         self._unplanned_restarts = 0
         core_count, client_count = count_usable_cores(), len(population.sample_counts)
-        self.gateway_count = options.gateway_count or max(
-            1, min(client_count // CLIENTS_PER_GATEWAY, core_count // 5)
-        )
-        automatic_count = min(
-            core_count - self.gateway_count - core_count // 6, MAX_HOSTS, -(-client_count // 4)
-        )
+        gateway_count = min(client_count // CLIENTS_PER_GATEWAY, core_count // 4)
+        self.gateway_count = options.gateway_count or max(1, gateway_count)
+        automatic_count = min(core_count * 3 // 4, MAX_HOSTS, -(-client_count // 4))
         self.host_count = min(options.host_count or max(1, automatic_count), client_count)
         self._host_by_client = _assign_hosts(population, self.host_count)
 
