@@ -20,10 +20,11 @@ from gpsl.sampling.schedule import Selection
 from gpsl.training import messages as trainer
 from gpsl.transport.client_messages import WindowSpec
 
-SLOW_START_INTERVAL_S = 0.1
-SLOW_START_DURATION_S = 1.5
-"""A new attempt adds one window in flight per interval, so that its first commit does not queue behind the
-requests of all the others. This changes timing only. See journal/failover.md."""
+MAX_UNANSWERED_WEIGHTS_BYTES = 16 * 2**20
+MAX_PACING_DELAY_S = 0.25
+"""After a failover or a long stall, every window is due at once. Sent together, their weights overflow the
+leader's link and delay the first commit and the heartbeats. So the next window waits, for this long at most,
+while the unanswered requests carry more than the bytes above. See journal/failover.md."""
 
 
 class Pipeline:
@@ -38,7 +39,6 @@ class Pipeline:
         self.is_boundary = run.opening is not None
         self.needs_slots = False
         self._run = run
-        self._started_at = environment.get_time()
         self._schedule = run.epoch.schedule
         self._settings = run.initialization.pipeline
         self._environment = environment
@@ -146,8 +146,7 @@ class Pipeline:
         version = self._settings.get_weights_version(self._next_to_open)
         if version > self._run.window_count or (step_count := self._get_next_step_count()) == 0:
             return False
-        age_s = self._environment.get_time() - self._started_at
-        if age_s < min(len(self.windows) * SLOW_START_INTERVAL_S, SLOW_START_DURATION_S):
+        if self._is_paced():
             return False
         selection = self._select_samples(step_count)
         self.needs_slots = selection is None
@@ -161,6 +160,14 @@ class Pipeline:
         self._opened_steps += step_count
         self._send_forward(window, window.missing_clients)
         return True
+
+    def _is_paced(self) -> bool:
+        windows = [window for window in self.windows.values() if window.phase is Phase.FORWARD]
+        unanswered_bytes = sum(len(window.missing_clients) * len(window.weights) for window in windows)
+        return (
+            unanswered_bytes > MAX_UNANSWERED_WEIGHTS_BYTES
+            and self._environment.get_time() < windows[-1].requested_at + MAX_PACING_DELAY_S
+        )
 
     def _select_samples(self, step_count: int) -> Selection | None:
         if self.is_boundary:
