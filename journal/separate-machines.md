@@ -1,0 +1,107 @@
+# Faults and scale on separate machines
+
+Loopback has no bottleneck queue, no real partition and no power loss. These runs used virtual machines of one AMD
+EPYC type, with 4 GiB of memory a core, TLS and fsync on, and the deployment commands. Their traffic is tunnelled on
+their own cores, and machine speed varies by up to 2x. Each figure is from a single run.
+
+## Random faults
+
+### Promises and checks
+
+| Promise | Check |
+| --- | --- |
+| P1: a saved step has a majority, and exactly B samples | `gpsl audit`. Every link of every client's chain is in the final ledger, and all replicas' ledgers are equal. |
+| P2: each sample once an epoch | `gpsl audit` |
+| P3: one order without gaps; no weights before their commit | `gpsl audit`, and the chain comparison |
+| P4: no silent drop, no biased batch | `gpsl audit` |
+| P5: hypergeometric counts | `gpsl audit` |
+| P6: timing never changes the result | An undisturbed run on the same machines has the same sample, weight and state digests in every window, and each client loaded the same rows. |
+| Replicas and clients recover from an empty or old disk without an operator | Training continues without any operator command; no process exits without an injected fault. |
+
+Not exercised here: departures, returns, the drop guard, malformed replies, full disks and the recovery override. No
+outage came near the departure timeout. The model has no dropout.
+
+### Method
+
+Each replica had its own 4-core machine, and 48 `gpsl client` processes ran on 8 machines with 6 cores. The synthetic
+task had 1,000,003 samples, B = 256 and a 16 x 4 pipeline, so an epoch took about 8 s. Faults were drawn at random,
+2.5 to 3 s apart on average, without waiting for recovery, except that a disk was replaced only while no replica was
+recovering. A power loss killed all processes without closing their connections, and dropped the unsynced writes of
+the state directory. The clients' records were on storage that kept its writes. The run was stopped after the last
+fault, and then repeated to the same step.
+
+| Fault | 3 replicas, `344751c` | 5 replicas, `be8c0c8` |
+| --- | --- | --- |
+| Power loss: one replica / a majority / all | 6 / 7 / 14 | 4 / 1 / 6 |
+| Partition: two-way / one-way | 14 / 12 | 4 / 4 |
+| SIGKILL: the leader / one process of a replica | 9 / 5 | 4 / 4 |
+| Replica paused | 5 | 4 |
+| Replica's disk wiped / rolled back / machine replaced | 4 / 1 / 1 | 3 / 3 / 0 |
+| Client killed and wiped / power loss of a client machine | 7 / 6 | 2 / 8 |
+| A majority's disks limited to 50 IOPS | 5 | 5 |
+| 15% packet loss, with duplicates and reordering | 9 | 5 |
+| **Total** | **105** | **57** |
+| Of these, within 1 s after a commit | 60 | 36 |
+
+The other faults arrived during the recovery from an earlier one.
+
+| Result | 3 replicas | 5 replicas |
+| --- | --- | --- |
+| Steps, closed epochs | 174,084, 44 | 42,599, 10 |
+| Terms | 46 | 16 |
+| Time with faults, and undisturbed | 654 s, 348 s | 178 s, 80 s |
+| Longest commit gap (several faults in a row) | 27 s | 12 s |
+| P1 to P5 | passed | passed |
+| Commits that a client saw and the ledger lacks | 0 | 0 |
+| Windows that differ from the undisturbed run | 0 of 10,962 | 0 of 2,681 |
+
+### What failed
+
+No promise did. Two defects cost time:
+
+- **A power loss discarded the snapshot.** The snapshot was fsynced and the chain file that it depends on was not, so
+  61 restarts replayed the whole log, after 62 power losses of a replica. With the chain fsynced first, 0 of 37 did.
+- **A replica with a cold trainer won an election** against a warm one, and the commit gap was 7 s. Elections now
+  prefer a warm replica, and status shows that a replica is still loading. That case was not measured again alone.
+
+Two errors in the test itself affect the first series. For about two thirds of its faults PyTorch had no bytecode
+cache, so a start took 5 to 9 s; this lengthened the gaps above. And the restored copy of a disk was not fsynced, so
+the next power loss corrupted its log. The replica reported the records, and repaired them from the others in 3.3 s.
+
+## 1,000 clients across wide-area delays
+
+Three 8-core replicas shared one site. 1,000 clients ran on 36 machines with 2 cores, 27 or 28 in one process, each
+with its own certificate and connections. Their six sites had measured round trips of 11, 25, 41, 55, 67 and 81 ms.
+The synthetic task had 30 million samples, a 128 x 16 pipeline, 40,000 steps and no stalls. Pauses and partitions
+lasted 3 s, and a killed leader restarted after 2 s. A gap is the time between two commit entries' timestamps.
+
+| | All windows open at once, `e7a6862` | Slow start, `6817a0e` |
+| --- | --- | --- |
+| Steps/s without faults | 622 | 711 |
+| Steps/s in the runs with faults | 569, 612 | 636, 594 |
+| Gap, leader killed | 2.23 s, 2.01 s | 0.87 s, 1.33 s |
+| Gap, leader partitioned | 2.69 s | 1.29 s, 1.57 s |
+| Gap, leader paused | 4.42 s, 2.70 s | 1.34 s, 2.08 s |
+| Run starts with an election and no fault | 2 of 3 | 0 of 3 |
+
+One of the six later gaps misses the 2 s target. The columns were not interleaved and differ by other commits too, so
+the difference in rate is not attributable to the slow start. All six runs passed the audit, and the three runs of
+each commit had bit-identical weights.
+
+**The opening burst.** A new attempt opened all 16 windows at once, and each request carries the 16.5 KB client
+weights: about 250 MB on a link that carried about 1 Gbit/s. The first leader's interface counted 31,025 dropped
+packets and 1,045 TCP retransmission timeouts. Followers missed its heartbeats, and the first window queued behind
+the other 15. The slow start adds a window every 0.1 s, which is still 160 MB/s here. A ramp driven by replies would
+adapt to the link; it has not been tried.
+
+Load at `6817a0e`, over 15 s without faults:
+
+| Machine | CPU | Memory | Received, sent |
+| --- | --- | --- | --- |
+| Leader | 57% of 8 cores | 1.6 GiB | 948, 991 Mbit/s |
+| Follower | 3 to 5% of 8 cores | 1.2 to 1.5 GiB | 19, under 1 Mbit/s |
+| Client machine, median (range) | 28% (15 to 58%) of 2 cores | 0.6 GiB | 26, 25 Mbit/s (23 to 32) |
+
+On the leader, the trainer used 1.01 cores and limits the rate. The coordinator used 0.44, each of four gateways 0.35,
+consensus 0.07 and the network tunnel 0.78. The median commit gap was 0.18 s. A gap of 0.6 to 0.7 s follows each
+checkpoint that is validated; it was not profiled.
