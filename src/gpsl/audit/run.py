@@ -46,7 +46,8 @@ def audit_entries(
             directory = records_directory / name / history.run_id.hex()
             try:
                 records = _read_records(directory, name, history.batch_size)
-                has_chain = chains.check_chain(name, directory / CHAIN_FILE_NAME)
+                for path in sorted(directory.glob(f"{CHAIN_FILE_NAME}*")):  # With copies from before a restore.
+                    has_chain |= chains.check_chain(name, path)
             except (OSError, GpslError, msgspec.DecodeError) as error:
                 findings.add_missing_evidence(f"cannot read the records of client {name!r}: {error}")
         chains.check_weights(name, records)

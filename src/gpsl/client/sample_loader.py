@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 import torch
+from torch.utils._pytree import tree_leaves
 from torch.utils.data import Dataset, default_collate
 
 from gpsl.errors import DataError, TaskError
@@ -14,6 +15,7 @@ from gpsl.sampling.draws import Array
 from gpsl.training.client_engine import ClientEngine
 from gpsl.training.loading import convert_task_errors, describe_exception
 from gpsl.training.randomness import seed_generators
+from gpsl.training.tensors import encode_tensor
 from gpsl.transport.layout import Layout
 
 logger = logging.getLogger(__name__)
@@ -45,6 +47,13 @@ class SampleLoader:
             with convert_task_errors("the client model's forward pass"):
                 inputs, labels = self.load_rows(np.array([row, row]), "probe")
                 self.layout = engine.measure_layout(inputs, labels)
+                if _encode_tensors(inputs) != _encode_tensors(
+                    self.load_rows(np.array([row, row]), "probe")[0]
+                ):
+                    raise TaskError(
+                        "the dataset returns different inputs from the same random state, so a backward pass "
+                        "could not repeat its forward pass; use the global generators of PyTorch, NumPy or Python"
+                    )
             input_bytes = inputs[0].nbytes if isinstance(inputs, torch.Tensor) else 0
             automatic_size = CHUNK_BYTES // max(input_bytes, self.layout.activation.row_bytes)
             self.chunk_size = engine.training.client_chunk_size or min(max(automatic_size, 1), MAX_CHUNK_ROWS)
@@ -100,3 +109,7 @@ class SampleLoader:
             if (error := self.check_row(row)) is None:
                 break
         return row, error
+
+
+def _encode_tensors(inputs: Any) -> list[memoryview]:
+    return [encode_tensor(leaf.to_dense()) for leaf in tree_leaves(inputs) if isinstance(leaf, torch.Tensor)]

@@ -76,10 +76,14 @@ class ClientWorker:
             run_directory, context.client_id, engine.training.batch_size, syncs_records
         )
         self._epochs: dict[int, _EpochData] = {}
+        self._inventory_id: int | None = None
         self._unreadable_heads: dict[tuple[int, bytes], set[int]] = {}
 
     def take_inventory(self, request: wire.InventoryRequest) -> wire.Inventory:
-        data = self._load_epoch(request.epoch)
+        # A slow load can outlast its connection, and the request is then repeated.
+        is_repeated = request.request_id == self._inventory_id and request.epoch in self._epochs
+        data = self._epochs[request.epoch] if is_repeated else self._load_epoch(request.epoch)
+        self._inventory_id = request.request_id
         samples = data.current_list
         samples.save(self._lists_directory)
         excluded = set(self._unreadable_heads.get((request.epoch, samples.digest), ()))

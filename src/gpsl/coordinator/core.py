@@ -26,6 +26,7 @@ event_logger = logging.getLogger("gpsl.events")
 
 TICK_INTERVAL_S = 0.2
 LEDGER_PAGE_BYTES = 2**20
+MAX_STEP_REQUESTS = 64
 
 _Requester = tuple[int, int]
 """Gateway and connection id."""
@@ -180,6 +181,8 @@ class Coordinator:
                 self._reply(requester, self.get_status())
             elif isinstance(request, api.WaitForStep):
                 self._awaiting_step[requester] = request.step
+                if len(self._awaiting_step) > MAX_STEP_REQUESTS:  # The oldest has long been abandoned.
+                    del self._awaiting_step[next(iter(self._awaiting_step))]
                 self._answer_step_requests()
             elif isinstance(request, api.OverrideRecovery):
                 if self.consensus_status.role != "recovering":

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import heapq
 import logging
+import resource
 import signal
 import socket
 from collections import deque
@@ -39,6 +40,8 @@ logger = logging.getLogger(__name__)
 LOOPBACK = "127.0.0.1"
 MAX_UNPLANNED_RESTARTS = 3
 MAX_HOSTS = 24
+RESERVED_DESCRIPTORS = 64
+FILES_PER_CLIENT = 2
 LEADER_TIMEOUT_S = 120.0
 
 
@@ -98,10 +101,16 @@ class LocalCluster:
         self._proxies: dict[tuple[int, int], tuple[FreezableProxy, tuple[str, int]]] = {}
         self._unplanned_restarts = 0
         core_count, client_count = count_usable_cores(), len(population.sample_counts)
-        gateway_count = min(client_count // CLIENTS_PER_GATEWAY, core_count // 4)
-        self.gateway_count = options.gateway_count or max(1, gateway_count)
-        automatic_count = min(core_count * 3 // 4, MAX_HOSTS, -(-client_count // 4))
-        self.host_count = min(options.host_count or max(1, automatic_count), client_count)
+        usable_descriptors = max(1, resource.getrlimit(resource.RLIMIT_NOFILE)[1] - RESERVED_DESCRIPTORS)
+        self.gateway_count = options.gateway_count or max(
+            min(client_count // CLIENTS_PER_GATEWAY, core_count // 4),
+            1 + 2 * client_count // usable_descriptors,
+        )
+        automatic_count = max(
+            min(core_count * 3 // 4, MAX_HOSTS, -(-client_count // 4)),
+            1 + 2 * client_count * (self.replica_count + FILES_PER_CLIENT) // usable_descriptors,
+        )
+        self.host_count = min(options.host_count or automatic_count, client_count)
         self._host_by_client = _assign_hosts(population, self.host_count)
 
     def close(self) -> None:

@@ -167,10 +167,9 @@ class FaultInjector:
         else:
             self._stopped_clients.update(clients)
             if fault.action == "depart":
-                await cluster.act_on_clients("depart", clients)
-                await self._wait_for_departures(
-                    [client for client in clients if self._stopped_clients[client] == 1]
-                )
+                registered = [client for client in clients if client not in self.absent_clients]
+                await cluster.act_on_clients("depart", registered)
+                await self._wait_for_departures(registered)
             else:
                 await cluster.act_on_clients("kill", clients)
                 for path in self._list_client_disks(clients):
@@ -231,6 +230,8 @@ class FaultInjector:
 
     def _replace_disk(self, index: int, fault: Fault, path: Path) -> None:
         if fault.action in ("wipe_disk", "restore_old_disk"):
+            if path.name == CHAIN_FILE_NAME:  # The audit still checks what the client saw.
+                _copy_path(path, path.with_name(f"{CHAIN_FILE_NAME}-before-fault-{index}"))
             _copy_path(self._cluster.directory.get_old_copy(index, path), path)
 
 

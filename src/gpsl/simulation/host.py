@@ -60,16 +60,21 @@ class _Host:
         if action in ("freeze", "unfreeze"):
             self._links[client].freeze_count += 1 if action == "freeze" else -1
         elif action == "depart":
-            if runner := self._runners.get(client):
-                self._departures.add(task := asyncio.create_task(_depart_client(runner)))
-                task.add_done_callback(self._departures.discard)
+            # As with `gpsl client --leave`, a new process announces, so other faults cannot prevent it.
+            self._act_on_client("kill", client)
+            self._runners[client] = runner = self._start_client(
+                client, SimulatedLink(self._profiles[client], self._network)
+            )
+            runner.protocol.announce_departure()
+            self._departures.add(task := asyncio.create_task(_stop_after_departure(runner)))
+            task.add_done_callback(self._departures.discard)
         else:
             if runner := self._runners.pop(client, None):
                 runner.stop()
             if action == "start":
-                self._runners[client] = self._start_client(client)
+                self._runners[client] = self._start_client(client, self._links[client])
 
-    def _start_client(self, client: int) -> ClientRunner:
+    def _start_client(self, client: int, link: SimulatedLink) -> ClientRunner:
         config, name = self._config, str(client)
         data_directory = Path(config.data_directories[client]) if config.data_directories else None
         client_config = ClientConfig(
@@ -86,10 +91,9 @@ class _Host:
             if isinstance(error, TaskError):
                 self.launcher.send(messages.TaskFailed(f"client {name}: {error}"))
 
-        return ClientRunner(client_config, self._resources, self._links[client], report_failure)
+        return ClientRunner(client_config, self._resources, link, report_failure)
 
 
-async def _depart_client(runner: ClientRunner) -> None:
-    runner.protocol.announce_departure()
+async def _stop_after_departure(runner: ClientRunner) -> None:
     await runner.has_left.wait()
     runner.stop()

@@ -6,6 +6,7 @@ import json
 import logging
 import os
 import signal
+import sys
 import time
 from dataclasses import dataclass
 from pathlib import Path
@@ -52,6 +53,7 @@ class _Outcome:
     run: api.RunStatus
     entries: list[Entry]
     state: memoryview
+    finished_at: float | None
     details: dict[str, Any]
 
 
@@ -92,7 +94,9 @@ def run_simulation(
         outcome = run_event_loop(_Launcher(workload, settings, directory, options, display, is_resumed).run())
         export_weights(outcome.state, outcome.run.committed_steps, directory.model)
         write_ledger(directory.ledger, outcome.entries)
-        summary = summarize_ledger(outcome.entries, outcome.run, launched_at) | outcome.details
+        summary = (
+            summarize_ledger(outcome.entries, outcome.run, launched_at, outcome.finished_at) | outcome.details
+        )
         if isinstance(task, SyntheticTask):
             for model, state_dict in zip(models, read_state_dicts(outcome.state), strict=True):
                 model.load_state_dict(state_dict)
@@ -175,11 +179,15 @@ class _Launcher:
                 api.StartRun(os.urandom(16), self.settings, None, injector.get_pause_step()), api.Done
             )
         firing = asyncio.create_task(injector.fire_faults())
+        finishing = asyncio.create_task(_measure_finish_time(cluster))
+        was_finished = run is not None and run.phase == "finished"
         try:
             run = await self._wait_until_finished(cluster, injector, firing)
+            finished_at = None if was_finished else await finishing
         finally:
             firing.cancel()
-            await asyncio.gather(firing, return_exceptions=True)
+            finishing.cancel()
+            await asyncio.gather(firing, finishing, return_exceptions=True)
         if run.committed_steps == 0:
             raise GpslError("the run ended without a step")
         checkpoint = (await operator.call_leader(api.ListRuns(), api.RunList)).runs[-1].checkpoints[-1]
@@ -190,28 +198,29 @@ class _Launcher:
             "client_hosts": cluster.host_count,
             "gateways": cluster.gateway_count,
         }
-        return _Outcome(run, await operator.read_ledger(), state, details)
+        return _Outcome(run, await operator.read_ledger(), state, finished_at, details)
 
     async def _wait_until_finished(
         self, cluster: LocalCluster, injector: FaultInjector, firing: asyncio.Task[None]
     ) -> api.RunStatus:
-        unblocked_at, committed_steps = time.monotonic(), 0
+        unblocked_at = time.monotonic()
+        last_progress: object = None
         while True:
             is_done_firing = firing.done() and firing.result() is None
             status = await cluster.operator.get_leader_status()
             self.last_status = status or self.last_status
             self.display.show_status(status)
             run, leader = (status.run, status.leader) if status else (None, None)
+            if status and run is None:
+                raise GpslError("the replicas lost the run: most of their disks were wiped at once")
             if run and run.error:
                 raise GpslError(run.error)
             if run and leader and run.phase == "finished" and is_done_firing and not leader.is_evaluating:
                 return run
             cause, grace_s = self._diagnose_blockage(status, injector)
-            if not cause or injector.recoveries or (run and run.committed_steps != committed_steps):
-                unblocked_at, committed_steps = (
-                    time.monotonic(),
-                    run.committed_steps if run else committed_steps,
-                )
+            progress = cause, run and run.committed_steps, leader and leader.awaited_count
+            if not cause or injector.recoveries or progress != last_progress:
+                unblocked_at, last_progress = time.monotonic(), progress
             elif time.monotonic() > unblocked_at + grace_s:
                 details = "" if status else f": {await cluster.operator.describe_replicas()}"
                 raise GpslError(f"the run cannot continue without an operator: {cause}{details}")
@@ -240,6 +249,11 @@ class _Launcher:
         ):
             return f"more clients keep failing than max_drop_fraction allows to drop ({example})", grace_s
         return "", 0.0
+
+
+async def _measure_finish_time(cluster: LocalCluster) -> float:
+    await cluster.operator.wait_for_step(sys.maxsize)
+    return time.time()
 
 
 async def _supervise_replicas(cluster: LocalCluster) -> None:

@@ -26,6 +26,7 @@ class ProgressDisplay(logging.Handler):
         self._live = Live(console=self._console, transient=True, auto_refresh=False)
         self._history: deque[tuple[float, int]] = deque()
         self._printed_at = time.monotonic()
+        self._is_blocked = False
         self._events: set[str] = set()
 
     def __enter__(self) -> Self:
@@ -68,7 +69,9 @@ class ProgressDisplay(logging.Handler):
             events += [
                 f"client {name} cannot serve: {problem}" for name, problem in leader.client_problems.items()
             ]
-            events += [leader.blocked_reason] if leader.blocked_reason else []
+            if leader.blocked_reason and not self._is_blocked:
+                logger.warning("%s", leader.blocked_reason)
+            self._is_blocked = bool(leader.blocked_reason)
         for event in events:
             if event not in self._events:
                 self._events.add(event)

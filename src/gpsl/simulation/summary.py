@@ -15,8 +15,14 @@ from gpsl.transport.operator_messages import RunStatus
 SUMMARY_FORMAT_VERSION = 1
 
 
-def summarize_ledger(entries: Sequence[Entry], run: RunStatus, launched_at: float) -> dict[str, Any]:
-    """Times and leader changes cover the steps since `launched_at`; everything else covers the whole run."""
+def summarize_ledger(
+    entries: Sequence[Entry], run: RunStatus, launched_at: float, finished_at: float | None
+) -> dict[str, Any]:
+    """Times and leader changes cover the steps since `launched_at`; everything else covers the whole run.
+
+    The ledger has the times of proposals. A delayed commit delays a later proposal, except at the end, so
+    `finished_at` is when the last commit was observed.
+    """
     names: dict[str, None] = {}
     windows: list[tuple[Entry, float, commands.CommitWindow]] = []
     events: list[dict[str, Any]] = []
@@ -48,6 +54,8 @@ def summarize_ledger(entries: Sequence[Entry], run: RunStatus, launched_at: floa
                 events.append({"event": "unreadable", **fields, "detail": command.detail})
             case commands.RecordEvaluation():
                 evaluation = {"step": command.step, "sample_count": command.sample_count, **command.metrics}
+    if finished_at:
+        windows[-1] = windows[-1][0], finished_at, windows[-1][2]
     roster = list(names)
     assert run.pipeline and run.epoch is not None
     return {

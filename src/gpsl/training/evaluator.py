@@ -1,5 +1,6 @@
 """Computes validation metrics on a committed state, apart from the model that is being trained."""
 
+import functools
 import math
 from collections import defaultdict
 
@@ -7,11 +8,17 @@ import torch
 
 from gpsl.coordinator.commands import ClientMetrics, RecordEvaluation
 from gpsl.errors import TaskError
-from gpsl.settings import TrainingSettings
+from gpsl.settings import RunSettings
 from gpsl.training import messages
-from gpsl.training.loading import build_client_model, build_server_model, describe_exception
+from gpsl.training.loading import (
+    build_client_model,
+    build_server_model,
+    describe_exception,
+    find_shared_tensor,
+    load_task,
+)
 from gpsl.training.randomness import preserve_generators
-from gpsl.training.split_model import load_model_state
+from gpsl.training.split_model import SplitModel, load_model_state
 from gpsl.training.state_codec import decode_state
 from gpsl.training.task import Task
 from gpsl.training.tensors import WeightsCodec, decode_rows, get_torch_dtype
@@ -23,13 +30,19 @@ _Rows = tuple[torch.Tensor, torch.Tensor]
 class Evaluator:
     """Holds the outputs and labels of one evaluation, because a pooled AUROC needs all of them."""
 
-    def __init__(self, task: Task, training: TrainingSettings, device: torch.device) -> None:
-        self._task = task
-        self._training = training
+    def __init__(self, settings: RunSettings, trained: SplitModel, device: torch.device) -> None:
+        self._settings = settings
+        self._training = settings.training
+        self._trained_model = torch.nn.ModuleList([trained.client.model, trained.server.model])
         self._device = device
         self._rows: defaultdict[int, list[_Rows]] = defaultdict(list)
         self._model: torch.nn.Module
         self._layout: Layout
+
+    @functools.cached_property
+    def _task(self) -> Task:
+        """An instance of its own, because a Task may return the same modules from every call."""
+        return load_task(self._settings)
 
     def handle_request(self, request: messages.EvaluationRequest) -> messages.EvaluationReply:
         try:
@@ -48,8 +61,11 @@ class Evaluator:
         self._rows.clear()
         self._layout = request.layout
         trees = decode_state(request.state)
-        client_model = build_client_model(self._task, self._training.seed, torch.device("cpu"))
-        self._model = build_server_model(self._task, self._training.seed, self._device).eval()
+        client_model = build_client_model(self._task, self._training.seed, self._device)
+        self._model = build_server_model(self._task, self._training.seed, self._device)
+        if find_shared_tensor(torch.nn.ModuleList([client_model, self._model]), self._trained_model):
+            raise TaskError("validation needs each Task instance to build modules of its own")
+        self._model.eval()
         load_model_state(client_model, trees["client"])
         load_model_state(self._model, trees["server"])
         weights = WeightsCodec(client_model).encode_weights()

@@ -62,6 +62,7 @@ def import_task_class(name: str) -> type[Task]:
 
 def load_task(settings: RunSettings) -> Task:
     task_class = import_task_class(settings.training.task)
+    seed_generators(torch.device("cpu"), settings.training.seed, "task")
     with convert_task_errors(f"constructing task {settings.training.task!r}"):
         task = task_class.__new__(task_class)
         task.config = settings.task
@@ -85,6 +86,13 @@ def build_server_model(task: Task, seed: int, device: torch.device) -> torch.nn.
 
 def get_trainable_parameters(model: torch.nn.Module) -> list[torch.nn.Parameter]:
     return [parameter for parameter in model.parameters() if parameter.requires_grad]
+
+
+def find_shared_tensor(model: torch.nn.Module, other: torch.nn.Module) -> str | None:
+    """Return the name of a parameter or buffer of `model` that also belongs to `other`."""
+    other_ids = {id(tensor) for tensor in (*other.parameters(), *other.buffers())}
+    tensors = (*model.named_parameters(), *model.named_buffers())
+    return next((name for name, tensor in tensors if id(tensor) in other_ids), None)
 
 
 def compute_fingerprint(task_name: str, client_model: torch.nn.Module) -> bytes:

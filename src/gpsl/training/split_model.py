@@ -13,6 +13,7 @@ from gpsl.training.loading import (
     build_client_model,
     build_server_model,
     convert_task_errors,
+    find_shared_tensor,
     get_trainable_parameters,
 )
 from gpsl.training.state_codec import Snapshot, decode_state
@@ -93,6 +94,10 @@ class SplitModel:
             "client", build_client_model(task, seed, device), task, task.build_client_optimizer
         )
         self.server = ModelHalf("server", build_server_model(task, seed, device), task, task.build_optimizer)
+        if name := find_shared_tensor(self.client.model, self.server.model):
+            raise TaskError(
+                f"the client model's {name!r} is also in the server model; the halves cannot share it"
+            )
         self.weights_codec = WeightsCodec(self.client.model)
 
     def reset_optimizers(self, pipeline: PipelineSettings, total_steps: int) -> None:

@@ -97,7 +97,7 @@ class Trainer:
         torch.set_num_threads(training.trainer_threads)
         task = load_task(request.settings)
         self._model = model = SplitModel(task, training.seed, self._device)
-        self._evaluator = Evaluator(task, training, self._device)
+        self._evaluator = Evaluator(request.settings, model, self._device)
         model.reset_optimizers(PipelineSettings(), 1000)  # The first optimizer imports much of torch.
         halves = (model.client, model.server)
         model_bytes = sum(tensor.nbytes for half in halves for tensor in half.model.state_dict().values())
