@@ -52,7 +52,8 @@ class SampleLoader:
                 ):
                     raise TaskError(
                         "the dataset returns different inputs from the same random state, so a backward pass "
-                        "could not repeat its forward pass; use the global generators of PyTorch, NumPy or Python"
+                        "could not repeat its forward pass; use the global generators of PyTorch, NumPy "
+                        "or Python"
                     )
             input_bytes = inputs[0].nbytes if isinstance(inputs, torch.Tensor) else 0
             automatic_size = CHUNK_BYTES // max(input_bytes, self.layout.activation.row_bytes)

@@ -69,8 +69,8 @@ class _Host:
             self._departures.add(task := asyncio.create_task(_stop_after_departure(runner)))
             task.add_done_callback(self._departures.discard)
         else:
-            if runner := self._runners.pop(client, None):
-                runner.stop()
+            if client in self._runners:
+                self._runners.pop(client).stop()
             if action == "start":
                 self._runners[client] = self._start_client(client, self._links[client])
 
