@@ -84,7 +84,8 @@ class ClientProtocol:
         self.has_left = False
         self._environment = environment
         self._announcements: dict[int, wire.Announcement] = {}
-        self._leader: int | None = None
+        self.leader: int | None = None
+        """The replica with which the client has a session."""
         self._worker: Worker | None = None
         self._link_count = 0
         self._chain_hash = b""
@@ -104,8 +105,8 @@ class ClientProtocol:
 
     def handle_disconnected(self, replica: int) -> None:
         self._announcements.pop(replica, None)
-        if replica == self._leader:
-            self._leader = None
+        if replica == self.leader:
+            self.leader = None
             self._work.clear()
             self._has_failed = bool(
                 self._announcements
@@ -126,13 +127,13 @@ class ClientProtocol:
                 self._environment.report_failure(
                     RefusedError(f"replica {replica} refused the client: {message.detail}")
                 )
-            elif replica == self._leader and self._worker:
+            elif replica == self.leader and self._worker:
                 self._handle_request(self._worker, message)
         except (GpslError, OSError) as error:
             self._handle_failure(error)
 
     def _join_leader(self, replica: int, announcement: wire.Announcement) -> None:
-        self._leader, self._attempt = replica, 0
+        self.leader, self._attempt = replica, 0
         self._work.clear()
         if self.announcement is None or self.announcement.run_id != announcement.run_id:
             self._worker = None
@@ -285,11 +286,11 @@ class ClientProtocol:
         self._send(wire.Problem(detail[: wire.MAX_DETAIL_CHARACTERS]))
         self._has_failed = True
         if isinstance(error, ChainError):
-            self._leader = None
+            self.leader = None
 
     def _send(self, message: wire.ClientMessage) -> None:
-        if self._leader is not None:
-            self._environment.send(self._leader, message)
+        if self.leader is not None:
+            self._environment.send(self.leader, message)
 
 
 class RefusedError(GpslError):

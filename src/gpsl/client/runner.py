@@ -192,7 +192,8 @@ class ClientRunner:
         Otherwise a backward reply, which a commit waits for, would queue behind every window in flight.
         """
         limit_bytes = max(MIN_UPLOAD_BACKLOG_BYTES, self._last_upload_bytes // 2)
-        if any(link.connection.get_unsent_bytes() > limit_bytes for link in self._links.values()):
+        link = None if self.protocol.leader is None else self._links.get(self.protocol.leader)
+        if link and link.connection.get_unsent_bytes() > limit_bytes:
             if not self._deferred_jobs:
                 asyncio.get_running_loop().call_later(BACKLOG_POLL_INTERVAL_S, self._retry_deferred_jobs)
             self._deferred_jobs.append((priority, job))
