@@ -13,7 +13,7 @@ from tests.training.reference import (
     train_pipelined,
     train_unsplit,
 )
-from tests.training.tasks import VARIANTS, build_task
+from tests.training.tasks import TRAINER_METHOD_NAMES, VARIANTS, build_task
 
 
 def list_rows(batches):
@@ -98,17 +98,7 @@ def test_16_bit_activations_approximate_float32(cluster, activation_dtype):
 @pytest.mark.parametrize(
     ("config", "training", "cause"),
     [
-        *(
-            ({"failing_method": name}, {}, f"injected failure in {name}")
-            for name in (
-                "__init__",
-                "build_client_model",
-                "build_server_model",
-                "build_optimizer",
-                "build_scheduler",
-                "compute_loss",
-            )
-        ),
+        *(({"failing_method": name}, {}, f"injected failure in {name}") for name in TRAINER_METHOD_NAMES),
         ({"variant": "client_batch_norm"}, {}, "GroupNorm"),
         ({"variant": "exiting_loss"}, {}, "SystemExit: 3"),
         ({"variant": "mismatched_cut"}, {}, "shapes cannot be multiplied"),

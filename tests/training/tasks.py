@@ -23,6 +23,15 @@ import gpsl
 
 TASK_NAME = "tests.training.tasks:ConfigurableTask"
 FEATURES, CUT, CLASSES = 16, 8, 4
+TRAINER_METHOD_NAMES = (
+    "__init__",
+    "build_client_model",
+    "build_server_model",
+    "build_optimizer",
+    "build_scheduler",
+    "compute_loss",
+)
+"""The values of `failing_method` that fail in the trainer."""
 
 
 class Fields(NamedTuple):

@@ -1,0 +1,134 @@
+"""The gateway's handshake, and its bound on the backlog of a client that does not read."""
+
+import msgspec
+import pytest
+
+from gpsl.coordinator import gateway_messages as local
+from gpsl.coordinator.gateway import MAX_OBSOLETE_BACKLOG_BYTES, Gateway
+from gpsl.coordinator.state import ClientEntry
+from gpsl.settings import RunSettings
+from gpsl.storage.chain import read_link
+from gpsl.transport import client_messages as wire
+from gpsl.transport.framing import encode_frames
+from gpsl.transport.tls import Identity
+from tests.cluster_simulation.model import FINGERPRINT, LAYOUT
+from tests.storage.chains import RUN_ID, build_chain
+
+TERM = 2
+LINK_COUNT = 3
+BEGIN_ATTEMPT = local.BeginAttempt(LAYOUT, 4, [None, None], None)
+
+
+class RecordingChannel:
+    """A message stays unsent until the test removes it from `messages`."""
+
+    received_bytes = 0
+
+    def __init__(self):
+        self.messages, self.state = [], "open"
+
+    def send(self, *messages):
+        self.messages += messages
+
+    def close(self):
+        self.state = "closed"
+
+    def abort(self):
+        self.state = "aborted"
+
+    def get_unsent_bytes(self):
+        return len(encode_frames(*self.messages))
+
+    def set_max_frame_bytes(self, max_frame_bytes):
+        pass
+
+
+@pytest.fixture
+def events():
+    return []
+
+
+@pytest.fixture
+def gateway(events):
+    gateway = Gateway(events.append, lambda run_id: build_chain(LINK_COUNT))
+    gateway.handle_command(local.Roster([ClientEntry("0", [1]), ClientEntry("1", [1])], 300.0))
+    gateway.handle_command(local.Leadership(TERM, RUN_ID, RunSettings(), FINGERPRINT, LINK_COUNT))
+    return gateway
+
+
+def build_join(link_count=LINK_COUNT, fork_index=None, **changes):
+    chain_hash = read_link(build_chain(link_count, fork_index), link_count - 1).chain_hash
+    return msgspec.structs.replace(wire.Join(TERM, RUN_ID, FINGERPRINT, link_count, chain_hash), **changes)
+
+
+def connect_client(gateway, join, name="0", protocol_version=wire.PROTOCOL_VERSION):
+    peer = gateway.add_peer(Identity("client", name, 1), RecordingChannel())
+    gateway.handle_peer_message(peer, wire.Hello(protocol_version))
+    if peer.channel.state == "open":
+        gateway.handle_peer_message(peer, join)
+    return peer.channel
+
+
+def send_weights(gateway, window, byte_count):
+    rows = memoryview(bytes(4))
+    spec = wire.WindowSpec(1, window, window, 0, bytes(32))
+    assignments = [(client, rows, rows) for client in (0, 1)]
+    gateway.handle_command(local.ForwardBatch(spec, memoryview(bytes(byte_count)), assignments))
+
+
+@pytest.mark.parametrize("link_count", [1, LINK_COUNT])
+def test_client_with_a_prefix_of_the_chain_gets_a_session_and_the_rest(gateway, events, link_count):
+    channel = connect_client(gateway, build_join(link_count))
+    links = build_chain(LINK_COUNT).read_links(link_count - 1, LINK_COUNT)
+    assert events == [local.SessionOpened(0)]
+    assert channel.messages[-1] == wire.ChainUpdate(link_count - 1, links)
+
+
+def test_other_protocol_version_is_refused_before_any_announcement(gateway, events):
+    channel = connect_client(gateway, build_join(), protocol_version=wire.PROTOCOL_VERSION + 1)
+    (refusal,) = channel.messages
+    assert f"protocol version {wire.PROTOCOL_VERSION}" in refusal.detail
+    assert (channel.state, events) == ("closed", [])
+
+
+@pytest.mark.parametrize(
+    ("join", "cause"),
+    [
+        (build_join(fingerprint=b"x" * 32), "different client model"),
+        (build_join(LINK_COUNT + 1), "commits that the leader does not have"),
+        (build_join(LINK_COUNT, fork_index=2), "commits that the leader does not have"),
+        (build_join(2, fork_index=0), "commits that the leader does not have"),
+    ],
+    ids=["fingerprint", "longer_chain", "forked_chain", "shorter_forked_chain"],
+)
+def test_mismatched_join_is_refused_and_reported(gateway, events, join, cause):
+    channel = connect_client(gateway, join)
+    refusal = channel.messages[-1]
+    assert isinstance(refusal, wire.Refusal) and cause in refusal.detail
+    assert (channel.state, events) == ("closed", [local.FromClient(0, wire.Problem(refusal.detail))])
+
+
+@pytest.mark.parametrize("changes", [{"run_id": b"other"}, {"term": TERM - 1}], ids=["run_id", "term"])
+def test_join_of_another_run_or_term_opens_no_session(gateway, events, changes):
+    """It may answer an earlier announcement, so the connection stays open for the next `Join`."""
+    channel = connect_client(gateway, build_join(**changes))
+    gateway.handle_command(BEGIN_ATTEMPT)
+    send_weights(gateway, 0, 4)
+    assert [type(message) for message in channel.messages] == [wire.Heartbeat, wire.Announcement]
+    assert (channel.state, events) == ("open", [])
+
+
+def test_client_that_never_reads_is_closed_at_the_first_attempt_above_the_backlog_limit(gateway, events):
+    stuck, reading = (connect_client(gateway, build_join(), name) for name in ("0", "1"))
+    gateway.handle_command(BEGIN_ATTEMPT)
+    for expected_state in ("open", "aborted"):
+        send_weights(gateway, 0, MAX_OBSOLETE_BACKLOG_BYTES * 3 // 5)
+        reading.messages.clear()
+        assert stuck.state == "open"
+        gateway.handle_command(BEGIN_ATTEMPT)
+        assert (stuck.state, reading.state) == (expected_state, "open")
+    assert events[-1] == local.SessionClosed(0)
+    backlog_bytes = stuck.get_unsent_bytes()
+    send_weights(gateway, 0, 4)
+    assert stuck.get_unsent_bytes() == backlog_bytes
+    assert isinstance(reading.messages[-1], wire.ForwardRequest)

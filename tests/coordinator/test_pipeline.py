@@ -1,0 +1,108 @@
+"""When the pipeline opens a window: the bound of `pipeline_depth`, and pacing."""
+
+import numpy as np
+import pytest
+
+from gpsl.coordinator import commands
+from gpsl.coordinator.pipeline import MAX_PACING_DELAY_S, MAX_UNANSWERED_WEIGHTS_BYTES, Pipeline
+from gpsl.coordinator.run_state import RunState
+from gpsl.coordinator.sessions import Sessions
+from gpsl.coordinator.window import Phase
+from gpsl.sampling.draws import SLOT_DTYPE
+from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings
+from gpsl.training import messages as trainer
+from gpsl.transport.client_messages import Share
+from tests.cluster_simulation.model import FINGERPRINT, LAYOUT
+
+CLIENTS = (0, 1)
+STEP_COUNT = 40
+DIGEST = bytes(32)
+ROW = memoryview(bytes(4))
+
+
+class Leader:
+    """A `Pipeline` and its environment. Every window is one step, with one sample of each client."""
+
+    gateway_count = 0
+
+    def __init__(self, depth, weights_bytes=4):
+        self.now, self.trainer_requests, self.weights = 0.0, [], bytes(weights_bytes)
+        self.run = RunState(b"run", RunSettings(TrainingSettings(len(CLIENTS))), 1, None, None, b"run")
+        for command in (
+            commands.InitializeRun(
+                FINGERPRINT, LAYOUT, PipelineSettings(1, depth), STEP_COUNT, 4, DIGEST, DIGEST
+            ),
+            commands.OpenEpoch(0, [Share(0, STEP_COUNT, DIGEST) for _ in CLIENTS], b""),
+            commands.DrawBlock(0, 0, np.array(CLIENTS * STEP_COUNT, SLOT_DTYPE).tobytes()),
+        ):
+            self.run.apply_command(command, b"")
+        self.pipeline = Pipeline(1, self.run, self, Sessions(self))
+
+    def get_time(self):
+        return self.now
+
+    def read_blob(self, digest):
+        return self.weights
+
+    def send_to_trainer(self, request):
+        self.trainer_requests.append(request)
+
+    def advance_pipeline(self, elapsed_s=0.0):
+        """Return the indices of the open windows."""
+        self.now += elapsed_s
+        self.pipeline.advance()
+        return list(self.pipeline.windows)
+
+    def answer_forward(self, window, clients=CLIENTS):
+        for client in clients:
+            self.pipeline.windows[window].add_reply(Phase.FORWARD, client, ROW, ROW)
+
+    def finish_window(self, window):
+        """Return the window's commit, which is not yet applied."""
+        self.answer_forward(window)
+        self.pipeline.advance()
+        self.pipeline.handle_window_trained(trainer.WindowTrained(1, window, memoryview(bytes(8))))
+        for client in CLIENTS:
+            self.pipeline.windows[window].add_reply(Phase.BACKWARD, client, ROW)
+        self.pipeline.advance()
+        reply = trainer.WindowFinished(1, window, 0.0, memoryview(self.weights), ROW)
+        return self.pipeline.finish_window(reply, DIGEST, DIGEST)
+
+
+@pytest.mark.parametrize("depth", [1, 4])
+def test_stuck_client_limits_the_open_windows_to_the_depth(depth):
+    leader = Leader(depth)
+    for _ in range(STEP_COUNT):
+        windows = leader.advance_pipeline(elapsed_s=10)
+        assert windows == list(range(depth))
+        for window in windows:
+            leader.answer_forward(window, [1])
+    assert leader.pipeline.get_awaited_clients() == {0}
+    assert [type(request) for request in leader.trainer_requests] == [trainer.Restore]
+
+    commit = leader.finish_window(0)
+    assert leader.advance_pipeline() == list(range(1, depth))
+    leader.run.apply_command(commit, b"")
+    assert leader.advance_pipeline() == list(range(1, depth + 1))
+
+
+@pytest.fixture
+def paced_leader():
+    """Four unanswered requests, or two windows, carry exactly the limit."""
+    leader = Leader(depth=8, weights_bytes=MAX_UNANSWERED_WEIGHTS_BYTES // 4)
+    assert leader.advance_pipeline() == [0, 1, 2]
+    return leader
+
+
+def test_replies_open_a_paced_window_without_delay(paced_leader):
+    paced_leader.answer_forward(1, [0])
+    assert paced_leader.advance_pipeline() == [0, 1, 2]
+    paced_leader.answer_forward(2, [0])
+    assert paced_leader.advance_pipeline() == [0, 1, 2, 3]
+
+
+def test_without_replies_one_window_opens_per_pacing_delay(paced_leader):
+    for window_count in range(3, 8):
+        assert len(paced_leader.advance_pipeline(MAX_PACING_DELAY_S / 2)) == window_count
+        assert len(paced_leader.advance_pipeline(MAX_PACING_DELAY_S / 2)) == window_count + 1
+    assert len(paced_leader.advance_pipeline(MAX_PACING_DELAY_S)) == 8

@@ -1,0 +1,37 @@
+"""The times that a simulated link computes from its bandwidth and its delay."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from gpsl.simulation import links
+from gpsl.simulation.links import HostNetwork, SimulatedLink
+from gpsl.simulation.stalls import LinkProfile
+
+DELAY_S = 0.25
+
+
+def build_link(bytes_per_s=1000):
+    return SimulatedLink(LinkProfile(DELAY_S, bytes_per_s), HostNetwork())
+
+
+@pytest.mark.parametrize("get_time", [SimulatedLink.get_arrival_time, SimulatedLink.get_delivery_time])
+def test_transfers_queue_for_the_bandwidth_and_overlap_their_delays(get_time):
+    link = build_link()
+    assert get_time(link, 10.0, 2000) == 12 + DELAY_S
+    assert get_time(link, 11.0, 500) == 12.5 + DELAY_S
+    assert get_time(link, 20.0, 1000) == 21 + DELAY_S  # An idle link accumulates no credit.
+    assert get_time(build_link(None), 10.0, 10**9) == 10 + DELAY_S
+
+
+def test_each_direction_has_the_full_bandwidth():
+    link = build_link()
+    assert link.get_arrival_time(10.0, 2000) == link.get_delivery_time(10.0, 2000) == 12 + DELAY_S
+
+
+@pytest.mark.parametrize(("now", "expected_bytes"), [(10.0, 2000), (11.5, 500), (13.0, 0)])
+def test_unsent_bytes_drain_at_the_bandwidth(monkeypatch, now, expected_bytes):
+    link = build_link()
+    link.get_delivery_time(10.0, 2000)
+    monkeypatch.setattr(links, "time", SimpleNamespace(monotonic=lambda: now))
+    assert link.get_unsent_bytes() == expected_bytes
