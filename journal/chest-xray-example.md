@@ -2,7 +2,7 @@
 
 ## The model definition
 
-torchvision must match the exact build of torch: 0.28.0 from PyPI fails to import beside torch 2.13.0+cpu
+torchvision must match the exact build of torch: the default 0.28.0 fails to import beside torch 2.13.0+cpu
 (`operator torchvision::nms does not exist`), and timm depends on it. The example therefore defines the ResNet
 itself, with the standard key names. With the same weights, its outputs equal those of torchvision's Python
 definition exactly (maximum difference 0.0) for ResNet-18, -34 and -50.
