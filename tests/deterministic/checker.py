@@ -3,7 +3,7 @@
 from collections import Counter
 
 from gpsl.consensus.interface import Committed
-from gpsl.storage.blobs import BlobError, load_blob
+from gpsl.storage.blobs import BLOB_DIRECTORY, BlobError, load_blob
 
 
 class SafetyViolation(AssertionError):
@@ -56,7 +56,8 @@ class HistoryChecker:
         index = process.delivered_index
         if index == 0 or self.committed_entries[index - 1].term != term:
             raise SafetyViolation(f"{process.name} is ready before an entry of its term {term} was delivered")
-        if not process.node.has_corruption():
+        blob_files = process.node.file_system.directories.get(BLOB_DIRECTORY, {}).values()
+        if not any(file.is_corrupt for file in blob_files):
             for digest in self.get_referenced_blobs(index):
                 try:
                     load_blob(process.node.file_system, digest)

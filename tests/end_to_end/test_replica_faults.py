@@ -11,6 +11,7 @@ import tempfile
 import pytest
 
 from gpsl.storage.chain import ChainFile
+from gpsl.storage.ledger import read_entries
 from gpsl.transport import operator_messages as api
 from tests.end_to_end.cluster import CLIENT_COUNT, Cluster, assert_same_result
 from tests.end_to_end.command import wait_until
@@ -59,6 +60,11 @@ def get_client_link_counts(cluster):
 
 def read_log(cluster, replica):
     return (cluster.directory.logs / f"replica-{replica}.log").read_text()
+
+
+def scan_replica_log(cluster, replica, last_index):
+    """Return the entries up to `last_index`. Raise on a corrupt record."""
+    return list(read_entries(cluster.directory.get_replica_state(replica) / "consensus", 1, last_index))
 
 
 def corrupt_file(path, fraction=0.5):
@@ -139,6 +145,36 @@ def test_corrupt_file_of_the_leader_costs_time_only(expected, replicated, patter
     wait_for_catch_up(cluster, 101)
     if pattern.startswith("consensus"):
         assert "corrupt" in read_log(cluster, leader)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_training", [False, True], ids=["paused", "training"])
+def test_wiped_follower_catches_up_from_a_leader_with_a_corrupt_log_record(expected, replicated, is_training):
+    cluster, processes = replicated, replicated.processes
+    cluster.start_run(TASK, pause_step=40, epochs=2)
+    wait_for_catch_up(cluster, 40)
+    cluster.sleep(OBSERVATION_S)  # Every replica writes a checkpoint, so a restart skips the old records.
+    for action in (processes.kill_replica, processes.start_replica):  # This empties the entry caches.
+        for replica in range(3):
+            action(replica)
+    wait_for_catch_up(cluster, 40)
+    leader, wiped, _ = get_roles(cluster)
+    (segment,) = list_replica_files(cluster, leader, "consensus/log/*")
+    intact_entries = scan_replica_log(cluster, leader, 20)  # Each of the 20 windows has an entry.
+    corrupt_file(segment, 0.3)
+    if is_training:
+        cluster.call_leader(api.ResumeRun())
+    processes.kill_replica(wiped)
+    shutil.rmtree(cluster.directory.get_replica_state(wiped))
+    processes.start_replica(wiped)
+    wait_for_catch_up(cluster, 40)
+    if not is_training:
+        cluster.resume_run()
+    assert_same_result(cluster.finish_run(), expected)
+    wait_for_catch_up(cluster, 101)
+    assert "corrupt" in read_log(cluster, leader)
+    for replica in range(3):
+        assert scan_replica_log(cluster, replica, 20) == intact_entries
 
 
 def test_corrupt_log_record_and_blobs_are_named_and_fetched_again(expected, replicated):

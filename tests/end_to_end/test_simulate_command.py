@@ -8,6 +8,7 @@ import pytest
 from gpsl.storage.chain import LINK_BYTES
 from tests.end_to_end.cluster import SAMPLE_COUNTS, assert_same_result
 from tests.end_to_end.command import Simulation, wait_until
+from tests.training.tasks import TRAINER_METHOD_NAMES
 
 RANDOM_TASK = {"is_random": True, "optimizer": "adamw", "scheduler": "one_cycle"}
 
@@ -82,15 +83,7 @@ def mark_slow(*values):
         mark_slow("task.variant=mismatched_cut", "shapes cannot be multiplied"),
         *(
             mark_slow(f"task.failing_method={name}", f"injected failure in {name}")
-            for name in (
-                "__init__",
-                "build_client_model",
-                "build_server_model",
-                "build_optimizer",
-                "build_scheduler",
-                "compute_loss",
-                "get_sample_ids",
-            )
+            for name in (*TRAINER_METHOD_NAMES, "get_sample_ids")
         ),
     ],
 )
@@ -146,3 +139,51 @@ def test_permanent_outage_ends_the_simulation_with_its_cause(tmp_path, replica_c
     settings = {"replicas": replica_count, "departure_timeout_s": 3}
     simulation = Simulation(tmp_path, faults, cluster=settings, network={"round_trip_ms": 60})
     assert cause in simulation.run_to_error()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("fault", "client"),
+    [((30, "wipe_disk", [1]), 1), ((101, "wipe_disk", [0], 1), 0)],
+    ids=["permanent", "after_the_last_step"],
+)
+def test_wiped_client_that_does_not_reconnect_passes_the_audit(tmp_path, fault, client):
+    settings = {"departure_timeout_s": 3, "max_drop_fraction": 1.0}
+    simulation = Simulation(tmp_path, [fault], training={"epochs": 2}, cluster=settings)
+    summary, _ = simulation.run_to_end()
+    assert summary["faults_fired"] == 1
+    assert list(simulation.output_directory.glob(f"records/{client}/*/chain?*"))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "fault", [(10, "pause", [1]), (10, "partition", [1]), (10, "kill", [1], 2)], ids=lambda fault: fault[1]
+)
+def test_unreachable_client_announces_its_departure(tmp_path, fault):
+    """Without the announcement, the client would time out with the reason `no_contact`."""
+    settings = {"departure_timeout_s": 30, "max_drop_fraction": 1.0}
+    summary, _ = Simulation(tmp_path, [fault, (10, "depart", [1])], cluster=settings).run_to_end()
+    assert [(event["client"], event["reason"]) for event in summary["membership_events"]] == [
+        ("1", "announced")
+    ]
+
+
+@pytest.mark.slow
+def test_wiping_every_replica_ends_the_simulation_with_its_cause(tmp_path):
+    faults = [(20, "wipe_disk", target, 1) for target in ("follower", "follower", "leader")]
+    assert "lost the run" in Simulation(tmp_path, faults, cluster={"replicas": 3}).run_to_error()
+
+
+@pytest.mark.slow
+def test_outage_before_the_last_commit_appears_in_the_summary(tmp_path):
+    """The last window is proposed before the leader notices the outage, and commits after it."""
+    outage_s = 6
+    simulation = Simulation(
+        tmp_path,
+        [(9, "pause", "follower", outage_s)] * 2,
+        training={"max_steps": 10, "window_steps": 1, "pipeline_depth": 1},
+        cluster={"replicas": 3},
+        network={"round_trip_ms": 100},
+    )
+    summary, _ = simulation.run_to_end()
+    assert summary["train_seconds"] > summary["max_commit_gap_seconds"] > outage_s - 1
