@@ -94,11 +94,13 @@ def paced_leader():
     return leader
 
 
-def test_replies_open_a_paced_window_without_delay(paced_leader):
-    paced_leader.answer_forward(1, [0])
-    assert paced_leader.advance_pipeline() == [0, 1, 2]
+def test_replies_after_the_first_commit_open_a_paced_window_without_delay(paced_leader):
+    paced_leader.run.apply_command(paced_leader.finish_window(0), b"")
+    assert paced_leader.advance_pipeline() == [1, 2, 3]
     paced_leader.answer_forward(2, [0])
-    assert paced_leader.advance_pipeline() == [0, 1, 2, 3]
+    assert paced_leader.advance_pipeline() == [1, 2, 3]
+    paced_leader.answer_forward(3, [0])
+    assert paced_leader.advance_pipeline() == [1, 2, 3, 4]
 
 
 def test_without_replies_one_window_opens_per_pacing_delay(paced_leader):
