@@ -1,6 +1,6 @@
 """The step rate of synchronous split learning with global sampling on Flower (`pip install flwr==1.42.0`).
 
-The comparison favours Flower: there is no TLS, replication or disk, and clients compute in NumPy on fixed rows.
+The comparison favours Flower: no TLS, replication or disk, and clients compute in NumPy on fixed rows.
 The population, the model and the two round trips of a step are those of `workloads/lan.toml` at 1 x 1.
 """
 

@@ -46,7 +46,8 @@ def audit_entries(
             directory = records_directory / name / history.run_id.hex()
             try:
                 records = _read_records(directory, name, history.batch_size)
-                for path in sorted(directory.glob(f"{CHAIN_FILE_NAME}*")):  # With copies from before a restore.
+                # The pattern includes copies from before a disk was wiped or restored.
+                for path in sorted(directory.glob(f"{CHAIN_FILE_NAME}*")):
                     has_chain |= chains.check_chain(name, path)
             except (OSError, GpslError, msgspec.DecodeError) as error:
                 findings.add_missing_evidence(f"cannot read the records of client {name!r}: {error}")
