@@ -1,0 +1,80 @@
+# The reference epoch: baseline, profile, and why it takes 331 s instead of 300
+
+All runs are on a 32-core virtual machine (AMD EPYC, family 26) with shared hosts. Its speed varied by up to 2.7
+times within minutes.
+
+## Baseline
+
+**Commit 344751c** is the baseline: the first that ran the whole epoch. Seed 1, 128 x 32, with other jobs filling
+the machine during the first half.
+
+| Time | Start-up | Audit | Accuracy (centralized) | Smallest 10% (centralized) | Peak memory |
+| --- | --- | --- | --- | --- | --- |
+| 494 s | 12 s | passed, 15 s | 91.07% (90.78%) | 83.53% (83.08%) | 9.0 GiB |
+
+Mean cores: client hosts 2.7, gateways 0.48, trainers 0.32, coordinators 0.14, consensus 0.12. So the machine is
+mostly idle. Each of the 44 commit gaps above 2.5 s ended within 0.53 s of the end of some client's stall.
+
+## Since then
+
+| Commit | Change | Seed 1 | Seed 2 | Seed 3 | Trainer CPU a step |
+| --- | --- | --- | --- | --- | --- |
+| 344751c | Baseline, on a loaded machine | 494 s | | | 1.37 ms |
+| After 344751c | 256 x 16, and the stall trace starts at the first request | 405 s | | | 1.43 ms |
+| e9ec119 | Paced windows, 24 hosts, a quiet machine | 375 s | 331 s | 291 s | 1.22, 1.32, 1.40 ms |
+
+These are single runs at different loads, so the differences cannot be credited to the changes. The accuracy recipe
+that allows a staleness of 4,096 is in `staleness-recipe.md`.
+
+Starting the trace at the first request makes a seed's trace equal in every run and in the timing model. It also
+means that start-up meets no stalls; with stalls, it took the baseline's 12 s instead of 8.
+
+## The limit
+
+The timing model, on the same traces, has only round trips, stalls and the trainer:
+
+| Trainer step | Seed 1 | Seed 2 | Seed 3 | Median |
+| --- | --- | --- | --- | --- |
+| 0.01 ms | 214 s | 188 s | 169 s | 188 s |
+| 0.6 ms | 251 s | 244 s | 225 s | 244 s |
+| 0.9 ms | 305 s | 297 s | 247 s | 297 s |
+| 1.1 ms (measured alone) | 340 s | 313 s | 267 s | 313 s |
+| 1.4 ms | 374 s | 331 s | 287 s | 331 s |
+
+The runs are within 1.10, 1.06 and 1.09 of the 1.1 ms row. So the transport, the log and the clients cost little,
+and 300 s needs a step of 0.9 ms or less inside the running system. Seeds 1 and 2 are unlucky traces: over 21 seeds
+the model's median at 1.3 ms is 280 s.
+
+Wrong guess: the trainer would take 0.5 ms, and would hardly matter while it idles 60% of the time. It matters
+because a long stall releases all windows at once, and the 5 s of training that follow are long enough to meet the
+next stall.
+
+A finer pipeline does not help. Over 15 seeds at 1.2 ms, the medians are 275 s at 256 x 16, 273 s at 128 x 32 and
+271 s at 64 x 64. Every schedule that uses all gradients has a loop of 4,096 steps through every client, so the other
+ideas (older weights for small clients, or as a fallback) exceed the staleness limit or break P6.
+
+## Attempts on the trainer
+
+One step takes 1.03 ms: forward 0.25, loss 0.07, backward 0.52, Adam 0.14, the rest 0.02. Matrix products are 45% of
+the samples. They are 34 MFLOP, which the core could do in about 0.2 ms, but MKL uses a 60 GFLOP/s kernel on AMD.
+
+| Attempt | Result | Kept |
+| --- | --- | --- |
+| oneDNN for float32 products (`torch.backends.mkldnn.matmul.fp32_precision`) | 128 x 128 products 130 → 78 µs, small ones slower. Step 1.03 → 1.02 ms in one test, 1.10 → 1.23 in another. | No |
+| 2, 4, 8 threads | 1.10 → 0.99, 1.02, 1.12 ms on a quiet machine. On a busy one, 2 threads gave 2.96 against 2.35. | No |
+| `torch.compile` of the model and loss | 28 s to compile; 1.32 and 1.43 ms against 1.45 and 1.36 | No |
+| Calling the fused Adam kernel directly | Saves 50 µs, through a private operator, for one optimizer | No |
+| Cross-entropy on transposed logits | Saves 55 µs, but tunes the benchmark's own Task | No |
+| NumPy's OpenBLAS with AVX-512 | 52 µs for the large product, but PyTorch cannot call it without a native extension | Not built |
+
+The small gains together would reach about 0.85 ms alone and 1.05 ms in the system, which the model puts at 310 s.
+Tracing the step into a fixed graph would remove more, but silently freezes a Task's Python control flow and side
+effects. **The 300 s target is missed by 10%.** What could reach it is an AVX-512 matrix product behind `aten::mm`,
+or a processor that MKL serves well.
+
+## Without stalls
+
+The trainer is saturated (1.0 core), and its step is the whole cost: 739, 743, 733 steps/s at be8c0c8, alternating
+with centralized training at 664, 707, 699 (default Adam) and 854, 868, 875 (fused Adam). Alone, the trainer does
+about 900 steps/s; beside the client hosts it loses a fifth, presumably to shared caches and sibling threads. So it
+beats PyTorch's default and misses the fused optimizer by 15%.
