@@ -10,6 +10,7 @@ found were here, and nearly all dropped a healthy client. None broke P1 to P3.
 | The guard is checked anew at each tick | When an outage ends, the last 5% to reconnect are within the limit, and long expired | Real processes | Their timers restart when the guard lifts |
 | Progress timers run between attempts | A slow leader's time was charged to a client that was asked nothing | 4 of 10,000 seeds | They are suspended |
 | A tick counts for 1 s at most | With a 3 s timeout, two pauses of the leader dropped a client | 1 of 10,000 seeds | 1% of the timeout, or 0.25 s |
+| A paused leader's timers continue where they stopped | A client returned from a near-timeout just as the leader paused for 4 s, and was dropped before its input was read | 1 of 100,000 seeds | A long pause restarts the timers |
 | The gateway only stops heartbeats to a silent client | New requests kept resetting the client's own silence counter, so it never reconnected | 1 of 1,000 seeds | It closes the connection instead of sending |
 | A departed client cannot time out | Once it was in a pending boundary step, the run waited forever | Review | It counts as present, and then sits out that epoch, since the head draw would choose it again |
 | A mismatched tensor layout departs at once | A client with 60% of the pool left with "0 samples dropped" | Real processes | The guard's sample limit applies |

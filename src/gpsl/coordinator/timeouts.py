@@ -9,6 +9,9 @@ from gpsl.coordinator.run_state import RunState
 MAX_TICK_FRACTION = 0.01
 MIN_TICK_LIMIT_S = 0.25
 """A longer interval between ticks means that the leader itself was paused, which is no client's fault."""
+RESTART_PAUSE_FRACTION = 0.1
+MIN_RESTART_PAUSE_S = 1.0
+"""After a pause this long the timers restart, as with a new leader: clients may have returned unheard."""
 
 
 class Timeout(NamedTuple):
@@ -32,6 +35,9 @@ class ClientTimers:
 
     def advance_time(self, now: float, awaited_clients: Iterable[int] | None, timeout_s: float) -> None:
         """Run the progress timers of `awaited_clients`. None, between two attempts, suspends them."""
+        if now - self._last_tick > max(RESTART_PAUSE_FRACTION * timeout_s, MIN_RESTART_PAUSE_S):
+            self._last_contact.clear()
+            self._waiting_since.clear()
         tick_s = min(now - self._last_tick, max(MAX_TICK_FRACTION * timeout_s, MIN_TICK_LIMIT_S))
         self._elapsed_s += tick_s
         self._last_tick = now

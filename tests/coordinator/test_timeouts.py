@@ -1,0 +1,23 @@
+from gpsl.coordinator.timeouts import ClientTimers
+
+TIMEOUT_S = 30
+
+
+def run_ticks(timers, start_s, stop_s):
+    for tick in range(start_s * 5, stop_s * 5):
+        timers.advance_time((tick + 1) / 5, {0}, TIMEOUT_S)
+        timeouts = timers.find_timeouts([0], TIMEOUT_S)
+    return timeouts
+
+
+def test_silent_client_times_out():
+    timers = ClientTimers(0)
+    assert not run_ticks(timers, 0, 29)
+    assert run_ticks(timers, 29, 31)[0].reason == "no_contact"
+
+
+def test_long_pause_of_the_leader_restarts_the_timers():
+    timers = ClientTimers(0)
+    run_ticks(timers, 0, 29)
+    assert not run_ticks(timers, 40, 69)
+    assert run_ticks(timers, 69, 72)
