@@ -28,6 +28,8 @@ from gpsl.transport.layout import Layout, is_finite
 
 MIN_EVALUATION_INTERVAL_S = 60.0
 """Evaluations share the trainer with training, so checkpoints that come faster than this are passed over."""
+FIRST_EVALUATION_DELAY_S = 5.0
+"""Keeps an evaluation from delaying a new leader's first commit."""
 
 
 class RunLeader:
@@ -43,7 +45,7 @@ class RunLeader:
         self._environment = environment
         self._committed = proposer.committed.run
         self._run = run = proposer.proposed.run
-        self._next_evaluation_at = 0.0
+        self._next_evaluation_at = environment.get_time() + FIRST_EVALUATION_DELAY_S
         self._ids = proposer.ids
         self._initializing: tuple[int, Layout, PipelineSettings, int] | None = None
         self.membership = Membership(
