@@ -22,6 +22,18 @@ runs met different loads. On a quiet machine it gains about 0.1 s.
 The timer is 0.07 s better here, but the byte rule is kept. It also covers the same burst after a long stall, adapts
 to the link, and never slows a small run.
 
+## The shortened workload hid a second cause
+
+The full `failover.toml` fires its faults at steps 10,000, 20,000 and 30,000, which are also checkpoints. The new
+leader found a checkpoint without an evaluation and ran it first. It now waits 5 s. Three seeds each, not alternated:
+
+| | Kill | Pause | Partition |
+| --- | --- | --- | --- |
+| Evaluation at once | 0.98, 0.94, 0.80 | 1.78, 2.07, 1.64 | 1.68, 1.91, 1.77 |
+| **After 5 s** (b9eb499) | 0.73, 0.69, 0.63 | 1.17, 1.09, 1.10 | 1.19, 1.21, 1.09 |
+
+The runs on separate machines below, and the one under stalls, predate this change.
+
 ## On 40 machines
 
 1,000 clients, round trips of 10 to 80 ms, and a leader whose link is near its limit. Single runs on different
