@@ -74,6 +74,13 @@ No violation of P1 to P3 or P6 appeared. The serious bugs were a hang and drops 
 Reading also found three smaller ones: lifting an operator's drop offered no return to a connected client,
 dropping a departed client reset its reported count to 0, and a second run reused request ids within a term.
 
+## 100,000 seeds
+
+The first run, at `6788412`, had one violation. In seed 80590 a client came back from a pause just as the leader
+paused, and the leader dropped it on waking, before reading its input. A long pause of the leader now restarts the
+timers. At `b9eb499`, seeds 0 to 99,999 pass in 311 s on 32 cores, with 215,178 elections, 261,157 replica restarts,
+895,899 windows and 142,234 boundary steps.
+
 ## What did not work
 
 With permanent client failures as one of 15 random faults, bug 1 first showed at seed 18 in one revision and at

@@ -55,6 +55,15 @@ The other faults arrived during the recovery from an earlier one.
 | Commits that a client saw and the ledger lacks | 0 | 0 |
 | Windows that differ from the undisturbed run | 0 of 10,962 | 0 of 2,681 |
 
+### Repeated on the final code
+
+The 3-replica series ran again at `6788412` and, after the last change to `src/`, at `b9eb499`, each with 111 faults
+from the same two random plans. At `b9eb499` they included 22 power losses of replicas (11 of all, 4 of a majority),
+17 partitions and 14 wiped or rolled-back disks. Over 70,023 steps and 47 terms, the audit passed, every commit that
+a client saw was in the ledger, and all 4,408 windows had the samples, weights and state of the undisturbed run. The
+longest commit gap was 11.9 s. The series at `6788412` passed the same checks over 78,414 steps. One at `e843294` was
+abandoned halfway, unchecked, because the code changed again.
+
 ### What failed
 
 No promise did. Two defects cost time:
@@ -91,8 +100,8 @@ each commit had bit-identical weights.
 **The opening burst.** A new attempt opened all 16 windows at once, and each request carries the 16.5 KB client
 weights: about 250 MB on a link that carried about 1 Gbit/s. The first leader's interface counted 31,025 dropped
 packets and 1,045 TCP retransmission timeouts. Followers missed its heartbeats, and the first window queued behind
-the other 15. The slow start adds a window every 0.1 s, which is still 160 MB/s here. A ramp driven by replies would
-adapt to the link; it has not been tried.
+the other 15. The slow start adds a window every 0.1 s, which is still 160 MB/s here. A rule driven by replies replaced
+it; see `failover.md`.
 
 Load at `6817a0e`, over 15 s without faults:
 
