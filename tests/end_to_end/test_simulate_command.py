@@ -5,6 +5,7 @@ import signal
 
 import pytest
 
+from gpsl.simulation.directory import SimulationDirectory
 from gpsl.storage.chain import LINK_BYTES
 from tests.end_to_end.cluster import SAMPLE_COUNTS, assert_same_result
 from tests.end_to_end.command import Simulation, wait_until
@@ -112,6 +113,17 @@ def test_corrected_task_may_reuse_the_directory_of_a_run_without_steps(tmp_path)
     summary, _ = simulation.run_to_end()
     assert simulation.run_to_end()[0] == summary
     assert "already finished" in simulation.output
+
+
+@pytest.mark.slow
+def test_run_with_a_step_that_the_launcher_did_not_observe_is_not_replaced(tmp_path):
+    simulation = Simulation(tmp_path, training={"window_steps": 1, "pipeline_depth": 1})
+    simulation.run_to_error("task.failing_method=compute_loss", "task.successful_calls=1")
+    # The launcher does this if a client fails between the first commit and the next status poll.
+    SimulationDirectory(simulation.output_directory).mark_replaceable()
+    files = read_files(simulation.output_directory)
+    assert "different run" in simulation.run_to_error()
+    assert read_files(simulation.output_directory) == files
 
 
 def test_membership_faults_appear_in_the_output_and_the_summary(tmp_path):

@@ -1,8 +1,9 @@
 """A small Task whose model, data, optimizer and failures are chosen by its `[task]` table.
 
 Keys: `variant`, `optimizer`, `scheduler`, `learning_rate`, `is_random` (dropout and augmentation),
-`sample_counts`, `unreadable` and `non_finite` (client id to indices), `failing_method`, and `overrides_path`,
-a JSON file with further keys that `load_dataset` reads on each call.
+`sample_counts`, `unreadable` and `non_finite` (client id to indices), `failing_method` (fails after
+`successful_calls`), and `overrides_path`, a JSON file with further keys that `load_dataset` reads on each
+call.
 """
 
 import json
@@ -210,12 +211,16 @@ class ClientDataset(Dataset):
 
 
 class ConfigurableTask(gpsl.Task):
+    call_count = 0
+
     def __init__(self):
         self.raise_if_failing("__init__")
         self.variant = (VARIANTS | INVALID_VARIANTS)[self.config.get("variant", "mlp")]
 
     def raise_if_failing(self, method_name):
-        if self.config.get("failing_method") == method_name:
+        is_failing = self.config.get("failing_method") == method_name
+        self.call_count += is_failing
+        if is_failing and self.call_count > self.config.get("successful_calls", 0):
             raise RuntimeError(f"injected failure in {method_name}")
 
     def build_half(self, build_model):

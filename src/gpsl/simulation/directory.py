@@ -6,9 +6,12 @@ from pathlib import Path
 
 import msgspec
 
+from gpsl.coordinator.commands import CommitWindow, decode_record
+from gpsl.coordinator.replica_files import ReplicaFiles
 from gpsl.errors import ConfigurationError
 from gpsl.simulation.workload import Workload
 from gpsl.storage.files import write_file_atomically
+from gpsl.storage.ledger import LOG_DIRECTORY, read_entries
 
 MANIFEST_FORMAT_VERSION = 1
 
@@ -20,7 +23,7 @@ class Manifest(msgspec.Struct):
     workload: Workload
     data_directory: str | None
     is_replaceable: bool = False
-    """Whether the run failed before its first step, so that a corrected one may take its directory."""
+    """Whether the run failed with no step observed. If its logs have none either, another may replace it."""
 
 
 @dataclass(frozen=True)
@@ -67,6 +70,8 @@ class SimulationDirectory:
             MANIFEST_FORMAT_VERSION, workload, str(data_directory) if data_directory else None
         )
         existing = self._read_manifest()
+        if existing and existing.is_replaceable and self._has_logged_step():
+            existing.is_replaceable = False
         if existing and not existing.is_replaceable:
             if msgspec.json.encode(existing, order="sorted") != msgspec.json.encode(manifest, order="sorted"):
                 raise ConfigurationError(
@@ -89,6 +94,15 @@ class SimulationDirectory:
     def mark_replaceable(self) -> None:
         if manifest := self._read_manifest():
             self._write_manifest(msgspec.structs.replace(manifest, is_replaceable=True))
+
+    def _has_logged_step(self) -> bool:
+        directories = [ReplicaFiles(path).consensus_directory for path in self.root.glob("replicas/*")]
+        return any(
+            entry.payload and isinstance(decode_record(entry.payload).command, CommitWindow)
+            for directory in directories
+            if (directory / LOG_DIRECTORY).is_dir()
+            for entry in read_entries(directory)
+        )
 
     def _write_manifest(self, manifest: Manifest) -> None:
         write_file_atomically(
