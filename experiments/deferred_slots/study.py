@@ -1,4 +1,4 @@
-"""Measures the time, bias and accuracy of one reference epoch with deferred slots. Prints one JSON line."""
+"""Measures the time, bias and accuracy of one epoch with deferred slots. Prints one JSON line."""
 
 import argparse
 import json
@@ -12,10 +12,13 @@ import torch
 from benchmarks.timing_model import estimate_train_seconds
 from experiments.automatic_settings.problems import REFERENCE_WORKLOAD, build_task
 from experiments.automatic_settings.training import train_split_model
-from experiments.deferred_slots.model import CatchUpPool, DeferringCoordinator, RedrawPool
+from experiments.deferred_slots.model import ModelCluster
+from experiments.deferred_slots.policy import CatchUpPool, Cluster, RedrawPool, run_epoch
+from experiments.deferred_slots.server import Server
+from gpsl.processes import run_event_loop
 from gpsl.sampling.schedule import rank_occurrences
 from gpsl.settings import PipelineSettings, load_toml
-from gpsl.simulation.population import Population, build_population
+from gpsl.simulation.population import Population
 from gpsl.simulation.stalls import build_link_profiles
 from gpsl.simulation.synthetic import SyntheticTask, build_task_config, evaluate_accuracy
 from gpsl.simulation.workload import StallSettings, Workload
@@ -29,10 +32,14 @@ EXTRA_STALLS = {  # In addition to the reference stalls.
 POOLS = {"wait": CatchUpPool, "catch-up": CatchUpPool, "redraw": RedrawPool}
 
 
-def load_workload(stalls: str, seed: int, depth: int) -> Workload:
-    overrides = [f"training.seed={seed}", "training.window_steps=128", f"training.pipeline_depth={depth}"]
+def load_workload(options: argparse.Namespace) -> Workload:
+    overrides = [f"training.seed={options.seed}", "training.window_steps=128"]
+    overrides.append(f"training.pipeline_depth={options.depth}")
+    population = load_toml(REFERENCE_WORKLOAD, Workload).population
+    for key in ("total_samples", "min_samples", "max_samples"):
+        overrides.append(f"population.{key}={math.ceil(getattr(population, key) / options.pool_divisor)}")
     workload = load_toml(REFERENCE_WORKLOAD, Workload, overrides)
-    tables = () if stalls == "none" else workload.stalls + EXTRA_STALLS[stalls]
+    tables = () if options.stalls == "none" else workload.stalls + EXTRA_STALLS[options.stalls]
     return msgspec.structs.replace(workload, stalls=tables)
 
 
@@ -59,9 +66,8 @@ def measure_bias(slots: np.ndarray, population: Population) -> dict:
     }
 
 
-def measure_accuracy(slots: np.ndarray, workload: Workload) -> dict[str, float]:
+def train_on_slots(slots: np.ndarray, task: SyntheticTask, seed: int) -> torch.nn.Sequential:
     """Train synchronously on the committed batches. A client's n-th slot is its n-th sample."""
-    task = build_task(SyntheticTask, build_task_config(workload))
 
     def iterate_batches() -> Iterator[tuple[torch.Tensor, torch.Tensor]]:
         used_counts = np.zeros_like(task.population.sample_counts)
@@ -72,28 +78,76 @@ def measure_accuracy(slots: np.ndarray, workload: Workload) -> dict[str, float]:
             used_counts += np.bincount(clients, minlength=len(used_counts))
             yield torch.from_numpy(inputs), torch.from_numpy(labels)
 
-    model = train_split_model(task, iterate_batches(), PipelineSettings(), len(slots), workload.training.seed)
-    return evaluate_accuracy(task, *model)
+    return train_split_model(task, iterate_batches(), PipelineSettings(), len(slots), seed)
 
 
-def run_study(options: argparse.Namespace) -> dict:
-    workload = load_workload(options.stalls, options.seed, options.depth)
+class Study:
+    """Runs the same policy on the same workload, in the model or in the running system."""
+
+    def __init__(self, options: argparse.Namespace, workload: Workload) -> None:
+        self._options, self._workload = options, workload
+        self._task = build_task(SyntheticTask, build_task_config(workload))
+        self._timeout_s = math.inf if options.design == "wait" else options.timeout_ms / 1000
+        self._step_count = workload.population.pool_size // workload.training.batch_size
+
+    async def run_model(self, sampler_seed: int) -> dict:
+        options, links = self._options, build_link_profiles(self._workload, self._task.population)
+        cluster = ModelCluster(links, self._timeout_s, options.step_ms / 1000, options.reply_ms / 1000)
+        slots = await self._run_epoch(cluster, sampler_seed)
+        result = self._summarize_epoch(slots, cluster.now_s, cluster.round_trip_count)
+        if options.train:
+            result |= evaluate_accuracy(self._task, *train_on_slots(slots, self._task, options.seed))
+        return result
+
+    async def run_system(self) -> dict:
+        """`replay_error` is the largest weight difference from centralized training on the batches."""
+        server = Server(self._workload, self._task, self._timeout_s, self._step_count)
+        async with server.run_hosts(self._options.hosts):
+            slots = await self._run_epoch(server, self._options.seed)
+            result = self._summarize_epoch(slots, server.get_trace_time(), server.round_trip_count)
+        replayed = train_on_slots(slots, self._task, self._options.seed)
+        pairs = zip(server.model.parameters(), replayed.parameters(), strict=True)
+        return result | {
+            "timeouts": server.timeout_count,
+            "false_timeouts": server.false_timeout_count,
+            "overhead_ms_p50_p90_p99": np.percentile(np.array(server.overheads_s) * 1000, [50, 90, 99])
+            .round(1)
+            .tolist(),
+            "training_ms_per_step": round(server.training_s * 1000 / len(slots), 2),
+            "replay_error": max((actual - expected).abs().max().item() for actual, expected in pairs),
+            **evaluate_accuracy(self._task, *server.model),
+        }
+
+    async def _run_epoch(self, cluster: Cluster, sampler_seed: int) -> np.ndarray:
+        counts = self._task.population.sample_counts
+        pool = POOLS[self._options.design](counts, np.random.default_rng(sampler_seed))
+        slots = await run_epoch(pool, cluster, self._workload.training.batch_size, self._step_count)
+        assert (np.bincount(slots.ravel(), minlength=len(counts)) <= counts).all()
+        return slots
+
+    def _summarize_epoch(self, slots: np.ndarray, duration_s: float, round_trip_count: int) -> dict:
+        return {
+            "minutes": round(duration_s / 60, 3),
+            "round_trips_per_step": round(round_trip_count / len(slots), 2),
+            **measure_bias(slots, self._task.population),
+        }
+
+
+async def run_study(options: argparse.Namespace) -> dict:
+    workload = load_workload(options)
     if options.design == "pipeline":
         return {"minutes": round(estimate_train_seconds(workload, STEP_S, COMMIT_S) / 60, 1)}
-    population = build_population(workload.population, options.seed)
-    pool = POOLS[options.design](population.sample_counts, np.random.default_rng(options.seed))
-    timeout_s = math.inf if options.design == "wait" else options.timeout_ms / 1000
-    links = build_link_profiles(workload, population)
-    coordinator = DeferringCoordinator(pool, links, timeout_s, STEP_S + COMMIT_S)
-    batch_size, clients = workload.training.batch_size, np.arange(len(links), dtype=np.uint16)
-    step_count = workload.population.pool_size // batch_size
-    slots = np.stack([clients.repeat(coordinator.run_step(batch_size)) for _ in range(step_count)])
-    assert (np.bincount(slots.ravel(), minlength=len(links)) <= population.sample_counts).all()
+    study = Study(options, workload)
+    if options.hosts:
+        return await study.run_system()
+    runs = [await study.run_model(options.seed + 1000 * index) for index in range(options.repeats)]
+    if len(runs) == 1:
+        return runs[0]
     return {
-        "minutes": round(coordinator.now_s / 60, 1),
-        "round_trips_per_step": round(coordinator.round_trip_count / step_count, 2),
-        **measure_bias(slots, population),
-        **(measure_accuracy(slots, workload) if options.train else {}),
+        key + suffix: statistic([run[key] for run in runs], axis=0).round(3).tolist()
+        for key in runs[0]
+        if key != "deciles_by_tenth"
+        for suffix, statistic in (("", np.mean), ("_std", np.std))
     }
 
 
@@ -104,10 +158,17 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--depth", type=int, default=16)
     parser.add_argument("--timeout-ms", type=float, default=85, help="the longest round trip is 80 ms")
-    parser.add_argument("--train", action="store_true", help="also train on the committed batches")
+    parser.add_argument("--pool-divisor", type=int, default=1, help="divides every client's sample count")
+    parser.add_argument("--hosts", type=int, default=0, help="client host processes; 0 selects the model")
+    parser.add_argument("--step-ms", type=float, default=2.5, help="model: time of each server-side pass")
+    parser.add_argument("--reply-ms", type=float, default=0, help="model: processing time of each reply")
+    parser.add_argument("--repeats", type=int, default=1, help="model: sampler seeds to average")
+    parser.add_argument("--train", action="store_true", help="model: also train on the committed batches")
     options = parser.parse_args()
+    if options.design == "pipeline" and options.hosts:
+        parser.error("design 'pipeline' has no --hosts; `gpsl simulate` runs it")
     torch.set_num_threads(1)
-    print(json.dumps(vars(options) | run_study(options)))
+    print(json.dumps(vars(options) | run_event_loop(run_study(options))))
 
 
 if __name__ == "__main__":
