@@ -1,11 +1,17 @@
 """The trainer's time for one step of the synthetic task, alone on its cores: the limit of any step rate."""
 
+# ruff: noqa: E402
+
 import argparse
 import json
 import statistics
 import time
 import warnings
 from pathlib import Path
+
+from gpsl.training.sgemm import load_native_sgemm
+
+load_native_sgemm()
 
 import torch
 

@@ -17,6 +17,7 @@ from gpsl.training import messages
 from gpsl.training.evaluator import Evaluator
 from gpsl.training.loading import compute_fingerprint, describe_exception, load_task
 from gpsl.training.randomness import derive_seed, seed_generators, seed_torch
+from gpsl.training.sgemm import set_thread_count
 from gpsl.training.split_model import SplitModel
 from gpsl.training.state_codec import Snapshot
 from gpsl.training.task import Task
@@ -94,7 +95,7 @@ class Trainer:
     def _prepare(self, request: messages.Prepare) -> None:
         self._settings = request.settings
         training = request.settings.training
-        torch.set_num_threads(training.trainer_threads)
+        set_thread_count(training.trainer_threads)
         task = load_task(request.settings)
         self._model = model = SplitModel(task, training.seed, self._device)
         self._evaluator = Evaluator(request.settings, model, self._device)

@@ -1,6 +1,7 @@
 """The trainer process. Two threads move frames, so the main thread only computes."""
 
 import gc
+import logging
 import os
 import queue
 import socket
@@ -9,17 +10,23 @@ import warnings
 
 import msgspec
 import numpy as np
-import torch
 
 from gpsl.training import messages
-from gpsl.training.loading import select_device
-from gpsl.training.trainer import Trainer
+from gpsl.training.sgemm import load_native_sgemm
 from gpsl.transport.connection import LOCAL_SOCKET_BUFFER_BYTES
 from gpsl.transport.framing import HEADER, encode_frames
+
+logger = logging.getLogger(__name__)
 
 
 def serve_trainer(config: messages.TrainerConfig, coordinator_socket: socket.socket) -> None:
     """Serve until the coordinator closes the socket."""
+    logger.info("the native sgemm is %s", "loaded" if load_native_sgemm() else "not available")
+    import torch
+
+    from gpsl.training.loading import select_device
+    from gpsl.training.trainer import Trainer
+
     # The client-side scheduler advances through a window before that window's one optimizer step.
     warnings.filterwarnings("ignore", message=r"Detected call of `lr_scheduler.step\(\)` before")
     # Adam's moments of inactive units decay into subnormal numbers, which are slow on many processors.

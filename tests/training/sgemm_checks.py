@@ -1,0 +1,57 @@
+"""Checks of the native sgemm. `test_sgemm.py` runs them in a new process, which has not imported torch."""
+
+# ruff: noqa: E402
+
+import itertools
+import math
+
+from gpsl.training.sgemm import load_native_sgemm, set_thread_count
+
+assert load_native_sgemm(), "the native sgemm was not built; run `make install` with a C compiler"
+
+import torch
+
+# One size on each side of every tile, vector, panel and block boundary.
+ROW_COUNTS = (1, 7, 8, 13, 769)
+COLUMN_COUNTS = (1, 8, 16, 17, 32, 33, 48, 49, 64, 65, 131)
+DEPTHS = (0, 1, 3, 4, 128, 129, 262)
+
+
+def embed_matrix(values, is_transposed, margin=3):
+    """Return a strided copy of `values` and its storage, which is NaN everywhere else."""
+    values = values.T if is_transposed else values
+    storage = torch.full([size + 2 * margin for size in values.shape], math.nan)
+    view = storage[margin:-margin, margin:-margin].copy_(values)
+    return view.T if is_transposed else view, storage
+
+
+def check_integer_products_are_exact():
+    for rows, columns, depth in itertools.product(ROW_COUNTS, COLUMN_COUNTS, DEPTHS):
+        a, b, c = (
+            torch.randint(-8, 9, shape) for shape in ((rows, depth), (depth, columns), (rows, columns))
+        )
+        product = a @ b
+        for *transpositions, (alpha, beta) in itertools.product(*[(False, True)] * 3, ((1, 0), (-2, 3))):
+            initial = c if beta else torch.full(c.shape, math.nan)
+            (left, _), (right, _), (result, storage) = map(embed_matrix, (a, b, initial), transpositions)
+            result.addmm_(left, right, alpha=alpha, beta=beta)
+            case = rows, columns, depth, transpositions, alpha, beta
+            assert torch.equal(result, (alpha * product + beta * c).float()), case
+            assert storage.isfinite().sum() == c.numel(), case
+
+
+def check_rounding_is_small_and_independent_of_alignment():
+    a, b = torch.randn(50, 1000), torch.randn(1000, 70)
+    result = a @ b
+    torch.testing.assert_close(result.double(), a.double() @ b.double(), rtol=0, atol=1e-4)
+    for margin in range(1, 17):
+        assert torch.equal(embed_matrix(a, False, margin)[0] @ embed_matrix(b, True, margin)[0], result)
+    set_thread_count(2)
+    assert not torch.equal(a @ b, result), "PyTorch's BLAS sums in another order, so one of them did not run"
+    torch.testing.assert_close(a @ b, result, rtol=0, atol=1e-3)
+
+
+torch.manual_seed(0)
+set_thread_count(1)
+check_integer_products_are_exact()
+check_rounding_is_small_and_independent_of_alignment()
