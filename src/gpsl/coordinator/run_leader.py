@@ -5,6 +5,8 @@ A new attempt starts only when every proposal has committed, so it starts from t
 change of membership or an operator's command discards the attempt and the round.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 
 from gpsl.coordinator import commands
@@ -32,6 +34,13 @@ FIRST_EVALUATION_DELAY_S = 5.0
 """Keeps an evaluation from delaying a new leader's first commit."""
 
 
+class _PendingInitialization(NamedTuple):
+    attempt: int
+    layout: Layout
+    settings: PipelineSettings
+    total_steps: int
+
+
 class RunLeader:
     def __init__(self, proposer: Proposer, prepared: trainer.Prepared, environment: Environment) -> None:
         assert proposer.is_idle and proposer.committed.run and proposer.proposed.run
@@ -47,7 +56,7 @@ class RunLeader:
         self._run = run = proposer.proposed.run
         self._next_evaluation_at = environment.get_time() + FIRST_EVALUATION_DELAY_S
         self._ids = proposer.ids
-        self._initializing: tuple[int, Layout, PipelineSettings, int] | None = None
+        self._initializing: _PendingInitialization | None = None
         self.membership = Membership(
             run, proposer, self.sessions, self.discard_speculation, environment.get_time()
         )
@@ -107,7 +116,7 @@ class RunLeader:
                 weights, state = digest_blob(reply.weights), digest_blob(reply.state)
                 self._proposer.propose(pipeline.finish_window(reply, weights[0], state[0]), [weights, state])
                 pipeline.retain_weights([*self._committed.weights_digests, *self._run.weights_digests])
-            case trainer.Initialized() if self._initializing and reply.attempt == self._initializing[0]:
+            case trainer.Initialized() if self._initializing and reply.attempt == self._initializing.attempt:
                 _, layout, settings, total_steps = self._initializing
                 self._initializing = None
                 weights, state = digest_blob(reply.weights), digest_blob(reply.state)
@@ -125,7 +134,7 @@ class RunLeader:
             case trainer.TrainerFailed():
                 if reply.attempt in (
                     pipeline and pipeline.attempt,
-                    self._initializing and self._initializing[0],
+                    self._initializing and self._initializing.attempt,
                 ):
                     self.fail_run(reply.detail)
             case _ if isinstance(reply, trainer.EvaluationReply) and self.evaluation:
@@ -268,7 +277,7 @@ class RunLeader:
         digest = self._run.initial_weights_digest
         initial_weights = memoryview(self._environment.read_blob(digest)) if digest else None
         attempt = next(self._ids)
-        self._initializing = (attempt, layout, settings, total_steps)
+        self._initializing = _PendingInitialization(attempt, layout, settings, total_steps)
         self._environment.send_to_trainer(trainer.Initialize(attempt, settings, total_steps, initial_weights))
 
     def _advance_evaluation(self) -> None:
@@ -278,7 +287,9 @@ class RunLeader:
         elif (
             self._prepared.has_validation
             and self._proposer.is_idle
-            and (now >= self._next_evaluation_at or run.is_paused or run.is_finished)
+            and (
+                now >= self._next_evaluation_at or (not self.pipeline and (run.is_paused or run.is_finished))
+            )
             and (checkpoint := find_unevaluated_checkpoint(run))
         ):
             self._next_evaluation_at = now + MIN_EVALUATION_INTERVAL_S

@@ -132,6 +132,8 @@ class Trainer:
         seed_generators(device, training.seed, "server window", request.window)
         first_seed = derive_seed(training.seed, "server step") + request.completed_steps
         for step, (activations, labels) in enumerate(zip(activation_batches, label_batches, strict=True)):
+            if step:
+                yield
             assert len(activations) == len(labels) == training.batch_size, "every step has exactly B samples"
             seed_torch(device, first_seed + step)
             inputs = activations.to(device, compute_dtype).requires_grad_()
@@ -140,19 +142,16 @@ class Trainer:
             # The clone allows an in-place first layer.
             loss = compute_loss(server.model(inputs.clone()), labels.to(device))
             loss.backward()
+            gradients.append(torch.zeros_like(inputs) if inputs.grad is None else inputs.grad)
+            losses.append(loss.detach())
+            if step == len(label_batches) - 1:  # The clients need not wait for the last optimizer step.
+                mean_loss = _average_losses(losses, request.completed_steps)
+                gradient = torch.cat(gradients).to(get_torch_dtype(layout.activation_gradient.dtype))
+                self._send(messages.WindowTrained(request.attempt, request.window, encode_tensor(gradient)))
             if server.optimizer:
                 server.optimizer.step()
             server.advance_scheduler(1)
-            gradients.append(torch.zeros_like(inputs) if inputs.grad is None else inputs.grad)
-            losses.append(loss.detach())
-            yield
 
-        mean_loss = torch.stack(losses).mean().item()
-        if not math.isfinite(mean_loss):
-            first_index = int(torch.stack(losses).isfinite().logical_not().flatten().byte().argmax())
-            raise TaskError(f"the loss is not finite at step {request.completed_steps + first_index + 1}")
-        gradient = torch.cat(gradients).to(get_torch_dtype(layout.activation_gradient.dtype))
-        self._send(messages.WindowTrained(request.attempt, request.window, encode_tensor(gradient)))
         snapshot = Snapshot()
         server.save_state(snapshot)
         self._trained[request.window] = _TrainedWindow(snapshot, len(losses), mean_loss)
@@ -172,3 +171,11 @@ class Trainer:
         """Add the client half. Return its weights and the encoded state."""
         self._model.client.save_state(snapshot)
         return memoryview(self._model.weights_codec.encode_weights()), memoryview(snapshot.encode_state())
+
+
+def _average_losses(losses: list[torch.Tensor], completed_steps: int) -> float:
+    mean_loss = torch.stack(losses).mean().item()
+    if not math.isfinite(mean_loss):
+        first_index = int(torch.stack(losses).isfinite().logical_not().flatten().byte().argmax())
+        raise TaskError(f"the loss is not finite at step {completed_steps + first_index + 1}")
+    return mean_loss
