@@ -12,6 +12,7 @@ from typing import Any
 
 import msgspec
 
+from gpsl.consensus.deferred_call import DeferredCall
 from gpsl.consensus.environment import Limits
 from gpsl.consensus.interface import ApplicationMessage, ConsensusOutput
 from gpsl.consensus.network import FlowControlledConnection, PeerNetwork
@@ -63,7 +64,9 @@ class _ReplicaDriver:
         self._threads = threads
         self._loop = asyncio.get_running_loop()
         self._finished: asyncio.Future[None] = self._loop.create_future()
-        self._is_advance_scheduled = False
+        # One advance for all events of an event loop iteration batches writes and replies.
+        self._schedule_advance = DeferredCall(lambda: self._call_handler(self._advance)).schedule
+        self._unstarted_jobs: list[Callable[[], None]] = []
         self._election_timeout_s = config.election_timeout_ms / 1000
         self._application = FlowControlledConnection(
             msgspec.msgpack.Decoder(ApplicationMessage),
@@ -111,7 +114,7 @@ class _ReplicaDriver:
                 outcome = error
             self._loop.call_soon_threadsafe(self._run_event, on_done, outcome)
 
-        self._threads.submit(run_job)
+        self._unstarted_jobs.append(run_job)
 
     def send_output(self, output: ConsensusOutput) -> None:
         self._application.send(output)
@@ -131,15 +134,12 @@ class _ReplicaDriver:
         self._call_handler(handler, *arguments)
         self._schedule_advance()
 
-    def _schedule_advance(self) -> None:
-        """Advance once for all events of this event loop iteration, which batches writes and replies."""
-        if not self._is_advance_scheduled:
-            self._is_advance_scheduled = True
-            self._loop.call_soon(self._advance)
-
     def _advance(self) -> None:
-        self._is_advance_scheduled = False
-        self._call_handler(self._replica.advance)
+        self._replica.advance()
+        # Jobs start after the sends: TLS releases the GIL for every 16 KB, and a disk thread would take it.
+        for job in self._unstarted_jobs:
+            self._threads.submit(job)
+        self._unstarted_jobs.clear()
 
     def _call_handler(self, handler: Callable[..., None], *arguments: Any) -> None:
         if not self._finished.done():

@@ -16,6 +16,7 @@ from typing import Any
 
 import msgspec
 
+from gpsl.consensus.deferred_call import DeferredCall
 from gpsl.consensus.interface import ApplicationMessage, ConsensusOutput, Entry
 from gpsl.consensus.process import ConsensusConfig
 from gpsl.coordinator.core import TICK_INTERVAL_S, Coordinator
@@ -75,7 +76,7 @@ class _ReplicaProcess:
         self._loop = asyncio.get_running_loop()
         self._ended: asyncio.Future[Child | None] = self._loop.create_future()
         self._clock_offset = time.time() - time.monotonic()
-        self._is_advance_scheduled = False
+        self._schedule_advance = DeferredCall(lambda: self._coordinator.advance()).schedule
         self._chain: tuple[bytes, ChainFile] | None = None
         self._children: list[tuple[Child, Connection]] = []
         self._gateways: list[Connection] = []
@@ -183,15 +184,6 @@ class _ReplicaProcess:
 
     def _handle_gateway_events(self, gateway: int, batch: GatewayEvents) -> None:
         self._coordinator.handle_gateway_events(gateway, batch.events)
-
-    def _schedule_advance(self) -> None:
-        if not self._is_advance_scheduled:
-            self._is_advance_scheduled = True
-            self._loop.call_soon(self._advance)
-
-    def _advance(self) -> None:
-        self._is_advance_scheduled = False
-        self._coordinator.advance()
 
     async def _run_timers(self) -> None:
         coordinator, collector = self._coordinator, None
