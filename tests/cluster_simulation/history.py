@@ -4,7 +4,7 @@ import hashlib
 from collections import defaultdict
 
 from gpsl.coordinator import commands
-from gpsl.storage.blobs import get_blob_path
+from gpsl.storage.blobs import BlobError, load_blob
 from gpsl.storage.chain import decode_links
 from gpsl.storage.ledger import scan_log
 from gpsl.transport import client_messages as wire
@@ -65,17 +65,18 @@ class _SyncedFiles:
     def list_directory(self, path):
         return list(self._directories[path])
 
-    def read(self, path):
+    def read(self, path, max_bytes=None):
         directory, _, name = path.rpartition("/")
         if name not in self._directories[directory]:
             raise FileNotFoundError(path)
-        return self._directories[directory][name].synced_content
+        return self._directories[directory][name].synced_content[:max_bytes]
 
     def has_blob(self, digest):
         try:
-            return hashlib.sha256(self.read(get_blob_path(digest))).digest() == digest
-        except FileNotFoundError:
+            load_blob(self, digest)
+        except BlobError:
             return False
+        return True
 
 
 class History:

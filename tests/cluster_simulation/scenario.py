@@ -70,6 +70,8 @@ def _draw_candidate(random, min_window_count, max_window_count):
             cache_entries=random.choice([0, 8, 64]),
             retained_garbage_bytes=random.choice([0, 10_000]),
             scrub_interval=1.0,
+            pack_count=random.choice([0, 2, 64, 64]),
+            pack_lifetime=random.choice([0, 2, 8]),
         ),
         sample_counts=sample_counts,
         initial_client_count=initial_client_count,

@@ -1,15 +1,27 @@
 """Corruption, full disks, and bounds on memory and restart work."""
 
+from dataclasses import replace
 from itertools import count
 
 import pytest
 
-from gpsl.storage.blobs import get_blob_path, list_blobs, load_blob
+from gpsl.storage.blobs import find_blob, get_blob_path, list_blobs, load_blob
 from gpsl.storage.files import StorageError
 from gpsl.storage.ledger import get_segment_path, list_segments
+from gpsl.storage.packs import get_pack_path, list_packs
 from tests.deterministic import planted_bugs
 from tests.deterministic.cluster import SMALL_LIMITS
 from tests.deterministic.scenario import Scenario
+
+UNPACKED_LIMITS = replace(SMALL_LIMITS, pack_count=0)
+with_and_without_packs = pytest.mark.parametrize(
+    "limits", [SMALL_LIMITS, UNPACKED_LIMITS], ids=["pack", "file"]
+)
+
+
+def find_blob_path(node, digest):
+    pack_number, _ = find_blob(node.file_system, digest)
+    return get_blob_path(digest) if pack_number is None else get_pack_path(pack_number)
 
 
 def commit_states(cluster, state_count, state_bytes=100):
@@ -47,33 +59,36 @@ def test_a_missing_segment_is_repaired(segment_position):
 
 
 @pytest.mark.parametrize("damage", ["corrupt_file", "delete"])
-def test_a_damaged_blob_is_reported_and_repaired(damage, caplog):
-    cluster = Scenario(3)
+@with_and_without_packs
+def test_a_damaged_blob_is_reported_and_repaired(damage, limits, caplog):
+    cluster = Scenario(3, limits=limits)
     (digest,) = cluster.commit(b"entry", [b"state"])
     cluster.run_for(3)
     cluster.nodes[1].kill()
-    getattr(cluster.nodes[1].file_system, damage)(get_blob_path(digest))
+    getattr(cluster.nodes[1].file_system, damage)(find_blob_path(cluster.nodes[1], digest))
     cluster.wait_for_payloads([b"entry"])
     assert load_blob(cluster.nodes[1].file_system, digest) == b"state"
     assert digest.hex() in caplog.text
 
 
-def test_an_uncommitted_entry_whose_only_blob_is_corrupt_does_not_block_recovery():
-    cluster = Scenario(3)
+@with_and_without_packs
+def test_an_uncommitted_entry_whose_only_blob_is_corrupt_does_not_block_recovery(limits):
+    cluster = Scenario(3, limits=limits)
     cluster.nodes[1].kill()
     cluster.nodes[2].kill()
     (digest,) = cluster.propose(0, b"uncommitted", [b"state"])
     cluster.run_for(3)
-    cluster.nodes[0].corrupt_file(get_blob_path(digest))
+    cluster.nodes[0].corrupt_file(find_blob_path(cluster.nodes[0], digest))
     cluster.wait_for_payloads([])
 
 
 @pytest.mark.parametrize("damaged_file", ["blob", "log"])
-def test_a_single_replica_refuses_to_start_without_its_committed_data(damaged_file):
-    cluster = Scenario(1)
+@with_and_without_packs
+def test_a_single_replica_refuses_to_start_without_its_committed_data(damaged_file, limits):
+    cluster = Scenario(1, limits=limits)
     _, digest = commit_states(cluster, 3)
-    path = get_blob_path(digest) if damaged_file == "blob" else get_segment_path(1)
-    cluster.nodes[0].corrupt_file(path)
+    path = find_blob_path(cluster.nodes[0], digest) if damaged_file == "blob" else get_segment_path(1)
+    cluster.nodes[0].corrupt_file(path, offset=-1 if damaged_file == "blob" else None)
     with pytest.raises(StorageError, match=f"{path} is corrupt.*backup"):
         cluster.restart(0)
 
@@ -91,9 +106,10 @@ def test_a_leader_with_a_full_disk_reports_it_and_steps_down():
     cluster.check_disks()
 
 
-def test_a_power_loss_at_each_file_operation_loses_no_committed_entry():
+@with_and_without_packs
+def test_a_power_loss_at_each_file_operation_loses_no_committed_entry(limits):
     for operation_count in count():
-        cluster = Scenario(1)
+        cluster = Scenario(1, limits=limits)
         node = cluster.nodes[0]
         node.crash_and_restart = lambda node=node: node.kill(loses_power=True)
         node.file_system.operations_before_crash = operation_count
@@ -111,8 +127,9 @@ def test_a_power_loss_at_each_file_operation_loses_no_committed_entry():
     assert operation_count > 30
 
 
-def test_memory_and_blobs_stay_bounded_with_a_dead_follower():
-    cluster = Scenario(3)
+@with_and_without_packs
+def test_memory_and_blobs_stay_bounded_with_a_dead_follower(limits):
+    cluster = Scenario(3, limits=limits)
     cluster.nodes[2].kill()
     sent_bytes = []
     cluster.drop_messages(
@@ -123,7 +140,10 @@ def test_memory_and_blobs_stay_bounded_with_a_dead_follower():
     payloads, digest = commit_states(cluster, 100, state_bytes=50_000)
     assert sum(sent_bytes) <= SMALL_LIMITS.in_flight_bytes + 50_000
     assert len(cluster.get_replica(0).log._entries) <= SMALL_LIMITS.cache_entries
-    assert list_blobs(cluster.nodes[0].file_system) == [digest]
+    if limits.pack_count:
+        cluster.run_for(limits.pack_lifetime + 1)
+    file_system = cluster.nodes[0].file_system
+    assert (list_blobs(file_system), list_packs(file_system)) == ([digest], [])
     cluster.wait_for_payloads(payloads)
     cluster.check_disks()
 
@@ -133,7 +153,7 @@ def test_a_restart_reads_only_the_last_segment(monkeypatch):
     commit_states(cluster, 100)
     file_system, paths = cluster.nodes[0].file_system, []
     read = file_system.read
-    monkeypatch.setattr(file_system, "read", lambda path: paths.append(path) or read(path))
+    monkeypatch.setattr(file_system, "read", lambda path, *size: paths.append(path) or read(path, *size))
     cluster.restart(0)
     segments = list_segments(file_system)
     assert len(segments) > 5
@@ -148,13 +168,14 @@ def test_a_leader_whose_disk_hangs_steps_down():
     cluster.commit(b"second")
 
 
-def test_a_released_blob_is_kept_until_a_checkpoint_covers_the_release(monkeypatch):
+@with_and_without_packs
+def test_a_released_blob_is_kept_until_a_checkpoint_covers_the_release(limits, monkeypatch):
     def restart_without_checkpoint():
-        cluster = Scenario(1)
+        cluster = Scenario(1, limits=limits)
         _, digest = commit_states(cluster, 1)
         cluster.commit(b"release", [], [digest])
         cluster.nodes[0].file_system.is_full = True
-        cluster.run_for(3)
+        cluster.run_for(limits.pack_lifetime + 3)
         cluster.nodes[0].kill()
         cluster.nodes[0].file_system.is_full = False
         cluster.wait_for_payloads([b"0", b"release"])

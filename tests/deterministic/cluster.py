@@ -19,6 +19,7 @@ from gpsl.consensus.stored_state import load_stored_state
 from gpsl.storage.blobs import BLOB_DIRECTORY, list_blobs, load_blob
 from gpsl.storage.files import StorageError
 from gpsl.storage.ledger import scan_log
+from gpsl.storage.packs import list_packs
 from gpsl.storage.records import RECORD_HEADER, iterate_records
 from tests.deterministic.checker import HistoryChecker, LivenessViolation
 from tests.deterministic.file_system import SimulatedCrash, SimulatedFileSystem
@@ -296,6 +297,7 @@ class Cluster:
             referenced_blobs = self.checker.get_referenced_blobs()
             return all(
                 set(list_blobs(node.file_system)) == referenced_blobs
+                and not list_packs(node.file_system)
                 and [entry for entry, _ in scan_log(node.file_system, 1, None)]
                 == self.checker.committed_entries
                 for node in self.nodes

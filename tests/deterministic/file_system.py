@@ -62,8 +62,8 @@ class SimulatedFileSystem:
         file.content = file.synced_content = bytes(content)
         file.is_corrupt = True
 
-    def read(self, path):
-        return self._get_file(path).content
+    def read(self, path, max_bytes=None):
+        return self._get_file(path).content[:max_bytes]
 
     def list_directory(self, path):
         return list(self.directories[path])
@@ -78,6 +78,10 @@ class SimulatedFileSystem:
         file.content = file.content[:offset].ljust(offset, b"\0") + data + file.content[offset + len(data) :]
         if self.is_full:
             raise OSError(errno.ENOSPC, "No space left on device")
+
+    def write_durably(self, path, offset, chunks):
+        self.write(path, offset, chunks)
+        self.sync(path)
 
     def truncate(self, path, size):
         self._count_operation()

@@ -3,8 +3,10 @@
 from gpsl.consensus import blob_store
 from gpsl.consensus.leader import Leader
 from gpsl.consensus.log import ReplicatedLog
+from gpsl.consensus.pack_pool import PackPool
 from gpsl.consensus.raft import Raft
 from gpsl.consensus.recovery import Recovery
+from gpsl.storage import blobs
 from gpsl.storage.blobs import get_blob_path
 from gpsl.storage.ledger import LogWriter, get_segment_path
 
@@ -31,6 +33,15 @@ def skip_blob_directory_fsync(monkeypatch):
         file_system.sync(get_blob_path(digest))
 
     monkeypatch.setattr(blob_store, "store_blob", store_blob)
+
+
+def skip_pack_directory_fsync(monkeypatch):
+    write_pack = blobs.write_pack
+    monkeypatch.setattr(blobs, "write_pack", lambda *arguments: write_pack(*arguments[:-1], is_new=False))
+
+
+def reuse_packs_after_restart(monkeypatch):
+    monkeypatch.setattr(PackPool, "_get_used_numbers", lambda self: set(self.locations.values()))
 
 
 def vote_before_recovery(monkeypatch):

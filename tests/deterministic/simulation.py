@@ -20,6 +20,9 @@ def run_seed(seed, is_tracing=False):
         cache_entries=random.choice([0, 8, 64]),
         retained_garbage_bytes=random.choice([0, 10_000]),
         scrub_interval=1.0,
+        pack_bytes=random.choice([0, 60, 1000, 1000]),
+        pack_count=random.choice([2, 8, 64]),
+        pack_lifetime=random.choice([0, 2, 8]),
     )
     is_active = True
     replica_count = random.choices([1, 3, 5], [1, 24, 15])[0]

@@ -21,6 +21,7 @@ def test_a_seed_replays_exactly(capsys):
         planted_bugs.acknowledge_before_log_fsync,
         planted_bugs.acknowledge_before_blob_write,
         planted_bugs.skip_blob_directory_fsync,
+        planted_bugs.skip_pack_directory_fsync,
         planted_bugs.skip_recovery,
     ],
 )

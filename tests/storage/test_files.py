@@ -3,9 +3,10 @@ from random import Random
 
 import pytest
 
-from gpsl.storage.blobs import BlobError, get_blob_path, read_blob, store_blob
+from gpsl.storage.blobs import BlobError, get_blob_path, read_blob, store_blob, store_packed_blobs
 from gpsl.storage.files import LocalFileSystem, StorageError, replace_file, write_file_atomically
 from gpsl.storage.metadata import Vote, load_metadata, store_metadata
+from gpsl.storage.packs import get_pack_path
 from gpsl.storage.records import encode_record
 from tests.deterministic.file_system import SimulatedCrash, SimulatedFileSystem
 
@@ -40,6 +41,32 @@ def test_a_blob_is_verified_when_written_and_when_read(tmp_path):
         read_blob(tmp_path, digest)
     store_blob(file_system, digest, [b"con", memoryview(b"tent")])
     assert read_blob(tmp_path, digest) == b"content"
+
+
+def test_a_packed_blob_is_verified_and_is_found_while_it_moves_to_its_own_file(tmp_path, monkeypatch):
+    (tmp_path / "blobs").mkdir()
+    file_system, path = LocalFileSystem(tmp_path), tmp_path / get_pack_path(3)
+    first, second = (hashlib.sha256(content).digest() for content in (b"first", b"second"))
+    with pytest.raises(BlobError, match="another SHA-256 digest"):
+        store_packed_blobs(file_system, 3, {first: [b"other"]}, is_new=True)
+    store_packed_blobs(file_system, 3, {first: [b"fir", memoryview(b"st")], second: [b"second"]}, is_new=True)
+    assert [read_blob(tmp_path, digest) for digest in (first, second)] == [b"first", b"second"]
+    path.write_bytes(path.read_bytes()[:-1])
+    with pytest.raises(BlobError, match=f"{second.hex()} in blobs/pack-3 is corrupt"):
+        read_blob(tmp_path, second)
+
+    def move_blob_and_list_pack(*_):
+        store_blob(file_system, first, [b"first"])
+        store_packed_blobs(file_system, 3, {second: [b"second"]}, is_new=False)
+        return [path.name]
+
+    with monkeypatch.context() as context:
+        context.setattr(LocalFileSystem, "list_directory", move_blob_and_list_pack)
+        assert read_blob(tmp_path, first) == b"first"
+    assert read_blob(tmp_path, second) == b"second"
+    path.write_bytes(encode_record(b"\x09"))
+    with pytest.raises(StorageError, match="pack-3 has format version 9, expected 1"):
+        read_blob(tmp_path, second)
 
 
 def test_corrupt_metadata_is_reported_and_an_unknown_version_is_refused(tmp_path, caplog):

@@ -2,36 +2,43 @@
 
 A blob is needed while a committed entry references it or an entry after the stable index adds it. It is
 deleted only when a durable checkpoint covers its release, so a restart never expects a deleted blob.
+
+Small blobs are written together to a pack. Most are released within a few commits; the others move to their
+own files when the pack expires.
 """
 
 import logging
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 
 from gpsl.consensus.disk_queue import DiskQueue
+from gpsl.consensus.environment import Limits
 from gpsl.consensus.interface import Entry
+from gpsl.consensus.pack_pool import PackPool
 from gpsl.consensus.stored_state import StoredState, apply_references
-from gpsl.storage.blobs import BlobError, delete_blobs, load_blob, store_blob
+from gpsl.storage.blobs import BlobError, delete_blobs, load_blob_from, store_blob, store_packed_blobs
 from gpsl.storage.files import Buffer, FileSystem
+from gpsl.storage.packs import get_pack_path
 
 logger = logging.getLogger(__name__)
 
 
 class BlobStore:
-    def __init__(self, file_system: FileSystem, disk: DiskQueue, state: StoredState) -> None:
+    def __init__(self, file_system: FileSystem, disk: DiskQueue, state: StoredState, limits: Limits) -> None:
         self._file_system = file_system
         self._disk = disk
         self.reference_counts = state.committed.reference_counts
         self._unstable_counts: Counter[bytes] = Counter()
         self._durable_sizes = state.blob_sizes
+        self._packs = PackPool(state, limits)
         self.pending_writes: dict[bytes, Sequence[Buffer]] = {}
         self._pending_reads: list[bytes] = []
         self._pending_deletions: set[bytes] = set()
         # Needed, but not on disk. A dict, for a reproducible order.
         self.missing = dict.fromkeys(blob for blob in self.reference_counts if blob not in state.blob_sizes)
         # For each possibly unneeded blob, the index that a checkpoint must cover before its deletion.
-        self._garbage = dict.fromkeys(state.blob_files, state.committed.index)
+        self._garbage = dict.fromkeys([*state.blob_files, *state.blob_locations], state.committed.index)
 
     def __contains__(self, digest: bytes) -> bool:
         return digest in self._durable_sizes or digest in self.pending_writes
@@ -40,33 +47,30 @@ class BlobStore:
         return self._durable_sizes.get(digest) or sum(map(len, self.pending_writes.get(digest, ())))
 
     def write_blob(self, digest: bytes, chunks: Sequence[Buffer], entry_index: int) -> None:
-        """Store a blob, and keep it at least until `entry_index` is committed."""
+        """Store a blob, and keep it at least until `entry_index` is committed.
+
+        The write of a small blob starts with the next `write_packs`.
+        """
+        may_have_file = digest in self._garbage or digest in self._pending_deletions
         self._mark_garbage(digest, entry_index)
         if digest not in self:
             self.pending_writes[digest] = chunks
-            job = partial(store_blob, self._file_system, digest, chunks)
-            key = "delete" if digest in self._pending_deletions else digest
-            self._disk.submit(key, job, lambda _: self._finish_write(digest))
+            if may_have_file or not self._packs.add_blob(digest, chunks):
+                job = partial(store_blob, self._file_system, digest, chunks)
+                key = "delete" if digest in self._pending_deletions else digest
+                self._disk.submit(key, job, partial(self._finish_writes, [digest]))
+
+    def write_packs(self) -> None:
+        for pack in self._packs.unwritten_packs:
+            job = partial(store_packed_blobs, self._file_system, pack.number, pack.blobs, pack.is_new)
+            self._disk.submit(get_pack_path(pack.number), job, partial(self._finish_writes, pack.blobs))
+        self._packs.unwritten_packs.clear()
 
     def read_blob(self, digest: bytes, on_done: Callable[[Sequence[Buffer] | None], None]) -> None:
         """Call `on_done`, possibly at once, with the content, or with None if it is absent or corrupt."""
-
-        def handle_corruption(error: BlobError) -> None:
-            if self._durable_sizes.pop(digest, None) is not None:
-                logger.error("%s; it will be fetched from the other replicas", error)
-                self._mark_garbage(digest, 0)
-                if self._is_needed(digest):
-                    self.missing[digest] = None
-            finish_read(None)
-
-        def finish_read(content: bytes | None) -> None:
-            self._pending_reads.remove(digest)
-            on_done(None if content is None else [content])
-
         if digest in self._durable_sizes:
-            self._pending_reads.append(digest)
-            job = partial(load_blob, self._file_system, digest)
-            self._disk.submit(digest, job, finish_read, handle_corruption)
+            job = partial(load_blob_from, self._file_system, digest, self._packs.locations.get(digest))
+            self._submit_read(digest, job, lambda content: on_done(None if content is None else [content]))
         else:
             on_done(self.pending_writes.get(digest))
 
@@ -107,10 +111,58 @@ class BlobStore:
                 if index <= retain_after_index or retained_bytes > max_retained_bytes:
                     del self._garbage[digest]
                     self._durable_sizes.pop(digest, None)
+                    self._packs.locations.pop(digest, None)
                     self._pending_deletions.add(digest)
         if self._pending_deletions:
             job = partial(delete_blobs, self._file_system, sorted(self._pending_deletions))
             self._disk.submit("delete", job, lambda _: self._pending_deletions.clear())
+
+    def expire_packs(self, checkpoint_index: int) -> None:
+        """Call this once per garbage collection."""
+        digests, pack_numbers = self._packs.expire_packs(checkpoint_index)
+        for digest in digests:
+            if not self._is_in_use(digest):
+                self._unpack_blob(digest)
+        for path in map(get_pack_path, pack_numbers):
+            self._disk.submit(path, partial(self._file_system.delete, path))
+
+    def _unpack_blob(self, digest: bytes) -> None:
+        file_system, pack_number = self._file_system, self._packs.locations[digest]
+
+        def copy_blob() -> bytes | None:
+            content = load_blob_from(file_system, digest, pack_number)
+            try:
+                store_blob(file_system, digest, [content])
+            except OSError as error:  # A retry in the disk queue would block the reads of this blob.
+                logger.debug("blob %s stays in its pack until the next attempt: %s", digest.hex(), error)
+                return None
+            return content
+
+        def finish_copy(content: bytes | None) -> None:
+            # A pending read still uses the pack. The next garbage collection then repeats the copy.
+            if content is not None and digest not in self._pending_reads:
+                self._packs.locations.pop(digest, None)
+
+        self._submit_read(digest, copy_blob, finish_copy)
+
+    def _submit_read(
+        self, digest: bytes, job: Callable[[], bytes | None], on_done: Callable[[bytes | None], None]
+    ) -> None:
+        def handle_corruption(error: BlobError) -> None:
+            if self._durable_sizes.pop(digest, None) is not None:
+                logger.error("%s; it will be fetched from the other replicas", error)
+                self._packs.locations.pop(digest, None)
+                self._mark_garbage(digest, 0)
+                if self._is_needed(digest):
+                    self.missing[digest] = None
+            finish_read(None)
+
+        def finish_read(content: bytes | None) -> None:
+            self._pending_reads.remove(digest)
+            on_done(content)
+
+        self._pending_reads.append(digest)
+        self._disk.submit(digest, job, finish_read, handle_corruption)
 
     def _is_needed(self, digest: bytes) -> bool:
         return digest in self.reference_counts or digest in self._unstable_counts
@@ -127,6 +179,7 @@ class BlobStore:
     def _mark_garbage(self, digest: bytes, index: int) -> None:
         self._garbage[digest] = max(index, self._garbage.pop(digest, 0))
 
-    def _finish_write(self, digest: bytes) -> None:
-        self._durable_sizes[digest] = sum(map(len, self.pending_writes.pop(digest)))
-        self.missing.pop(digest, None)
+    def _finish_writes(self, digests: Iterable[bytes], _: None) -> None:
+        for digest in digests:
+            self._durable_sizes[digest] = sum(map(len, self.pending_writes.pop(digest)))
+            self.missing.pop(digest, None)

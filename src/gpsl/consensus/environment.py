@@ -38,6 +38,11 @@ class Limits:
     cache_bytes: int = 16 * 2**20
     retained_garbage_bytes: int = 2 * 2**30
     """Released blobs that a leader keeps for followers that are catching up."""
+    pack_bytes: int = 2**20
+    """A larger blob is written to its own file, as is every blob while `pack_count` packs are in use."""
+    pack_count: int = 256
+    pack_lifetime: int = 8
+    """Garbage collections after which a pack's blobs move to their own files, and the pack is deleted."""
     scrub_interval: float = 25.0
     """Election timeouts between the verifications of consecutive batches of old log records."""
 

@@ -30,7 +30,7 @@ MAX_READ_RESULTS = 8
 
 class ReplicatedLog:
     def __init__(self, file_system: FileSystem, disk: DiskQueue, state: StoredState, limits: Limits) -> None:
-        self.blobs = BlobStore(file_system, disk, state)
+        self.blobs = BlobStore(file_system, disk, state, limits)
         self.limits = limits
         self._file_system = file_system
         self._disk = disk
@@ -148,6 +148,7 @@ class ReplicatedLog:
         if self._pending_write_index is None and self.written_index < self.last_index:
             batch = self._take_batch(entries[i] for i in range(self.written_index + 1, self.last_index + 1))
             self._pending_write_index = batch[-1].index
+            self.blobs.write_packs()
             self._disk.submit(
                 "log", partial(self._writer.append, batch, self.commit_index), self._finish_write
             )

@@ -80,6 +80,7 @@ class Replica:
         """Advance time by a fraction of the election timeout, at least once per heartbeat interval."""
         self.clock.advance(elapsed_timeouts)
         self.raft.tick()
+        self.log.blobs.write_packs()  # No log write follows a requested blob.
         self._receiver.request_missing_blobs()
         if self._maintenance_timer.poll_expiry():
             self._run_maintenance()
@@ -122,7 +123,7 @@ class Replica:
                 self.raft.recovery.is_overridden = True
 
     def advance(self) -> None:
-        # The first call starts disk writes before any network work; the second applies a new commit index.
+        # The first call updates the durable index; the second applies a new commit index.
         self.log.advance()
         self.raft.advance()
         self.log.advance()
@@ -191,6 +192,7 @@ class Replica:
         self._disk.retry_failed_jobs()
         retention_index = log.last_index if leader is None else leader.get_retention_index()
         log.blobs.collect_garbage(log.checkpoint_index, retention_index, log.limits.retained_garbage_bytes)
+        log.blobs.expire_packs(log.checkpoint_index)
         log.write_checkpoint()
         self._discard_incomplete_entries()
         if log.corruption is not None and self._peer_ids:

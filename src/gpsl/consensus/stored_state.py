@@ -5,10 +5,11 @@ from collections import deque
 from dataclasses import dataclass
 
 from gpsl.consensus.interface import Entry
-from gpsl.storage.blobs import BLOB_DIRECTORY, BlobError, get_blob_path, list_blobs, load_blob
+from gpsl.storage.blobs import BLOB_DIRECTORY, BlobError, find_blob, get_blob_path, list_blobs
 from gpsl.storage.files import FileSystem, StorageError
 from gpsl.storage.ledger import CorruptLogError, LogWriter, is_committed_by_later_record, scan_log
 from gpsl.storage.metadata import Checkpoint, Vote, load_metadata
+from gpsl.storage.packs import get_pack_path, list_packs
 
 logger = logging.getLogger(__name__)
 
@@ -24,7 +25,10 @@ class StoredState:
     uncommitted_entries: list[Entry]
     blob_sizes: dict[bytes, int]
     """The referenced blobs that passed verification."""
+    blob_locations: dict[bytes, int]
+    """The pack number of each of those blobs that has no valid file of its own."""
     blob_files: list[bytes]
+    pack_numbers: list[int]
     log_writer: LogWriter
 
 
@@ -56,15 +60,18 @@ def load_stored_state(file_system: FileSystem, has_peers: bool) -> StoredState:
             "log record %d in %s is torn or corrupt; discarded the log from there on", next_index, path
         )
 
-    blob_sizes: dict[bytes, int] = {}
+    sizes: dict[bytes, int] = {}
+    locations: dict[bytes, int] = {}
     for digest in committed.reference_counts:
-        if (error := _verify_blob(file_system, digest, blob_sizes)) is not None:
+        if (error := _verify_blob(file_system, digest, sizes, locations)) is not None:
             if not has_peers:
                 raise BlobError(f"{error}; {_BACKUP_ADVICE}")
             logger.error("%s; it will be fetched from the other replicas", error)
     for position, entry in enumerate(entries):
         errors = [
-            error for blob in entry.added_blobs if (error := _verify_blob(file_system, blob, blob_sizes))
+            error
+            for blob in entry.added_blobs
+            if (error := _verify_blob(file_system, blob, sizes, locations))
         ]
         if errors:
             logger.warning("discarding the log from index %d on: %s", entry.index, errors[0])
@@ -74,8 +81,9 @@ def load_stored_state(file_system: FileSystem, has_peers: bool) -> StoredState:
     file_system.sync(BLOB_DIRECTORY)
 
     vote = load_metadata(file_system, Vote)
+    blob_files, pack_numbers = list_blobs(file_system), list_packs(file_system)
     return StoredState(
-        vote, checkpoint_index, committed, entries, blob_sizes, list_blobs(file_system), log_writer
+        vote, checkpoint_index, committed, entries, sizes, locations, blob_files, pack_numbers, log_writer
     )
 
 
@@ -107,12 +115,17 @@ def _replay_log(file_system: FileSystem, committed: Checkpoint) -> list[Entry]:
     return list(entries)
 
 
-def _verify_blob(file_system: FileSystem, digest: bytes, blob_sizes: dict[bytes, int]) -> BlobError | None:
-    if digest not in blob_sizes:
+def _verify_blob(
+    file_system: FileSystem, digest: bytes, sizes: dict[bytes, int], locations: dict[bytes, int]
+) -> BlobError | None:
+    if digest not in sizes:
         try:
-            blob_sizes[digest] = len(load_blob(file_system, digest))
+            pack_number, content = find_blob(file_system, digest)
         except BlobError as error:
             return error
+        sizes[digest] = len(content)
+        if pack_number is not None:
+            locations[digest] = pack_number
         # A killed process can leave content that is only in the page cache.
-        file_system.sync(get_blob_path(digest))
+        file_system.sync(get_blob_path(digest) if pack_number is None else get_pack_path(pack_number))
     return None

@@ -1,13 +1,18 @@
-"""Content-addressed files: `blobs/<SHA-256 in hexadecimal>` holds the content and nothing else."""
+"""Content-addressed blobs: `blobs/<SHA-256 in hexadecimal>` holds the content and nothing else.
+
+A small, recent blob is in a pack instead (see `packs`).
+"""
 
 import hashlib
 import re
-from collections.abc import Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 from gpsl.storage.files import Buffer, FileSystem, LocalFileSystem, StorageError
+from gpsl.storage.packs import BLOB_DIRECTORY as BLOB_DIRECTORY
+from gpsl.storage.packs import get_pack_path, list_packs, read_packed_blob, write_pack
 
-BLOB_DIRECTORY = "blobs"
 _BLOB_NAME = re.compile("[0-9a-f]{64}")
 
 
@@ -15,24 +20,58 @@ class BlobError(StorageError):
     """A blob is missing, or its content does not match its digest."""
 
 
+class MissingBlobError(BlobError):
+    """No content could be read."""
+
+
 def get_blob_path(digest: bytes) -> str:
     return f"{BLOB_DIRECTORY}/{digest.hex()}"
 
 
 def list_blobs(file_system: FileSystem) -> list[bytes]:
+    """Return the digests of the blobs that have their own file."""
     names = sorted(file_system.list_directory(BLOB_DIRECTORY))
     return [bytes.fromhex(name) for name in names if _BLOB_NAME.fullmatch(name)]
 
 
-def load_blob(file_system: FileSystem, digest: bytes) -> bytes:
-    path = get_blob_path(digest)
+def load_blob_from(file_system: FileSystem, digest: bytes, pack_number: int | None) -> bytes:
+    """Return the verified content in pack `pack_number`, or in the blob's own file if that is None."""
+    name = f"blob {get_blob_path(digest)}"
     try:
-        content = file_system.read(path)
+        if pack_number is None:
+            content: bytes | None = file_system.read(get_blob_path(digest))
+        else:
+            name += f" in {get_pack_path(pack_number)}"
+            content = read_packed_blob(file_system, pack_number, digest)
     except OSError as error:
-        raise BlobError(f"blob {path} is missing or unreadable: {error}") from error
+        raise MissingBlobError(f"{name} is missing or unreadable: {error}") from error
+    if content is None:
+        raise MissingBlobError(f"{name} is missing, or the pack's header is corrupt")
     if hashlib.sha256(content).digest() != digest:
-        raise BlobError(f"blob {path} is corrupt: its content does not match its SHA-256 digest")
+        raise BlobError(f"{name} is corrupt: its content does not match its SHA-256 digest")
     return content
+
+
+def find_blob(file_system: FileSystem, digest: bytes) -> tuple[int | None, bytes]:
+    """Return the pack number of a valid copy, or None for the blob's own file, and the content."""
+    errors = []
+    for pack_number in _iterate_locations(file_system):
+        try:
+            return pack_number, load_blob_from(file_system, digest, pack_number)
+        except BlobError as error:
+            errors.append(error)
+    raise next((error for error in errors if not isinstance(error, MissingBlobError)), errors[0])
+
+
+def _iterate_locations(file_system: FileSystem) -> Iterator[int | None]:
+    yield None
+    with suppress(OSError):
+        yield from list_packs(file_system)
+    yield None  # A running replica may have moved the blob from its pack since the first attempt.
+
+
+def load_blob(file_system: FileSystem, digest: bytes) -> bytes:
+    return find_blob(file_system, digest)[1]
 
 
 def store_blob(file_system: FileSystem, digest: bytes, chunks: Sequence[Buffer]) -> None:
@@ -41,11 +80,7 @@ def store_blob(file_system: FileSystem, digest: bytes, chunks: Sequence[Buffer])
     There is no temporary file, because a rename costs a second file system journal commit. Every reader
     verifies the digest, so a file torn by a crash is equivalent to a missing one.
     """
-    content_hash = hashlib.sha256()
-    for chunk in chunks:
-        content_hash.update(chunk)
-    if content_hash.digest() != digest:
-        raise BlobError(f"blob {digest.hex()} was submitted with content of another SHA-256 digest")
+    _verify_chunks(digest, chunks)
     path = get_blob_path(digest)
     file_system.delete(path)
     try:
@@ -55,6 +90,22 @@ def store_blob(file_system: FileSystem, digest: bytes, chunks: Sequence[Buffer])
         raise
     file_system.sync(path)
     file_system.sync(BLOB_DIRECTORY)
+
+
+def store_packed_blobs(
+    file_system: FileSystem, pack_number: int, blobs: Mapping[bytes, Sequence[Buffer]], is_new: bool
+) -> None:
+    for digest, chunks in blobs.items():
+        _verify_chunks(digest, chunks)
+    write_pack(file_system, pack_number, blobs, is_new)
+
+
+def _verify_chunks(digest: bytes, chunks: Sequence[Buffer]) -> None:
+    content_hash = hashlib.sha256()
+    for chunk in chunks:
+        content_hash.update(chunk)
+    if content_hash.digest() != digest:
+        raise BlobError(f"blob {digest.hex()} was submitted with content of another SHA-256 digest")
 
 
 def delete_blobs(file_system: FileSystem, digests: Sequence[bytes]) -> None:

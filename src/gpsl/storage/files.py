@@ -19,12 +19,15 @@ class StorageError(GpslError):
 class FileSystem(Protocol):
     """Files under one root directory. No change is durable before the corresponding `sync`."""
 
-    def read(self, path: str) -> bytes: ...
+    def read(self, path: str, max_bytes: int | None = None) -> bytes: ...
 
     def list_directory(self, path: str) -> list[str]: ...
 
     def write(self, path: str, offset: int, chunks: Sequence[Buffer]) -> None:
         """Write `chunks` at `offset`. Create the file if it does not exist."""
+
+    def write_durably(self, path: str, offset: int, chunks: Sequence[Buffer]) -> None:
+        """Like `write`, but the written bytes are durable on return. A new file's name is not."""
 
     def truncate(self, path: str, size: int) -> None: ...
 
@@ -41,24 +44,18 @@ class LocalFileSystem:
     def __init__(self, root: Path) -> None:
         self._prefix = f"{root}/"
 
-    def read(self, path: str) -> bytes:
-        with open(self._prefix + path, "rb", buffering=0) as file:
-            return file.readall()
+    def read(self, path: str, max_bytes: int | None = None) -> bytes:
+        with open(self._prefix + path, "rb") as file:
+            return file.read(max_bytes)
 
     def list_directory(self, path: str) -> list[str]:
         return os.listdir(self._prefix + path)
 
     def write(self, path: str, offset: int, chunks: Sequence[Buffer]) -> None:
-        descriptor = os.open(self._prefix + path, os.O_WRONLY | os.O_CREAT, 0o666)
-        try:
-            for chunk in chunks:
-                remainder = memoryview(chunk).cast("B")
-                while remainder:
-                    written_bytes = os.pwrite(descriptor, remainder, offset)
-                    offset += written_bytes
-                    remainder = remainder[written_bytes:]
-        finally:
-            os.close(descriptor)
+        self._write_chunks(path, offset, chunks, 0)
+
+    def write_durably(self, path: str, offset: int, chunks: Sequence[Buffer]) -> None:
+        self._write_chunks(path, offset, [b"".join(chunks)], os.O_DSYNC)
 
     def truncate(self, path: str, size: int) -> None:
         os.truncate(self._prefix + path, size)
@@ -74,6 +71,18 @@ class LocalFileSystem:
         descriptor = os.open(self._prefix + path, os.O_RDONLY)
         try:
             os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+    def _write_chunks(self, path: str, offset: int, chunks: Sequence[Buffer], flags: int) -> None:
+        descriptor = os.open(self._prefix + path, os.O_WRONLY | os.O_CREAT | flags, 0o666)
+        try:
+            for chunk in chunks:
+                remainder = memoryview(chunk).cast("B")
+                while remainder:
+                    written_bytes = os.pwrite(descriptor, remainder, offset)
+                    offset += written_bytes
+                    remainder = remainder[written_bytes:]
         finally:
             os.close(descriptor)
 

@@ -189,7 +189,6 @@ class LogWriter:
 
     def _write_records(self, segment: int, offset: int, data: bytes) -> None:
         path = get_segment_path(segment)
-        self._file_system.write(path, offset, [data])
-        self._file_system.sync(path)
+        self._file_system.write_durably(path, offset, [data])
         if offset == 0:
             self._file_system.sync(LOG_DIRECTORY)

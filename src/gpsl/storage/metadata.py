@@ -8,7 +8,8 @@ import msgspec
 from gpsl.storage.files import FileSystem, StorageError, replace_file
 from gpsl.storage.records import encode_record, iterate_records
 
-METADATA_VERSION = 1
+METADATA_VERSION = 2
+"""Version 1 has the same layout. Version 2 stops a reader that would not find the blobs in packs."""
 
 logger = logging.getLogger(__name__)
 
@@ -49,6 +50,6 @@ def load_metadata(file_system: FileSystem, metadata_type: type[Metadata]) -> Met
     if not payload:
         logger.error("file %r is corrupt; it will be rebuilt", name)
         return metadata_type()
-    if payload[0] != METADATA_VERSION:
-        raise StorageError(f"file {name!r} has format version {payload[0]}, expected {METADATA_VERSION}")
+    if not 1 <= payload[0] <= METADATA_VERSION:
+        raise StorageError(f"file {name!r} has format version {payload[0]}, expected 1 to {METADATA_VERSION}")
     return msgspec.msgpack.decode(payload[1:], type=metadata_type)

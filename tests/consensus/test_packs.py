@@ -1,0 +1,114 @@
+"""Small blobs in packs: their cost, reuse and expiry, and directories from before packs existed."""
+
+import hashlib
+from dataclasses import replace
+from itertools import count
+from pathlib import Path
+
+import pytest
+
+from gpsl.storage.blobs import find_blob, list_blobs, load_blob
+from gpsl.storage.packs import MAX_PACK_BLOBS, list_packs
+from tests.deterministic import planted_bugs
+from tests.deterministic.cluster import SMALL_LIMITS
+from tests.deterministic.scenario import Scenario
+
+VERSION_1_DIRECTORY = Path(__file__).parent / "metadata_version_1"
+"""Written by commit d3a1315: a single replica, killed with two entries after its checkpoint."""
+
+
+def test_a_commit_syncs_one_pack_and_the_log(monkeypatch):
+    cluster = Scenario(3)
+    digests = []
+    for number in range(40):
+        digests = cluster.commit(b"%d" % number, [b"state %d" % number], digests)
+        cluster.run_for(0.2)
+    cluster.run_for(3)
+    file_system, synced_paths = cluster.nodes[1].file_system, []
+    pack_numbers = list_packs(file_system)
+    assert 0 < len(pack_numbers) < 20
+    sync = file_system.sync
+    monkeypatch.setattr(file_system, "sync", lambda path: synced_paths.append(path) or sync(path))
+    cluster.commit(b"last", [b"weights", b"state"], digests)
+    cluster.run_for(0.05)
+    blob_paths = [path for path in synced_paths if path.startswith("blobs")]
+    assert blob_paths in [[f"blobs/pack-{number}"] for number in pack_numbers]
+
+
+@pytest.mark.parametrize("pack_count", [1, 8])
+def test_blobs_beyond_the_pack_limits_are_stored_and_every_pack_expires(pack_count):
+    cluster = Scenario(1, limits=replace(SMALL_LIMITS, pack_bytes=1000, pack_count=pack_count))
+    contents = [bytes(1001), bytes(1000), *(b"%d" % number for number in range(2 * MAX_PACK_BLOBS + 1))]
+    digests = cluster.commit(b"entry", contents)
+    file_system = cluster.nodes[0].file_system
+    assert len(list_packs(file_system)) == min(pack_count, 4)
+    assert digests[0] in list_blobs(file_system)
+    cluster.restart(0)
+    assert [load_blob(file_system, digest) for digest in digests] == contents
+    cluster.check_disks()
+    assert [find_blob(file_system, digest) for digest in digests] == [(None, content) for content in contents]
+
+
+def test_a_power_loss_at_each_operation_of_a_pack_expiry_loses_no_blob():
+    for operation_count in count():
+        cluster = Scenario(1)
+        digests = cluster.commit(b"entry", [b"weights", b"state"])
+        cluster.run_for(3)
+        node = cluster.nodes[0]
+        node.crash_and_restart = lambda node=node: node.kill(loses_power=True)
+        node.file_system.operations_before_crash = operation_count
+        cluster.run_for(2 * SMALL_LIMITS.pack_lifetime)
+        if node.process is not None:
+            break
+        cluster.wait_for_payloads([b"entry"])
+        cluster.check_disks()
+        assert [load_blob(node.file_system, digest) for digest in digests] == [b"weights", b"state"]
+    assert operation_count > 8
+
+
+def test_a_full_disk_only_postpones_a_pack_expiry():
+    cluster = Scenario(1)
+    (digest,) = cluster.commit(b"entry", [b"state"])
+    cluster.run_for(3)
+    file_system = cluster.nodes[0].file_system
+    file_system.is_full = True
+    cluster.run_for(2 * SMALL_LIMITS.pack_lifetime)
+    assert (cluster.get_status(0).role, find_blob(file_system, digest)) == ("leader", (0, b"state"))
+    file_system.is_full = False
+    cluster.check_disks()
+
+
+def test_a_restart_keeps_packs_until_a_checkpoint_covers_their_release(monkeypatch):
+    def is_released_blob_overwritten():
+        cluster = Scenario(1)
+        with monkeypatch.context() as context:
+            context.setattr("gpsl.consensus.log.ReplicatedLog.write_checkpoint", lambda self: None)
+            (digest,) = cluster.commit(b"add", [b"released"])
+            cluster.commit(b"release", [], [digest])
+            cluster.commit(b"records the commit index")
+            cluster.restart(0)
+            cluster.commit(b"after the restart", [b"another blob"])
+        return b"released" not in cluster.nodes[0].file_system.read("blobs/pack-0")
+
+    assert not is_released_blob_overwritten()
+    planted_bugs.reuse_packs_after_restart(monkeypatch)
+    assert is_released_blob_overwritten()
+
+
+def test_a_directory_of_metadata_version_1_opens_whole_and_is_upgraded():
+    cluster = Scenario(1, leader_id=None)
+    file_system = cluster.nodes[0].file_system
+    for path in VERSION_1_DIRECTORY.rglob("*"):
+        if path.is_file():
+            file_system.write(str(path.relative_to(VERSION_1_DIRECTORY)), 0, [path.read_bytes()])
+    file_system.restore_snapshot(file_system.take_snapshot())
+    payloads = [b"initial", b"0", b"1", b"2", b"3"]
+    cluster.wait_for_payloads(payloads)
+    assert cluster.get_status(0).term == 2
+    for content in (b"initial weights", b"state 3"):
+        assert load_blob(file_system, hashlib.sha256(content).digest()) == content
+    cluster.commit(b"4", [b"state 4"], [hashlib.sha256(b"state 3").digest()])
+    cluster.restart(0)
+    cluster.wait_for_payloads([*payloads, b"4"])
+    cluster.check_disks()
+    assert [file_system.read(name)[8] for name in ("vote", "checkpoint")] == [2, 2]
