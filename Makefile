@@ -7,7 +7,7 @@ WORKERS ?= $(shell $(PYTHON) -c "import os; print(max(2, min(8, len(os.sched_get
 
 install: .venv/installed
 
-.venv/installed: pyproject.toml constraints.txt src/gpsl/training/_sgemm.c
+.venv/installed: pyproject.toml constraints.txt $(wildcard src/gpsl/training/*.[ch])
 	$(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet --constraint constraints.txt --editable ".[dev]"
 	touch $@

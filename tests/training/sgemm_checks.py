@@ -2,6 +2,7 @@
 
 # ruff: noqa: E402
 
+import ctypes
 import itertools
 import math
 
@@ -12,8 +13,8 @@ assert load_native_sgemm(), "the native sgemm was not built; run `make install` 
 import torch
 
 # One size on each side of every tile, vector, panel and block boundary.
-ROW_COUNTS = (1, 7, 8, 13, 769)
-COLUMN_COUNTS = (1, 8, 16, 17, 32, 33, 48, 49, 64, 65, 131)
+ROW_COUNTS = (1, 7, 8, 13, 385)
+COLUMN_COUNTS = (1, 8, 9, 16, 17, 32, 33, 48, 49, 64, 65, 131)
 DEPTHS = (0, 1, 3, 4, 128, 129, 262)
 
 
@@ -52,6 +53,9 @@ def check_rounding_is_small_and_independent_of_alignment():
 
 
 torch.manual_seed(0)
-set_thread_count(1)
-check_integer_products_are_exact()
-check_rounding_is_small_and_independent_of_alignment()
+vector_bits = ctypes.c_int.in_dll(ctypes.CDLL(None), "vector_bits")
+for max_vector_bits in (256, 512):
+    set_thread_count(1)
+    vector_bits.value = min(vector_bits.value, max_vector_bits)
+    check_integer_products_are_exact()
+    check_rounding_is_small_and_independent_of_alignment()

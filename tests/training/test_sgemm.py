@@ -7,7 +7,7 @@ import pytest
 CPU_FEATURES = set(Path("/proc/cpuinfo").read_text().split())
 
 
-@pytest.mark.skipif(not {"AuthenticAMD", "avx512f"} <= CPU_FEATURES, reason="needs an AMD CPU with AVX-512")
+@pytest.mark.skipif(not {"AuthenticAMD", "avx2"} <= CPU_FEATURES, reason="needs an AMD CPU with AVX2")
 def test_native_products_match_integer_and_float64_arithmetic():
     script = Path(__file__).with_name("sgemm_checks.py")
     result = subprocess.run([sys.executable, "-P", script], capture_output=True, text=True)

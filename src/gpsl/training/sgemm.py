@@ -1,4 +1,4 @@
-"""Routes PyTorch's float32 matrix products to `_sgemm.c`, which is twice as fast as MKL on AMD processors.
+"""Routes PyTorch's float32 matrix products to `_sgemm.c`, which is faster than MKL on AMD processors.
 
 Without a C compiler at installation, or on another processor, PyTorch keeps its own BLAS.
 See journal/matrix-products.md.
@@ -17,7 +17,7 @@ def load_native_sgemm() -> bool:
     global _library
     assert "torch" not in sys.modules, "the native sgemm must be loaded before torch"
     spec = importlib.util.find_spec("gpsl.training._sgemm")
-    if spec is None or not ctypes.CDLL(spec.origin).is_supported():
+    if spec is None or not ctypes.CDLL(spec.origin).detect_vector_bits():
         return False
     _library = ctypes.CDLL(spec.origin, ctypes.RTLD_GLOBAL)
     # A lookup through a handle searches only that library and its dependencies.
@@ -30,4 +30,6 @@ def set_thread_count(thread_count: int) -> None:
     """Set PyTorch's thread count. The native sgemm has one thread, so more threads disable it."""
     importlib.import_module("torch").set_num_threads(thread_count)
     if _library:
-        ctypes.c_int.in_dll(_library, "is_enabled").value = thread_count == 1
+        ctypes.c_int.in_dll(_library, "vector_bits").value = (
+            _library.detect_vector_bits() if thread_count == 1 else 0
+        )
