@@ -3,10 +3,11 @@
 import asyncio
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
+from queue import SimpleQueue
 from random import Random
 from typing import Any
 
@@ -27,6 +28,8 @@ from gpsl.transport.tls import Credentials
 
 TICKS_PER_ELECTION_TIMEOUT = 40
 DISK_THREAD_COUNT = 16
+
+Job = Callable[[], None]
 
 
 class ConsensusConfig(msgspec.Struct):
@@ -52,21 +55,41 @@ async def serve_consensus(config: ConsensusConfig, application_socket: socket.so
             state = await asyncio.to_thread(load_stored_state, LocalFileSystem(directory), has_peers)
         except OSError as error:
             raise StorageError(f"cannot open the replica directory {directory}: {error}") from error
-        threads = stack.enter_context(ThreadPoolExecutor(DISK_THREAD_COUNT, "disk"))
-        await _ReplicaDriver(config, state, threads).serve(application_socket)
+        start_job = stack.enter_context(_run_disk_threads())
+        await _ReplicaDriver(config, state, start_job).serve(application_socket)
+
+
+@contextmanager
+def _run_disk_threads() -> Iterator[Callable[[Job], None]]:
+    """Yield a function that starts a job. A `Future` for each job adds 0.1 to 0.2 ms to a commit."""
+    jobs: SimpleQueue[Job | None] = SimpleQueue()
+
+    def run_jobs() -> None:
+        while (job := jobs.get()) is not None:
+            job()
+            del job  # An idle thread must not keep a blob in memory.
+
+    with ThreadPoolExecutor(DISK_THREAD_COUNT, "disk") as threads:
+        try:
+            for _ in range(DISK_THREAD_COUNT):
+                threads.submit(run_jobs)
+            yield jobs.put
+        finally:
+            for _ in range(DISK_THREAD_COUNT):
+                jobs.put(None)
 
 
 class _ReplicaDriver:
     """The replica's executor and application link. An exception in any event ends `serve`."""
 
-    def __init__(self, config: ConsensusConfig, state: StoredState, threads: ThreadPoolExecutor) -> None:
+    def __init__(self, config: ConsensusConfig, state: StoredState, start_job: Callable[[Job], None]) -> None:
         self._config = config
-        self._threads = threads
+        self._start_job = start_job
         self._loop = asyncio.get_running_loop()
         self._finished: asyncio.Future[None] = self._loop.create_future()
         # One advance for all events of an event loop iteration batches writes and replies.
         self._schedule_advance = DeferredCall(lambda: self._call_handler(self._advance)).schedule
-        self._unstarted_jobs: list[Callable[[], None]] = []
+        self._unstarted_jobs: list[Job] = []
         self._election_timeout_s = config.election_timeout_ms / 1000
         self._application = FlowControlledConnection(
             msgspec.msgpack.Decoder(ApplicationMessage),
@@ -138,7 +161,7 @@ class _ReplicaDriver:
         self._replica.advance()
         # Jobs start after the sends: TLS releases the GIL for every 16 KB, and a disk thread would take it.
         for job in self._unstarted_jobs:
-            self._threads.submit(job)
+            self._start_job(job)
         self._unstarted_jobs.clear()
 
     def _call_handler(self, handler: Callable[..., None], *arguments: Any) -> None:
