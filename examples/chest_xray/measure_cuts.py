@@ -64,7 +64,9 @@ def build_table_row(settings: RunSettings, sample_counts: np.ndarray) -> list[st
     ]
     total_steps = math.ceil(training.epochs * sample_counts.sum() / training.batch_size)
     try:
-        pipeline = choose_pipeline_settings(training, total_steps, sample_counts, sizes)
+        pipeline = choose_pipeline_settings(
+            training, total_steps, sample_counts, sizes, is_scale_invariant=True
+        )
     except ConfigurationError:
         return [*row, "over the memory limits", *["-"] * (len(CLINIC_LINKS_MBIT_S) + 1)]
     download_bits = 8 * estimate_download_bytes(

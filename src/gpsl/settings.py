@@ -68,6 +68,8 @@ class PipelineSettings(Table, frozen=True):
     pipeline_depth: int = 1
     window_ramp_steps: int = 0
     client_lr_power: float = 0.5
+    client_optimizer_steps: int = 1
+    """A window's client-side update is divided into this many optimizer steps, and at most one per step."""
 
     @property
     def max_staleness_steps(self) -> int:

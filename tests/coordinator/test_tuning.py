@@ -15,8 +15,10 @@ MLP_SIZES = TensorSizes(136, 16_512, 16_512, 320_000)
 RESNET_SIZES = TensorSizes(802_824, 38_000, 38_000, 130_000_000)
 
 
-def choose_settings(total_steps=117_188, sizes=MLP_SIZES, **training):
-    return choose_pipeline_settings(TrainingSettings(**training), total_steps, SAMPLE_COUNTS, sizes)
+def choose_settings(total_steps=117_188, sizes=MLP_SIZES, is_scale_invariant=True, **training):
+    return choose_pipeline_settings(
+        TrainingSettings(**training), total_steps, SAMPLE_COUNTS, sizes, is_scale_invariant
+    )
 
 
 def test_explicit_values_are_kept():
@@ -80,24 +82,63 @@ def test_single_step_above_memory_limit_names_batch_size():
 
 
 @pytest.mark.parametrize(
-    ("total_steps", "expected"),
+    ("total_steps", "is_scale_invariant", "expected"),
     [
-        (1_000, PipelineSettings(1, 2, 0, 1.0)),
-        (4_600, PipelineSettings(8, 2, 42, 0.76)),
-        (117_188, PipelineSettings(228, 2, 33, 0.6)),
+        (1_150, True, PipelineSettings(2, 8, 144, 1.0, 64)),
+        (5_000, True, PipelineSettings(9, 8, 79, 0.82, 64)),
+        (117_188, True, PipelineSettings(228, 8, 65, 0.63, 64)),
+        (1_150, False, PipelineSettings(4, 1, 256, 1.0, 2)),
+        (5_000, False, PipelineSettings(19, 1, 256, 1.0, 2)),
+        (117_188, False, PipelineSettings(256, 1, 256, 1.0, 2)),
     ],
 )
-def test_automatic_settings_are_those_that_passed_the_accuracy_gate(total_steps, expected):
-    assert choose_settings(total_steps) == expected
+def test_automatic_settings_are_those_that_passed_the_accuracy_gate(
+    total_steps, is_scale_invariant, expected
+):
+    assert choose_settings(total_steps, is_scale_invariant=is_scale_invariant) == expected
 
 
-@pytest.mark.parametrize("total_steps", [1, 255, 511, 512, 1_024, 5_000, 200_000, 10**9])
-@pytest.mark.parametrize("explicit", [{}, {"window_steps": 1}, {"pipeline_depth": 1}])
-def test_automatic_staleness_is_bounded_by_run_length(total_steps, explicit):
-    settings = choose_settings(total_steps, **explicit)
-    assert 1 <= settings.max_staleness_steps <= min(max(1, total_steps // 256), 512)
+@pytest.mark.parametrize("total_steps", [1, 127, 128, 511, 512, 1_024, 5_000, 200_000, 10**9])
+def test_automatic_staleness_is_bounded_by_run_length(total_steps):
+    settings = choose_settings(total_steps)
+    assert 1 <= settings.max_staleness_steps <= min(max(1, total_steps // 64), 2048)
     assert 0.5 <= settings.client_lr_power <= 1
-    assert settings.get_window_steps(total_steps // 8) == settings.window_steps
+    assert settings.get_window_steps(total_steps // 4) == settings.window_steps
+    settings = choose_settings(total_steps, is_scale_invariant=False)
+    assert 1 <= settings.window_steps <= min(max(1, total_steps // 256), 256)
+    assert (settings.pipeline_depth, settings.client_lr_power, settings.get_window_steps(255)) == (1, 1, 1)
+
+
+@pytest.mark.parametrize(
+    ("pool_size", "is_scale_invariant", "expected_shape"),
+    [(58_880, True, (7, 8)), (58_880, False, (57, 1)), (256, True, (1, 1)), (256, False, (1, 1))],
+)
+def test_automatic_staleness_is_bounded_by_epoch_length(pool_size, is_scale_invariant, expected_shape):
+    settings = choose_pipeline_settings(
+        TrainingSettings(), 46_000, np.array([pool_size]), MLP_SIZES, is_scale_invariant
+    )
+    assert (settings.window_steps, settings.pipeline_depth) == expected_shape
+
+
+@pytest.mark.parametrize("is_scale_invariant", [False, True])
+@pytest.mark.parametrize(
+    ("explicit", "expected"),
+    [
+        ({"window_steps": 256, "pipeline_depth": 16}, PipelineSettings(256, 16, 0, 0.5, 1)),
+        ({"window_steps": 32, "pipeline_depth": 4}, PipelineSettings(32, 4, 0, 0.56, 1)),
+        ({"window_steps": 8}, PipelineSettings(8, 2, 0, 0.76, 1)),
+        ({"pipeline_depth": 2}, PipelineSettings(228, 2, 33, 0.6, 1)),
+    ],
+)
+def test_explicit_window_or_depth_is_independent_of_the_optimizer(explicit, expected, is_scale_invariant):
+    assert choose_settings(is_scale_invariant=is_scale_invariant, **explicit) == expected
+
+
+@pytest.mark.parametrize("shape", [(1, 1), (3, 2), (5, 4)])
+def test_memory_limit_reduces_depth_before_window_length(shape):
+    limit = estimate_in_flight_bytes(*shape, 256, SAMPLE_COUNTS, RESNET_SIZES)
+    settings = choose_settings(sizes=RESNET_SIZES, max_in_flight_bytes=limit)
+    assert (settings.window_steps, settings.pipeline_depth) == shape
 
 
 def test_one_explicit_value_leaves_the_remaining_staleness_to_the_other():

@@ -86,6 +86,13 @@ def test_pipelined_run_equals_the_reference(
     assert_weights_close(result.weights, train_pipelined(task, windows, depth, client_lr_power))
 
 
+@pytest.mark.parametrize(("optimizer", "expected_depth"), [("adamw", 2), ("momentum", 1)])
+def test_automatic_settings_depend_on_the_client_optimizer(cluster, optimizer, expected_depth):
+    config = {"optimizer": optimizer, "sample_counts": [64 * BATCH_SIZE] * len(SAMPLE_COUNTS)}
+    cluster.start_run(config, pause_step=1, max_steps=128, window_steps=None, pipeline_depth=None)
+    assert cluster.wait_for_pause().run.pipeline.pipeline_depth == expected_depth
+
+
 @pytest.mark.parametrize("activation_dtype", ["float16", "bfloat16"])
 def test_16_bit_activations_approximate_float32(cluster, activation_dtype):
     expected = cluster.train(max_steps=15)

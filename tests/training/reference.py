@@ -34,7 +34,7 @@ def train_unsplit(task, batches):
     return model.state_dict()
 
 
-def train_pipelined(task, windows, depth, client_lr_power):
+def train_pipelined(task, windows, depth, client_lr_power, client_optimizer_steps=1):
     """Apply the pipelined update rule to `windows`, a list of lists of batches."""
     model = torch.nn.ModuleDict({"client": task.build_client_model(), "server": task.build_server_model()})
     client_optimizer, server_optimizer = (task.build_optimizer(half.parameters()) for half in model.values())
@@ -43,6 +43,7 @@ def train_pipelined(task, windows, depth, client_lr_power):
     schedulers = [task.build_scheduler(o, total_steps) for o in (server_optimizer, schedule_optimizer)]
     versions = [copy.deepcopy(model.client)]
     for index, window in enumerate(windows):
+        optimizer_steps = min(len(window), client_optimizer_steps)
         stale_client = copy.deepcopy(versions[max(0, index + 1 - depth)])
         for inputs, labels in window:
             server_optimizer.zero_grad()
@@ -51,13 +52,14 @@ def train_pipelined(task, windows, depth, client_lr_power):
             for group, source in zip(
                 client_optimizer.param_groups, schedule_optimizer.param_groups, strict=True
             ):
-                group.update(source, lr=source["lr"] * len(window) ** client_lr_power)
+                group.update(source, lr=source["lr"] * len(window) ** client_lr_power / optimizer_steps)
             with warnings.catch_warnings(action="ignore"):  # `schedule_optimizer` never takes a step.
                 for scheduler in filter(None, schedulers):
                     scheduler.step()
         for parameter, stale in zip(model.client.parameters(), stale_client.parameters(), strict=True):
             parameter.grad = stale.grad / len(window)
-        client_optimizer.step()
+        for _ in range(optimizer_steps):
+            client_optimizer.step()
         versions.append(copy.deepcopy(model.client))
     return model.state_dict()
 

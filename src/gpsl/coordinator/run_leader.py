@@ -270,7 +270,9 @@ class RunLeader:
         row_bytes = layout.activation.row_bytes + layout.label.row_bytes
         sizes = TensorSizes(row_bytes, prepared.weights_bytes, prepared.gradient_bytes, prepared.state_bytes)
         try:
-            settings = choose_pipeline_settings(training, total_steps, sample_counts, sizes)
+            settings = choose_pipeline_settings(
+                training, total_steps, sample_counts, sizes, prepared.is_scale_invariant
+            )
         except ConfigurationError as error:
             self.fail_run(str(error))
             return

@@ -80,6 +80,8 @@ class Prepared(Message):
     gradient_bytes: int
     state_bytes: int
     has_validation: bool
+    is_scale_invariant: bool = False
+    """Whether the client-side optimizer's step is independent of the gradient's scale."""
 
 
 class Initialized(Message):

@@ -22,6 +22,10 @@ from gpsl.training.tensors import WeightsCodec
 
 OptimizerBuilder = Callable[[Iterable[torch.nn.Parameter]], torch.optim.Optimizer]
 
+_PROBE_GRADIENTS = (1e-4, 1e-2)
+_MAX_INVARIANT_STEP_RATIO = 2
+"""Adam's ratio stays below this up to an `eps` of 1e-4. That of SGD is 100."""
+
 
 class ModelHalf:
     """One half with its optimizer and scheduler. A half without trainable parameters has neither."""
@@ -47,6 +51,30 @@ class ModelHalf:
             if not isinstance(self.optimizer, torch.optim.Optimizer):
                 raise TaskError(f"build_optimizer returned {type(self.optimizer).__name__}, not an Optimizer")
             self.scheduler = self._task.build_scheduler(self.optimizer, total_steps)
+
+    def measure_scale_invariance(self) -> bool:
+        """Return whether a 100 times larger gradient gives a step of similar size: True for Adam, not SGD.
+
+        The weights, the optimizer and the scheduler are unchanged afterwards.
+        """
+        if not self.parameters:
+            return True
+        with convert_task_errors(f"a step of the {self.name}-side optimizer"):
+            small_norms, large_norms = map(self._measure_step_norms, _PROBE_GRADIENTS)
+        return bool(small_norms.any() and (large_norms <= _MAX_INVARIANT_STEP_RATIO * small_norms).all())
+
+    def _measure_step_norms(self, gradient_value: float) -> torch.Tensor:
+        """Return the norm of each parameter's change in a new optimizer's first step, and undo the step."""
+        initial_values = [parameter.detach().clone() for parameter in self.parameters]
+        for parameter in self.parameters:
+            parameter.grad = torch.full_like(parameter, gradient_value)
+        self._build_optimizer(self.parameters).step()
+        norms = []
+        for parameter, initial_value in zip(self.parameters, initial_values, strict=True):
+            norms.append(torch.dist(parameter.detach(), initial_value).item())
+            parameter.detach().copy_(initial_value)
+            parameter.grad = None
+        return torch.tensor(norms)
 
     def advance_scheduler(self, step_count: int) -> None:
         """Stop at the last planned step's rate. Clients or samples that enter later lengthen a run."""
@@ -129,18 +157,26 @@ class SplitModel:
         self.server.load_state(trees["server"])
 
     def step_client_optimizer(self, gradient: torch.Tensor, step_count: int) -> None:
-        """Take the one client-side step of a window of `step_count` steps, at its last step's rate."""
-        half = self.client
+        """Apply the client-side update of a window of `step_count` steps, at its last step's rate.
+
+        Its optimizer steps share the gradient and divide the rate. More of them shorten the horizon of the
+        optimizer's moving averages, which one step per window makes `step_count` times longer.
+        """
+        half, pipeline = self.client, self.task.pipeline
         if half.optimizer is None:
             return
         sizes = [parameter.numel() for parameter in half.parameters]
-        for parameter, values in zip(half.parameters, gradient.split(sizes), strict=True):
-            parameter.grad = torch.empty_like(parameter).copy_(values.view(parameter.shape))
+        gradients = gradient.split(sizes)
+        optimizer_steps = min(step_count, pipeline.client_optimizer_steps)
         half.advance_scheduler(step_count - 1)
         rates = [group["lr"] for group in half.optimizer.param_groups]
         for group in half.optimizer.param_groups:
-            group["lr"] = group["lr"] * step_count**self.task.pipeline.client_lr_power
-        half.optimizer.step()
+            group["lr"] = group["lr"] * step_count**pipeline.client_lr_power / optimizer_steps
+        for _ in range(optimizer_steps):
+            # An optimizer or its hooks may modify the gradients in place, so each step gets a copy.
+            for parameter, values in zip(half.parameters, gradients, strict=True):
+                parameter.grad = torch.empty_like(parameter).copy_(values.view(parameter.shape))
+            half.optimizer.step()
         for group, rate in zip(half.optimizer.param_groups, rates, strict=True):
             group["lr"] = rate
         half.advance_scheduler(1)

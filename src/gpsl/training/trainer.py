@@ -110,6 +110,7 @@ class Trainer:
             gradient_bytes=4 * sum(parameter.numel() for parameter in model.client.parameters),
             state_bytes=model_bytes + _STATE_COPIES_PER_PARAMETER * parameter_bytes,
             has_validation=type(task).load_validation_dataset is not Task.load_validation_dataset,
+            is_scale_invariant=model.client.measure_scale_invariance(),
         )
         self._send(prepared)
 

@@ -1,0 +1,42 @@
+"""A ledger record and a snapshot that commit d3a1315 wrote, before `client_optimizer_steps` existed."""
+
+import base64
+
+from gpsl.coordinator.commands import decode_record
+from gpsl.coordinator.state import ClusterState
+from gpsl.settings import PipelineSettings
+
+INITIALIZE_RECORD = base64.b64decode(
+    "lAHLAAAAAAAAAACgiKR0eXBlrUluaXRpYWxpemVSdW6rZmluZ2VycHJpbnTEBHRhc2umbGF5b3V0k5KnZmxvYXQzMpEEkqVpbnQ2"
+    "NJCnZmxvYXQzMqhwaXBlbGluZYSsd2luZG93X3N0ZXBzzOSucGlwZWxpbmVfZGVwdGgCsXdpbmRvd19yYW1wX3N0ZXBzIa9jbGll"
+    "bnRfbHJfcG93ZXLLP+MzMzMzMzOrdG90YWxfc3RlcHPOAAHJxK5ncmFkaWVudF9ieXRlcwSud2VpZ2h0c19kaWdlc3TEIHd3d3d3"
+    "d3d3d3d3d3d3d3d3d3d3d3d3d3d3d3d3d3d3rHN0YXRlX2RpZ2VzdMQgc3Nzc3Nzc3Nzc3Nzc3Nzc3Nzc3Nzc3Nzc3Nzc3Nzc3M="
+)
+SNAPSHOT = base64.b64decode(
+    "ha1hcHBsaWVkX2luZGV4AKxhcHBsaWVkX3Rlcm0Ap2NsaWVudHOQo3J1bt4AFaZydW5faWTEA3J1bqhzZXR0aW5nc4OodHJhaW5p"
+    "bmePqmJhdGNoX3NpemXNAQCmZXBvY2hzAaRzZWVkAaltYXhfc3RlcHPApHRhc2vZJ2dwc2wuc2ltdWxhdGlvbi5zeW50aGV0aWM6"
+    "U3ludGhldGljVGFza6x3aW5kb3dfc3RlcHPArnBpcGVsaW5lX2RlcHRowLF3aW5kb3dfcmFtcF9zdGVwc8CvY2xpZW50X2xyX3Bv"
+    "d2VywLNtYXhfaW5fZmxpZ2h0X2J5dGVzzwAAAAEAAAAAsGFjdGl2YXRpb25fZHR5cGWnZmxvYXQzMrFjbGllbnRfY2h1bmtfc2l6"
+    "ZcCuY2xpZW50X3RocmVhZHMBr3RyYWluZXJfdGhyZWFkcwG5Y2hlY2twb2ludF9pbnRlcnZhbF9zdGVwc80nEKdjbHVzdGVyhKhy"
+    "ZXBsaWNhcwOzZGVwYXJ0dXJlX3RpbWVvdXRfc8tAcsAAAAAAALFtYXhfZHJvcF9mcmFjdGlvbss/qZmZmZmZmrNlbGVjdGlvbl90"
+    "aW1lb3V0X21zzQGQpHRhc2uAr2ZpcnN0X2xvZ19pbmRleAC2aW5pdGlhbF93ZWlnaHRzX2RpZ2VzdMCqcGF1c2Vfc3RlcMCqY2hh"
+    "aW5faGFzaMQgqENzu5mE1aCylZ78Oydw6/c4jx49rBIznnYx5G5uvaylZXJyb3KgqmlzX3N0b3BwZWTCrmluaXRpYWxpemF0aW9u"
+    "iKR0eXBlrUluaXRpYWxpemVSdW6rZmluZ2VycHJpbnTEBHRhc2umbGF5b3V0k5KnZmxvYXQzMpEEkqVpbnQ2NJCnZmxvYXQzMqhw"
+    "aXBlbGluZYSsd2luZG93X3N0ZXBzzOSucGlwZWxpbmVfZGVwdGgCsXdpbmRvd19yYW1wX3N0ZXBzIa9jbGllbnRfbHJfcG93ZXLL"
+    "P+MzMzMzMzOrdG90YWxfc3RlcHPOAAHJxK5ncmFkaWVudF9ieXRlcwSud2VpZ2h0c19kaWdlc3TEIHd3d3d3d3d3d3d3d3d3d3d3"
+    "d3d3d3d3d3d3d3d3d3d3rHN0YXRlX2RpZ2VzdMQgc3Nzc3Nzc3Nzc3Nzc3Nzc3Nzc3Nzc3Nzc3Nzc3Nzc3OlZXBvY2jAp29wZW5p"
+    "bmfAqmRlcGFydHVyZXOAqnN0ZXBfY291bnQArHdpbmRvd19jb3VudACqbGlua19jb3VudAGvd2VpZ2h0c19kaWdlc3RzkcQgd3d3"
+    "d3d3d3d3d3d3d3d3d3d3d3d3d3d3d3d3d3d3d3esc3RhdGVfZGlnZXN0xCBzc3Nzc3Nzc3Nzc3Nzc3Nzc3Nzc3Nzc3Nzc3Nzc3Nz"
+    "c6tjaGVja3BvaW50c5CpbWVhbl9sb3NzwLJjbG9zZWRfZXBvY2hfZHJvcHMAqmV2YWx1YXRpb27AqXBhc3RfcnVuc5A="
+)
+EXPECTED_SETTINGS = PipelineSettings(228, 2, 33, 0.6, client_optimizer_steps=1)
+
+
+def test_old_ledger_record_keeps_one_optimizer_step_per_window():
+    assert b"client_optimizer_steps" not in INITIALIZE_RECORD
+    assert decode_record(INITIALIZE_RECORD).command.pipeline == EXPECTED_SETTINGS
+
+
+def test_old_snapshot_keeps_one_optimizer_step_per_window():
+    assert b"client_optimizer_steps" not in SNAPSHOT
+    assert ClusterState.decode_snapshot(SNAPSHOT).run.initialization.pipeline == EXPECTED_SETTINGS
