@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from gpsl.storage import metadata
 from gpsl.storage.blobs import find_blob, list_blobs, load_blob
 from gpsl.storage.packs import MAX_PACK_BLOBS, list_packs
 from tests.deterministic import planted_bugs
@@ -112,3 +113,39 @@ def test_a_directory_of_metadata_version_1_opens_whole_and_is_upgraded():
     cluster.wait_for_payloads([*payloads, b"4"])
     cluster.check_disks()
     assert [file_system.read(name)[8] for name in ("vote", "checkpoint")] == [2, 2]
+
+
+def test_a_power_loss_after_a_kill_at_each_file_operation_loses_no_blob():
+    """The first restart accepts a pack that is only in the page cache, so it must sync it."""
+    for operation_count in range(8):
+        for delay in range(12):
+            cluster = Scenario(1)
+            cluster.random.seed(delay)
+            node = cluster.nodes[0]
+            node.crash_and_restart = node.kill
+            node.file_system.operations_before_crash = operation_count
+            (digest,) = cluster.propose(0, b"entry", [bytes(range(200))])
+            cluster.run_for(0.1)
+            node.file_system.operations_before_crash = None
+            node.kill()
+            node.start()
+            cluster.wait_for_convergence()
+            if payloads := cluster.get_payloads(0):
+                cluster.restart(0)
+                cluster.wait_for_payloads(payloads)
+                assert load_blob(node.file_system, digest) == bytes(range(200))
+
+
+def test_no_pack_is_acknowledged_under_metadata_version_1(monkeypatch):
+    with monkeypatch.context() as context:
+        context.setattr(metadata, "METADATA_VERSION", 1)
+        cluster = Scenario(3)
+        cluster.restart(1)
+        cluster.run_for(5)
+    cluster.restart(1)  # The upgrade of a follower, within one term.
+    cluster.wait_for_convergence()
+    cluster.nodes[2].kill()
+    (digest,) = cluster.commit(b"entry", [b"state"])
+    file_system = cluster.nodes[1].file_system
+    assert find_blob(file_system, digest)[0] is not None
+    assert 2 in [file_system.read(name)[8] for name in ("vote", "checkpoint")]

@@ -41,7 +41,7 @@ def store_metadata(file_system: FileSystem, value: Vote | Checkpoint) -> None:
 
 
 def load_metadata(file_system: FileSystem, metadata_type: type[Metadata]) -> Metadata:
-    """Return the stored value, or the initial value if the file is missing or corrupt."""
+    """Return the stored value, or the initial value if the file is missing or corrupt. Upgrade its version."""
     name = metadata_type.file_name
     try:
         payload = next(iterate_records(file_system.read(name)), None)
@@ -52,4 +52,7 @@ def load_metadata(file_system: FileSystem, metadata_type: type[Metadata]) -> Met
         return metadata_type()
     if not 1 <= payload[0] <= METADATA_VERSION:
         raise StorageError(f"file {name!r} has format version {payload[0]}, expected 1 to {METADATA_VERSION}")
-    return msgspec.msgpack.decode(payload[1:], type=metadata_type)
+    value = msgspec.msgpack.decode(payload[1:], type=metadata_type)
+    if payload[0] < METADATA_VERSION:
+        store_metadata(file_system, value)
+    return value
