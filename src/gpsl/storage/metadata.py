@@ -41,7 +41,7 @@ def store_metadata(file_system: FileSystem, value: Vote | Checkpoint) -> None:
 
 
 def load_metadata(file_system: FileSystem, metadata_type: type[Metadata]) -> Metadata:
-    """Return the stored value, or the initial value if the file is missing or corrupt. Upgrade its version."""
+    """Return the stored value, or the initial one if the file is missing or corrupt. Upgrade an old file."""
     name = metadata_type.file_name
     try:
         payload = next(iterate_records(file_system.read(name)), None)
