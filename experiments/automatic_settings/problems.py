@@ -9,7 +9,7 @@ import numpy as np
 import torch
 from torch import nn
 
-from examples.fashion_mnist.fashion_task import FashionTask, ImageDataset, read_split
+from examples.fashion_mnist.fashion_task import PIXEL_MEAN, PIXEL_STD, FashionTask, ImageDataset, read_split
 from experiments.automatic_settings.training import Batches
 from gpsl.sampling import iterate_batches
 from gpsl.settings import load_toml
@@ -38,12 +38,14 @@ def build_task(task_class: type[TaskType], config: dict[str, Any]) -> TaskType:
 
 
 def build_problem(name: str, optimizer: str, learning_rate: float | None, steps: int, seed: int) -> Problem:
-    if name == "fashion":
+    if name.startswith("fashion"):
         task = build_task(FashionTask, {"optimizer": optimizer, "learning_rate": learning_rate})
         contexts = [ClientContext(str(index), sample_count=FASHION_CLIENT_SAMPLES) for index in range(128)]
         shards = [task.load_dataset(context) for context in contexts]
         counts = np.array([len(shard) for shard in shards])
         batches = iterate_global_batches(shards, steps, seed)
+        if name == "fashion-augmented":  # It stands for a large data set, so the run is one epoch.
+            batches, counts = augment_batches(batches, seed), counts * steps
         return Problem(task, counts, batches, lambda model: evaluate_fashion_model(task, model))
     workload = load_toml(REFERENCE_WORKLOAD, Workload, [f"training.seed={seed}"])
     task = build_task(SyntheticTask, build_task_config(workload))
@@ -69,6 +71,19 @@ def iterate_global_batches(shards: list[ImageDataset], steps: int, seed: int) ->
     pool, offsets = pool_shards(shards)
     for batch in iterate_batches([len(shard) for shard in shards], BATCH_SIZE, steps, seed):
         yield pool.load_batch(offsets[batch.clients] + batch.indices)
+
+
+def augment_batches(batches: Batches, seed: int) -> Batches:
+    """Shift each group of 8 images by up to 2 pixels, and mirror half of the groups."""
+    generator = torch.Generator().manual_seed(seed)
+    for inputs, labels in batches:
+        groups = nn.functional.pad(inputs, (2, 2, 2, 2), value=-PIXEL_MEAN / PIXEL_STD).chunk(32)
+        draws = (torch.randint(10, (32, 3), generator=generator) % torch.tensor([5, 5, 2])).tolist()
+        crops = []
+        for group, (top, left, is_mirrored) in zip(groups, draws, strict=True):
+            crop = group[..., top : top + 28, left : left + 28]
+            crops.append(crop.flip(-1) if is_mirrored else crop)
+        yield torch.cat(crops), labels
 
 
 @torch.no_grad()

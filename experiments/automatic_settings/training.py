@@ -9,7 +9,7 @@ import torch
 from torch import nn
 
 from gpsl.settings import PipelineSettings
-from gpsl.training.task import Task
+from gpsl.training.split_model import SplitModel
 
 Batches = Iterator[tuple[torch.Tensor, torch.Tensor]]
 
@@ -17,45 +17,57 @@ Batches = Iterator[tuple[torch.Tensor, torch.Tensor]]
 warnings.filterwarnings("ignore", r"Detected call of `lr_scheduler.step\(\)` before")
 
 
-def train_split_model(
-    task: Task, batches: Batches, pipeline: PipelineSettings, total_steps: int, seed: int
-) -> nn.Sequential:
-    """Return the trained client-side and server-side halves. Windows ignore epoch boundaries."""
-    torch.manual_seed(seed)
-    task.pipeline = pipeline
-    client, server = task.build_client_model(), task.build_server_model()
-    client_optimizer = task.build_client_optimizer(client.parameters())
-    server_optimizer = task.build_optimizer(server.parameters())
-    client_scheduler = task.build_scheduler(client_optimizer, total_steps)
-    server_scheduler = task.build_scheduler(server_optimizer, total_steps)
-    versions = deque([copy.deepcopy(client)], maxlen=pipeline.pipeline_depth)
+def iterate_window_lengths(
+    pipeline: PipelineSettings, total_steps: int, pool_size: int, batch_size: int
+) -> Iterator[int]:
+    """Yield the lengths of an undisturbed run's windows. A step that spans two epochs is its own window."""
     completed_steps = 0
     while completed_steps < total_steps:
-        window_steps = min(pipeline.get_window_steps(completed_steps), total_steps - completed_steps)
+        epoch_steps_left = max(1, (pool_size - completed_steps * batch_size % pool_size) // batch_size)
+        length = min(
+            pipeline.get_window_steps(completed_steps), epoch_steps_left, total_steps - completed_steps
+        )
+        yield length
+        completed_steps += length
+
+
+class SpikeClipper:
+    """Limits a window's gradient norm to `ratio` times its moving average. The engine does not do this.
+
+    It allows SGD windows of twice the length, but adds training state: see journal/automatic-settings.md.
+    """
+
+    def __init__(self, ratio: float) -> None:
+        self._ratio = ratio
+        self._average_norm = 0.0
+
+    def clip_gradient(self, gradient: torch.Tensor, window_steps: int) -> torch.Tensor:
+        norm = gradient.norm().item()
+        self._average_norm = self._average_norm or norm
+        scale = max(1 / window_steps, min(1.0, self._ratio * self._average_norm / (norm + 1e-20)))
+        self._average_norm = 0.8 * self._average_norm + 0.2 * norm * scale
+        return gradient * scale
+
+
+def train_split_model(
+    model: SplitModel, batches: Batches, window_lengths: Iterator[int], clipper: SpikeClipper | None
+) -> nn.Sequential:
+    """Train `model`, whose optimizers are built, with its own client-side update; return both halves."""
+    client, server = model.client, model.server
+    versions = deque([copy.deepcopy(client.model)], maxlen=model.task.pipeline.pipeline_depth)
+    for window_steps in window_lengths:
         stale_client = versions[0]
         stale_client.zero_grad()
-        for index in range(window_steps):
+        for _ in range(window_steps):
             inputs, labels = next(batches)
-            server_optimizer.zero_grad()
-            task.compute_loss(server(stale_client(inputs)), labels).backward()
-            server_optimizer.step()
-            if index == window_steps - 1:
-                for parameter, source in zip(client.parameters(), stale_client.parameters(), strict=True):
-                    parameter.grad = source.grad / window_steps
-                apply_scaled_step(client_optimizer, window_steps**pipeline.client_lr_power)
-            for scheduler in (client_scheduler, server_scheduler):
-                if scheduler is not None:
-                    scheduler.step()
-        versions.append(copy.deepcopy(client))
-        completed_steps += window_steps
-    return nn.Sequential(client, server).eval()
-
-
-def apply_scaled_step(optimizer: torch.optim.Optimizer, lr_factor: float) -> None:
-    """Take one step with every learning rate multiplied by `lr_factor`, then restore the rates."""
-    learning_rates = [group["lr"] for group in optimizer.param_groups]
-    for group in optimizer.param_groups:
-        group["lr"] *= lr_factor
-    optimizer.step()
-    for group, learning_rate in zip(optimizer.param_groups, learning_rates, strict=True):
-        group["lr"] = learning_rate
+            server.optimizer.zero_grad()
+            model.task.compute_loss(server.model(stale_client(inputs)), labels).backward()
+            server.optimizer.step()
+            server.advance_scheduler(1)
+        gradient = torch.cat([parameter.grad.flatten() for parameter in stale_client.parameters()])
+        gradient /= window_steps
+        if clipper:
+            gradient = clipper.clip_gradient(gradient, window_steps)
+        model.step_client_optimizer(gradient, window_steps)
+        versions.append(copy.deepcopy(client.model))
+    return nn.Sequential(client.model, server.model).eval()

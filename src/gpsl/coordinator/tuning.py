@@ -28,7 +28,7 @@ class Policy(msgspec.Struct, frozen=True, kw_only=True):
     """The staleness is the run's step count divided by this."""
     max_staleness_steps: int
     max_staleness_epochs: float
-    """Runs of many short epochs lose accuracy at a staleness near one epoch, and drain after each anyway."""
+    """The pipeline drains after each epoch, so more staleness would cost accuracy and save little time."""
     max_depth: int
     ramp_fraction: float = 0
     """An automatic window grows from 1 step to its full length during this part of the run."""
@@ -48,7 +48,8 @@ SCALE_INVARIANT_POLICY = Policy(
     lr_gain=4,
     client_optimizer_steps=64,
 )
-"""For optimizers like Adam, whose bounded steps tolerate delayed gradients."""
+"""For optimizers like Adam, whose bounded steps tolerate delayed gradients. A CNN on a large data set loses
+about 0.5 points with these values, and half as much at half the staleness."""
 
 SCALE_DEPENDENT_POLICY = Policy(
     steps_per_staleness_step=256,

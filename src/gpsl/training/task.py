@@ -60,7 +60,7 @@ class Task(ABC):
         """
 
     def build_client_optimizer(self, parameters: Iterable[torch.nn.Parameter]) -> torch.optim.Optimizer:
-        """Return the optimizer for the client-side layers, which takes one step per window."""
+        """Return the optimizer for the client-side layers, which it updates once per window."""
         return self.build_optimizer(parameters)
 
     def build_scheduler(self, optimizer: torch.optim.Optimizer, total_steps: int) -> LRScheduler | None:
