@@ -82,6 +82,9 @@ class SimulatedFileSystem:
     def write_durably(self, path, offset, chunks):
         self.write(path, offset, chunks)
         self.sync(path)
+        directory, _, name = path.rpartition("/")
+        if name.startswith("pack-"):  # A pack's old bytes are unused after it is overwritten.
+            self.directories[directory][name].is_corrupt = False
 
     def truncate(self, path, size):
         self._count_operation()

@@ -12,7 +12,8 @@ from gpsl.settings import PipelineSettings, RunSettings
 from gpsl.transport.client_messages import Share
 from gpsl.transport.layout import Layout
 
-LEDGER_FORMAT_VERSION = 1
+LEDGER_FORMAT_VERSION = 2
+"""Version 1 lacks `PipelineSettings.client_optimizer_steps`, whose default has its meaning."""
 
 DepartureReason = Literal[
     "announced", "operator", "revoked", "no_contact", "no_progress", "sample_list_changed", "wrong_layout"
@@ -188,7 +189,7 @@ def decode_record(payload: bytes) -> Record:
     try:
         record = _decoder.decode(payload)
     except msgspec.DecodeError as error:
-        raise GpslError(f"a ledger entry is not of format {LEDGER_FORMAT_VERSION}: {error}") from error
-    if record.format_version != LEDGER_FORMAT_VERSION:
+        raise GpslError(f"a ledger entry is not of format 1 to {LEDGER_FORMAT_VERSION}: {error}") from error
+    if not 1 <= record.format_version <= LEDGER_FORMAT_VERSION:
         raise GpslError(f"a ledger entry has format {record.format_version}; upgrade gpsl to read it")
     return record

@@ -1,6 +1,7 @@
 """A replica's state directory. Everything outside `consensus/` can be rebuilt from the log.
 
-`snapshot` (format 1) is one checksummed record: a version byte and the `ClusterState` in MessagePack.
+`snapshot` is one checksummed record: a version byte and the `ClusterState` in MessagePack.
+Its formats 1 and 2 differ as the ledger's do.
 """
 
 import logging
@@ -15,7 +16,7 @@ from gpsl.storage.records import encode_record, iterate_records
 
 logger = logging.getLogger(__name__)
 
-SNAPSHOT_FORMAT_VERSION = 1
+SNAPSHOT_FORMAT_VERSION = 2
 
 
 class ReplicaFiles:
@@ -55,8 +56,8 @@ class ReplicaFiles:
 
     def _read_snapshot(self) -> ClusterState:
         payload = next(iterate_records(self._snapshot_path.read_bytes()), None)
-        if payload is None or payload[0] != SNAPSHOT_FORMAT_VERSION:
-            raise GpslError(f"it is corrupt or not of format {SNAPSHOT_FORMAT_VERSION}")
+        if payload is None or not 1 <= payload[0] <= SNAPSHOT_FORMAT_VERSION:
+            raise GpslError(f"it is corrupt or not of format 1 to {SNAPSHOT_FORMAT_VERSION}")
         state = ClusterState.decode_snapshot(payload[1:])
         entry = next(read_entries(self.consensus_directory, state.applied_index, state.applied_index))
         if entry.term != state.applied_term:
