@@ -27,7 +27,7 @@ def serve_trainer(config: messages.TrainerConfig, coordinator_socket: socket.soc
     from gpsl.training.loading import select_device
     from gpsl.training.trainer import Trainer
 
-    # The client-side scheduler advances through a window before that window's one optimizer step.
+    # The client-side scheduler advances through a window before that window's update.
     warnings.filterwarnings("ignore", message=r"Detected call of `lr_scheduler.step\(\)` before")
     # Adam's moments of inactive units decay into subnormal numbers, which are slow on many processors.
     torch.set_flush_denormal(True)
