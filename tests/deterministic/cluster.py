@@ -224,7 +224,9 @@ class Node:
     def is_damaged(self):
         """Return whether this replica counts toward the minority that may have lost data."""
         if self.process is not None and self.process.replica.raft.recovery is None:
-            self._has_lost_data = self.has_corruption()
+            # A corrupt pack may be reused or deleted before its blobs are fetched again.
+            is_repairing = self._has_lost_data and bool(self.process.replica.log.blobs.missing)
+            self._has_lost_data = is_repairing or self.has_corruption()
         return self._has_lost_data
 
     def corrupt_file(self, path, offset=None):
