@@ -5,9 +5,10 @@ from itertools import count
 
 import pytest
 
+from gpsl.consensus.messages import LogReply, LogRequest
 from gpsl.storage.blobs import find_blob, get_blob_path, list_blobs, load_blob
 from gpsl.storage.files import StorageError
-from gpsl.storage.ledger import get_segment_path, list_segments
+from gpsl.storage.ledger import get_segment_path, list_segments, scan_log
 from gpsl.storage.packs import get_pack_path, list_packs
 from tests.deterministic import planted_bugs
 from tests.deterministic.cluster import SMALL_LIMITS
@@ -184,3 +185,24 @@ def test_a_released_blob_is_kept_until_a_checkpoint_covers_the_release(limits, m
     planted_bugs.collect_blobs_before_checkpoint(monkeypatch)
     with pytest.raises(StorageError, match="is missing"):
         restart_without_checkpoint()
+
+
+def test_a_corrupt_record_is_repaired_from_a_replica_that_does_not_know_its_commit():
+    """That replica may be unable to learn of the commit until the record is readable."""
+    cluster = Scenario(3)
+    cluster.nodes[2].kill()
+    leader_log, follower_log = cluster.get_replica(0).log, cluster.get_replica(1).log
+    index = leader_log.last_index + 1
+    cluster.drop_messages(
+        lambda _, __, message: (
+            leader_log.commit_index >= index and not isinstance(message, LogRequest | LogReply)
+        )
+    )
+    cluster.commit(b"entry")
+    file_system = cluster.nodes[0].file_system
+    path = get_segment_path(list_segments(file_system)[-1])
+    cluster.nodes[0].corrupt_file(path, len(file_system.read(path)) - 1)
+    cluster.wait_until(lambda: leader_log.corruption)
+    cluster.wait_until(lambda: leader_log.corruption is None)
+    assert follower_log.commit_index < index
+    assert [entry.payload for entry, _ in scan_log(file_system, index, index)] == [b"entry"]

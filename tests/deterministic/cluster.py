@@ -167,7 +167,7 @@ class Node:
         self.process = None
         self.start_count = 0
         self.max_disk_delay = 0.01
-        self._has_lost_data = False
+        self._has_lost_data = self._has_lost_blob = False
 
     def start(self):
         if self.process is not None:
@@ -225,12 +225,14 @@ class Node:
         """Return whether this replica counts toward the minority that may have lost data."""
         if self.process is not None and self.process.replica.raft.recovery is None:
             # A corrupt pack may be reused or deleted before its blobs are fetched again.
-            is_repairing = self._has_lost_data and bool(self.process.replica.log.blobs.missing)
+            is_repairing = self._has_lost_blob and bool(self.process.replica.log.blobs.missing)
             self._has_lost_data = is_repairing or self.has_corruption()
+            self._has_lost_blob &= self._has_lost_data
         return self._has_lost_data
 
     def corrupt_file(self, path, offset=None):
         self._has_lost_data = True
+        self._has_lost_blob |= path.startswith(BLOB_DIRECTORY)
         self.file_system.corrupt_file(path, offset)
 
     def has_corruption(self):

@@ -133,10 +133,18 @@ class ReplicatedLog:
         return None
 
     def repair_records(self, entries: list[Entry]) -> None:
-        """Overwrite the corrupt record, if it is among the committed `entries`."""
+        """Overwrite the corrupt record, if it is among another replica's `entries`.
+
+        Entries with the same term and index are equal, whether or not that replica knows of their commit.
+        """
         if self.corruption is not None:
             first_index = self.corruption.index
-            entries = [entry for entry in entries if first_index <= entry.index <= self.stable_index]
+            entries = [
+                entry
+                for entry in entries
+                if first_index <= entry.index <= self.stable_index
+                and self.has_position((entry.term, entry.index))
+            ]
             if entries and entries[0].index == first_index:
                 logger.warning("repairing log record %d with another replica's copy", first_index)
                 job = partial(self._writer.repair, entries)

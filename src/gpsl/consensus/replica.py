@@ -100,7 +100,7 @@ class Replica:
             if isinstance(message, LogRequest) and not self._outboxes[peer_id].items:
                 self._log_requests[peer_id] = message.previous_index
             elif isinstance(message, LogReply):
-                self.log.repair_records([e for e in message.entries if e.index <= message.commit_index])
+                self.log.repair_records(message.entries)
 
     def handle_disconnect(self, peer_id: int) -> None:
         """A connection from `peer_id` has closed."""
