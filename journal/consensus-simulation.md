@@ -33,3 +33,14 @@ has lost, and would hide a missing fsync.
   entry stays until another entry commits at its index, so the workload now runs past that index.
 - The check that a leader holds every referenced blob failed when a corrupt record delayed delivery while
   later entries released blobs. It now runs when the leader becomes ready, which is what the interface promises.
+- Seed 34451 never converged after packs were introduced. A replica had deleted a corrupt pack before it could fetch
+  the lost blob, so the injector took it for repaired and wiped the only other copy. Two of three replicas had lost
+  data, and they were right to wait. A replica now counts as damaged until such blobs are back.
+
+## A repair that waited for itself
+
+Seed 60091 of 100,000 found a deadlock inside the fault model. Replica 0 had a corrupt record 36, which it knew to be
+committed. Replica 1 had the only other copy, but not the news of its commit, and was recovering: it needed entry 38
+from replica 0, which could not read past 36. The repair accepted only entries that their sender knew to be committed.
+Equal term and index already prove that two entries are equal, so it now checks those. The bug was older than packs;
+the earlier series of this simulation had not met it.

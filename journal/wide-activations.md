@@ -27,3 +27,8 @@ fixed cost that `max_in_flight_bytes` does not count.
 **Not done.** With bfloat16 the leader is the limit (1.4 steps/s, as with unlimited links), at 72% of the bandwidth
 bound. Each activation is copied about eight times between the gateway and the trainer, and shared memory would
 remove most of that.
+
+**Sending without a copy was tried.** With unlimited links the coordinator is saturated: receiving 40%, SHA-256 of the
+state 18%, encoding frames 15%, reordering rows 14%. Writing the large fields to the trainer and the consensus process
+straight from their buffers took 35 lines, and gave 1.80, 1.74, 1.62 steps/s against 1.58, 1.64, 1.64. That is not
+clearly above the noise, so it was not kept.
