@@ -12,14 +12,36 @@
   undisturbed run.
 - `gpsl coordinator --device cuda` with CPU clients.
 
-A copy of the file with `cpu` in place of `cuda` checked the tests themselves: 38 passed. The X-ray test was
-shortened to 16 steps on 32 x 32 images, and missed its AUROC threshold of 0.9 with 0.81. Its two runs, with
-dropout and cosine decay, wrote byte-identical weights across the leader change.
+## Checks on the CPU
 
-## Predictions from reading the code
+A copy of the file with `cpu` in place of `cuda` checked the tests themselves, and says nothing about CUDA kernels.
+It has 33 distinct cases, which pass on Python 3.12 and PyTorch 2.11 without the C extension.
 
-- `select_device` sets only `cudnn.deterministic`. CUDA kernels outside cuDNN that add atomically, such as the
-  gradient of `gather`, would then break P6. The `gather` tests should fail unless it also calls
-  `torch.use_deterministic_algorithms(True, warn_only=True)`. The cost of that call is unmeasured.
+The X-ray test ran its full 64 steps with the determinism settings below turned on. Both runs reached a mean AUROC
+of 0.999 and wrote byte-identical weights, one of them across a leader change. A run without the settings wrote the
+same bytes. An earlier attempt, shortened to 16 steps on 32 x 32 images, missed the threshold of 0.9 with 0.81.
+
+## Deterministic kernels
+
+P6 needs them. The choice follows the documentation of `torch.use_deterministic_algorithms` and the warnings in
+PyTorch 2.11's CUDA library. Neither its effect nor its cost has been measured on a GPU.
+
+| Option | According to PyTorch |
+| --- | --- |
+| `cudnn.deterministic` alone, the first version | Covers convolutions. The gradients of `gather`, `index_select` and others stay nondeterministic. |
+| `use_deterministic_algorithms(True)` | Raises for operations without a deterministic kernel, such as the gradients of `AdaptiveAvgPool2d` and `grid_sample`. Such models could not train. |
+| The same with `warn_only=True`, chosen | Selects the deterministic kernels, and warns for those operations. |
+
+The first guess was that `warn_only=True` selects every deterministic kernel that exists. It does not:
+memory-efficient attention warns that it is deterministic only with `warn_only=False`, and flash and cuDNN attention
+have similar warnings. A Task that needs P6 with attention calls `torch.use_deterministic_algorithms(True)` in its
+constructor, which runs after `select_device`.
+
+The mode also fills every `torch.empty` tensor by default, an extra pass over each window's activations and each
+restored state. `select_device` turns that off.
+
+## Predictions to check on a GPU
+
+- The `gather` tests pass, and fail without `use_deterministic_algorithms`.
 - cuDNN uses TF32 for convolutions by default, so GPU and CPU results differ by more than summation order. The
   comparisons turn it off.

@@ -110,7 +110,10 @@ def compute_fingerprint(task_name: str, client_model: torch.nn.Module) -> bytes:
 
 
 def select_device(name: str) -> torch.device:
-    """Return the device `name` after checking that it works, and choose deterministic CUDA kernels."""
+    """Return the device `name` after checking that it works, and choose deterministic CUDA kernels.
+
+    Fused attention and operations without a deterministic kernel only warn. See journal/gpu.md.
+    """
     try:
         device = torch.device(name)
         torch.zeros(1, device=device)
@@ -120,6 +123,9 @@ def select_device(name: str) -> torch.device:
         if device.index is not None:
             torch.cuda.set_device(device)
         torch.backends.cudnn.deterministic = True
+        torch.use_deterministic_algorithms(True, warn_only=True)
+        # Otherwise `torch.empty` fills every tensor that `decode_tensor` is about to overwrite.
+        torch.utils.deterministic.fill_uninitialized_memory = False  # type: ignore[attr-defined]
     return device
 
 
