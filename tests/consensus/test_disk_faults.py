@@ -3,6 +3,7 @@
 from dataclasses import replace
 from itertools import count
 
+import msgspec
 import pytest
 
 from gpsl.consensus.messages import LogReply, LogRequest
@@ -206,3 +207,20 @@ def test_a_corrupt_record_is_repaired_from_a_replica_that_does_not_know_its_comm
     cluster.wait_until(lambda: leader_log.corruption is None)
     assert follower_log.commit_index < index
     assert [entry.payload for entry, _ in scan_log(file_system, index, index)] == [b"entry"]
+
+
+def test_a_corrupt_record_is_not_replaced_by_an_entry_of_another_term():
+    cluster = Scenario(3)
+    cluster.commit(b"entry")
+    cluster.network.partition({0}, {1, 2})
+    log, file_system = cluster.get_replica(0).log, cluster.nodes[0].file_system
+    ((entry, _),) = scan_log(file_system, log.stable_index, log.stable_index)
+    path = get_segment_path(list_segments(file_system)[-1])
+    cluster.nodes[0].corrupt_file(path, len(file_system.read(path)) - 1)
+    cluster.wait_until(lambda: log.corruption)
+    log.repair_records([msgspec.structs.replace(entry, term=entry.term - 1, payload=b"stale")])
+    cluster.run_for(2)
+    assert log.corruption is not None
+    cluster.network.heal()
+    cluster.wait_until(lambda: log.corruption is None)
+    assert next(scan_log(file_system, entry.index, entry.index))[0] == entry
