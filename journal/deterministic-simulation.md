@@ -79,7 +79,8 @@ dropping a departed client reset its reported count to 0, and a second run reuse
 The first run, at `6788412`, had one violation. In seed 80590 a client came back from a pause just as the leader
 paused, and the leader dropped it on waking, before reading its input. A long pause of the leader now restarts the
 timers. At `b9eb499`, seeds 0 to 99,999 pass in 311 s on 32 cores, with 215,178 elections, 261,157 replica restarts,
-895,899 windows and 142,234 boundary steps.
+895,899 windows and 142,234 boundary steps. At `18b5911`, the same seeds pass in this simulation and in that of
+consensus alone, whose earlier runs had two violations (`consensus-simulation.md`).
 
 ## What did not work
 

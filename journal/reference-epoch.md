@@ -1,4 +1,4 @@
-# The reference epoch: baseline, profile, and why it takes 331 s instead of 300
+# The reference epoch: baseline, profile, and why it takes 299 to 314 s
 
 All runs are on a 32-core virtual machine (AMD EPYC, family 26) with shared hosts. Its speed varied by up to 2.7
 times within minutes.
@@ -22,9 +22,27 @@ mostly idle. Each of the 44 commit gaps above 2.5 s ended within 0.53 s of the e
 | 344751c | Baseline, on a loaded machine | 494 s | | | 1.37 ms |
 | After 344751c | 256 x 16, and the stall trace starts at the first request | 405 s | | | 1.43 ms |
 | e9ec119 | Paced windows, 24 hosts, a quiet machine | 375 s | 331 s | 291 s | 1.22, 1.32, 1.40 ms |
+| e5fc7f4 | The native matrix product (`matrix-products.md`) | 340 s | 299 s | 245 s | 0.95, 0.88, 0.84 ms |
+| 18b5911 | The same trainer, an hour later | 344 s | 314 s | 247 s | 0.94, 1.00, 0.88 ms |
 
 These are single runs at different loads, so the differences cannot be credited to the changes. The accuracy recipe
 that allows a staleness of 4,096 is in `staleness-recipe.md`.
+
+**The median of 300 s is met in one series and missed by 5% in the other.** It depends on the machine's load, which
+moves the trainer's step between 0.6 and 0.9 ms. On a dedicated Zen 3 machine, where the product gains almost nothing,
+it is missed:
+
+| Zen 3, alternating | Seed 1 | Seed 2 | Seed 3 |
+| --- | --- | --- | --- |
+| d3a1315 | 401 s | 329 s | 282 s |
+| 3269353, which has no AVX2 variant | 401 s | 329 s | 279 s |
+| d3a1315, second series | 401 s | 329 s | 411 s * |
+| dacbf35 | 400 s | 444 s * | 405 s * |
+
+\* The virtual cores waited 300 to 890 s for their host, against under 50 s in the other runs.
+
+Seed 1 on Zen 3 is 1.18 times the timing model at 1.1 ms, and 1.07 times the model at 1.4 ms; inside the system the
+step takes 1.3 ms there.
 
 Starting the trace at the first request makes a seed's trace equal in every run and in the timing model. It also
 means that start-up meets no stalls; with stalls, it took the baseline's 12 s instead of 8.
@@ -41,7 +59,7 @@ The timing model, on the same traces, has only round trips, stalls and the train
 | 1.1 ms (measured alone) | 340 s | 313 s | 267 s | 313 s |
 | 1.4 ms | 374 s | 331 s | 287 s | 331 s |
 
-The runs are within 1.10, 1.06 and 1.09 of the 1.1 ms row. So the transport, the log and the clients cost little,
+The runs at e9ec119 are within 1.10, 1.06 and 1.09 of the 1.1 ms row. So the transport, the log and the clients cost little,
 and 300 s needs a step of 0.9 ms or less inside the running system. Seeds 1 and 2 are unlucky traces: over 21 seeds
 the model's median at 1.3 ms is 280 s.
 
@@ -69,8 +87,8 @@ the samples. They are 34 MFLOP, which the core could do in about 0.2 ms, but MKL
 
 The small gains together would reach about 0.85 ms alone and 1.05 ms in the system, which the model puts at 310 s.
 Tracing the step into a fixed graph would remove more, but silently freezes a Task's Python control flow and side
-effects. **The 300 s target is missed by 10%.** What could reach it is an AVX-512 matrix product behind `aten::mm`,
-or a processor that MKL serves well.
+effects. That left an AVX-512 matrix product, which turned out to need no PyTorch extension: see
+`matrix-products.md`.
 
 ## Without stalls
 
@@ -78,3 +96,8 @@ The trainer is saturated (1.0 core), and its step is the whole cost: 739, 743, 7
 with centralized training at 664, 707, 699 (default Adam) and 854, 868, 875 (fused Adam). Alone, the trainer does
 about 900 steps/s; beside the client hosts it loses a fifth, presumably to shared caches and sibling threads. So it
 beats PyTorch's default and misses the fused optimizer by 15%.
+
+With the native product on Zen 5, at 256 x 16: 1,105, 1,090, 1,149 steps/s over an epoch, alternating with d3a1315 at
+849, 652, 807 over 25,000 steps, and with fused centralized training at 522, 923, 502. The longer window halves the
+hosts' CPU use, and alone gains 7 to 11% (on Zen 3, medians of 756 → 837 with MKL and 813 → 872 without). Zen 3 ends level
+with the fused optimizer, 1% below in the median.

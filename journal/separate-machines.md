@@ -55,14 +55,19 @@ The other faults arrived during the recovery from an earlier one.
 | Commits that a client saw and the ledger lacks | 0 | 0 |
 | Windows that differ from the undisturbed run | 0 of 10,962 | 0 of 2,681 |
 
-### Repeated on the final code
+### Repeated after later changes
 
-The 3-replica series ran again at `6788412` and, after the last change to `src/`, at `b9eb499`, each with 111 faults
+The 3-replica series ran again at `6788412` and at `b9eb499`, each with 111 faults
 from the same two random plans. At `b9eb499` they included 22 power losses of replicas (11 of all, 4 of a majority),
 17 partitions and 14 wiped or rolled-back disks. Over 70,023 steps and 47 terms, the audit passed, every commit that
 a client saw was in the ledger, and all 4,408 windows had the samples, weights and state of the undisturbed run. The
 longest commit gap was 11.9 s. The series at `6788412` passed the same checks over 78,414 steps. One at `e843294` was
 abandoned halfway, unchecked, because the code changed again.
+
+With packs and the native matrix product, it ran at `dacbf35` (114 faults, 5,814 windows) and at `18b5911` (113
+faults, 23 of them power losses of replicas; 4,964 windows; longest gap 11.8 s). A further 29 faults at `dacbf35` used
+the automatic settings and included 10 full disks. All three passed every check. On a full disk, a replica twice
+exited instead of retrying, probably at a write to its chain file, and recovered after its restart.
 
 ### What failed
 
@@ -114,3 +119,8 @@ Load at `6817a0e`, over 15 s without faults:
 On the leader, the trainer used 1.01 cores and limits the rate. The coordinator used 0.44, each of four gateways 0.35,
 consensus 0.07 and the network tunnel 0.78. The median commit gap was 0.18 s. A gap of 0.6 to 0.7 s follows each
 checkpoint that is validated; it was not profiled.
+
+At `18b5911`, the rate was 551 steps/s without faults and 600 and 663 with them. One client machine lost 47% of its
+CPU time to its host in the first run, and the trainer was then half idle; with the two worst machines replaced, the
+rate was 833. The gaps were 0.85 and 1.27 s for a kill, 1.95 and 1.47 s for a pause, and 1.47 and 1.53 s for a
+partition. All four runs had the same weights in every window.
