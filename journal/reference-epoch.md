@@ -98,6 +98,6 @@ about 900 steps/s; beside the client hosts it loses a fifth, presumably to share
 beats PyTorch's default and misses the fused optimizer by 15%.
 
 With the native product on Zen 5, at 256 x 16: 1,105, 1,090, 1,149 steps/s over an epoch, alternating with d3a1315 at
-849, 652, 807 over 25,000 steps, and with fused centralized training at 522, 923, 502. The longer window halves the
-hosts' CPU use, and alone gains 7 to 11% (on Zen 3, medians of 756 → 837 with MKL and 813 → 872 without). Zen 3 ends level
+849, 652, 807 over 25,000 steps, and with fused centralized training at 522, 923, 502. The longer window cuts the
+hosts' CPU time by 40%, and alone gains 7 to 11% (on Zen 3, medians of 756 → 837 with MKL and 813 → 872 without). Zen 3 ends level
 with the fused optimizer, 1% below in the median.
