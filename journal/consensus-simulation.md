@@ -44,3 +44,11 @@ committed. Replica 1 had the only other copy, but not the news of its commit, an
 from replica 0, which could not read past 36. The repair accepted only entries that their sender knew to be committed.
 Equal term and index already prove that two entries are equal, so it now checks those. The bug was older than packs;
 the earlier series of this simulation had not met it.
+
+## Open: a corrupt record that only an operator reads
+
+`test_wiped_follower_catches_up_from_a_leader_with_a_corrupt_log_record[paused]` failed in one of two runs of the slow
+tests. By the logs, the wiped follower recovered within 80 ms, evidently from the other follower, so the leader's
+consensus process never read its corrupt record. The operator's read met it, but that starts no repair, and the test
+ended before the periodic verification. No repair was attempted, and the other replicas reported no damage. The fix
+is for the coordinator to report a corrupt record to the consensus process. The test is unchanged.
