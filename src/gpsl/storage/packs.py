@@ -46,9 +46,8 @@ def write_pack(
         )
     except OSError:
         if is_new:
-            file_system.delete(
-                path
-            )  # On a full disk, the checkpoint that frees other blobs needs this space.
+            # On a full disk, the checkpoint that frees other blobs needs this space.
+            file_system.delete(path)
         raise
     if is_new:
         file_system.sync(BLOB_DIRECTORY)
