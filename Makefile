@@ -7,7 +7,7 @@ WORKERS ?= $(shell $(PYTHON) -c "import os; print(max(2, min(8, len(os.sched_get
 
 install: .venv/installed
 
-.venv/installed: pyproject.toml constraints.txt $(wildcard src/gpsl/training/*.[ch])
+.venv/installed: pyproject.toml constraints.txt $(wildcard src/gpsl/trainer/*.[ch])
 	$(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet --constraint constraints.txt --editable ".[dev]"
 	touch $@
@@ -25,3 +25,4 @@ lint: install
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
+	$(BIN)/lint-imports --no-cache

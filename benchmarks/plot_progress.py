@@ -10,7 +10,7 @@ import matplotlib.pyplot as plt
 import numpy as np
 
 from gpsl.audit.ledger_file import read_ledger
-from gpsl.coordinator.commands import CommitWindow, decode_record
+from gpsl.ledger.commands import CommitWindow, decode_record
 
 
 def read_progress(directory: Path) -> tuple[np.ndarray, np.ndarray]:

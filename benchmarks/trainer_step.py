@@ -10,20 +10,20 @@ import time
 import warnings
 from pathlib import Path
 
-from gpsl.training.sgemm import load_native_sgemm
+from gpsl.trainer.sgemm import load_native_sgemm
 
 load_native_sgemm()
 
 import torch
 
+from gpsl.ledger.layout import Layout, RowType
+from gpsl.model.loading import load_task
+from gpsl.model.tensors import encode_tensor
+from gpsl.protocol import trainer_messages as messages
 from gpsl.settings import PipelineSettings, RunSettings, load_toml
 from gpsl.simulation.synthetic import CUT_SIZE, SyntheticDataset, build_task_config
 from gpsl.simulation.workload import Workload
-from gpsl.training import messages
-from gpsl.training.loading import load_task
-from gpsl.training.tensors import encode_tensor
-from gpsl.training.trainer import Trainer
-from gpsl.transport.layout import Layout, RowType
+from gpsl.trainer.core import Trainer
 
 WORKLOAD_PATH = Path(__file__).parents[1] / "workloads" / "lan.toml"
 WINDOW_STEPS, WINDOW_COUNT = 256, 32

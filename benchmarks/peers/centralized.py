@@ -8,11 +8,11 @@ from pathlib import Path
 
 import torch
 
+from gpsl.model.loading import load_task
 from gpsl.settings import RunSettings, load_toml
 from gpsl.simulation.baseline import iterate_pooled_batches
 from gpsl.simulation.synthetic import SyntheticTask, build_task_config
 from gpsl.simulation.workload import Workload
-from gpsl.training.loading import load_task
 
 WORKLOAD_PATH = Path(__file__).parents[2] / "workloads" / "lan.toml"
 BATCH_COUNT = 256

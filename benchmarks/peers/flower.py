@@ -94,8 +94,8 @@ class SplitServer(server.Server):
     def measure_step_rate(self, proxies, batch_size):
         import torch  # The client processes import this module, and do not need torch.
 
+        from gpsl.model.loading import load_task
         from gpsl.simulation.synthetic import build_task_config
-        from gpsl.training.loading import load_task
 
         torch.set_num_threads(1)
         task = load_task(RunSettings(task=build_task_config(self.workload)))

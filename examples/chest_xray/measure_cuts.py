@@ -17,10 +17,10 @@ from xray_task import Cut
 from gpsl.coordinator.tuning import TensorSizes, choose_pipeline_settings
 from gpsl.deployment.cluster_file import load_cluster_file
 from gpsl.errors import ConfigurationError, GpslError
+from gpsl.model.loading import load_task
 from gpsl.settings import RunSettings, load_toml
 from gpsl.simulation.population import build_population
 from gpsl.simulation.workload import Workload
-from gpsl.training.loading import load_task
 
 CLINIC_LINKS_MBIT_S = (10, 100, 1000)
 LEADER_LINK_MBIT_S = 10_000

@@ -13,7 +13,7 @@ from xray_resnet import Architecture, build_resnet
 import gpsl
 from gpsl.data import ImageDataset, compute_masked_bce_loss
 from gpsl.errors import ConfigurationError
-from gpsl.training.metrics import compute_default_metrics
+from gpsl.model.metrics import compute_default_metrics
 
 Cut = Literal["maxpool", "layer1", "layer2", "layer3", "layer4"]
 

@@ -14,7 +14,7 @@ from torch.optim.lr_scheduler import CosineAnnealingLR, LRScheduler
 from torch.utils.data import Dataset
 
 from gpsl.errors import ConfigurationError
-from gpsl.training.task import ClientContext, Task
+from gpsl.model.task import ClientContext, Task
 
 CLASS_COUNT = 10
 PIXEL_MEAN, PIXEL_STD = 0.29, 0.35

@@ -12,7 +12,7 @@ from experiments.automatic_settings.problems import BATCH_SIZE, build_problem
 from experiments.automatic_settings.training import SpikeClipper, iterate_window_lengths, train_split_model
 from gpsl.coordinator.tuning import TensorSizes, choose_pipeline_settings
 from gpsl.settings import PipelineSettings, TrainingSettings
-from gpsl.training.split_model import SplitModel
+from gpsl.trainer.halves import SplitModel
 
 UNLIMITED_SIZES = TensorSizes(0, 0, 0, 0)  # Neither task reaches the memory limits.
 

@@ -11,12 +11,12 @@ from torch import nn
 
 from examples.fashion_mnist.fashion_task import PIXEL_MEAN, PIXEL_STD, FashionTask, ImageDataset, read_split
 from experiments.automatic_settings.training import Batches
+from gpsl.model.task import ClientContext, Task
 from gpsl.sampling import iterate_batches
 from gpsl.settings import load_toml
 from gpsl.simulation.baseline import iterate_pooled_batches
 from gpsl.simulation.synthetic import SyntheticTask, build_task_config, evaluate_accuracy
 from gpsl.simulation.workload import Workload
-from gpsl.training.task import ClientContext, Task
 
 BATCH_SIZE = 256
 FASHION_CLIENT_SAMPLES = 460

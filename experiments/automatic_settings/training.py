@@ -9,7 +9,7 @@ import torch
 from torch import nn
 
 from gpsl.settings import PipelineSettings
-from gpsl.training.split_model import SplitModel
+from gpsl.trainer.halves import SplitModel
 
 Batches = Iterator[tuple[torch.Tensor, torch.Tensor]]
 

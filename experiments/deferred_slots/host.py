@@ -10,12 +10,12 @@ import numpy as np
 import torch
 
 from experiments.automatic_settings.problems import build_task
+from gpsl.model.task import ClientContext
+from gpsl.model.tensors import WeightsCodec, decode_tensor, encode_tensor
 from gpsl.simulation.links import HostNetwork, SimulatedLink
 from gpsl.simulation.stalls import build_link_profiles
 from gpsl.simulation.synthetic import SyntheticTask, build_task_config
 from gpsl.simulation.workload import Workload
-from gpsl.training.task import ClientContext
-from gpsl.training.tensors import WeightsCodec, decode_tensor, encode_tensor
 from gpsl.transport.framing import Message
 
 LOOPBACK_ADDRESS = "127.0.0.1"

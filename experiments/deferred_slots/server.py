@@ -16,11 +16,11 @@ import torch
 from experiments.deferred_slots import host
 from experiments.deferred_slots.model import compute_reply_times
 from gpsl.errors import GpslError
+from gpsl.model.tensors import WeightsCodec, decode_tensor, encode_tensor
 from gpsl.processes import raise_descriptor_limit, start_child
 from gpsl.simulation.stalls import build_link_profiles
 from gpsl.simulation.synthetic import CUT_SIZE, SyntheticTask
 from gpsl.simulation.workload import Workload
-from gpsl.training.tensors import WeightsCodec, decode_tensor, encode_tensor
 from gpsl.transport.connection import Connection
 from gpsl.transport.framing import Message
 

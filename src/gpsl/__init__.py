@@ -7,15 +7,15 @@ import importlib
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
-    from gpsl.training.batch_norm import freeze_batch_norm
-    from gpsl.training.task import ClientContext, Task
+    from gpsl.model.batch_norm import freeze_batch_norm
+    from gpsl.model.task import ClientContext, Task
 
 __all__ = ["ClientContext", "Task", "freeze_batch_norm"]
 
 _MODULE_BY_NAME = {
-    "ClientContext": "gpsl.training.task",
-    "Task": "gpsl.training.task",
-    "freeze_batch_norm": "gpsl.training.batch_norm",
+    "ClientContext": "gpsl.model.task",
+    "Task": "gpsl.model.task",
+    "freeze_batch_norm": "gpsl.model.batch_norm",
 }
 
 

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import numpy as np
 
-from gpsl.transport.layout import RowType
+from gpsl.ledger.layout import RowType
 from tests.audit.recorded_run import RecordedRun
 
 MAX_WINDOWS = 300

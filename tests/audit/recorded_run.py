@@ -10,16 +10,16 @@ from gpsl.audit.ledger_file import write_ledger
 from gpsl.audit.run import audit_run
 from gpsl.client.records import CHAIN_FILE_NAME, RECORDS_FORMAT_VERSION, RecordsHeader, SampleRecord
 from gpsl.consensus.interface import Entry
-from gpsl.coordinator import commands
-from gpsl.coordinator.run_state import digest_samples
-from gpsl.coordinator.state import ClusterState
+from gpsl.ledger import commands
+from gpsl.ledger.chain import MAGIC
+from gpsl.ledger.commands import Share
+from gpsl.ledger.layout import Layout, RowType
+from gpsl.ledger.run_state import digest_samples
+from gpsl.ledger.state import ClusterState
 from gpsl.sampling.draws import draw_block, draw_head_slots, draw_return_offsets
 from gpsl.sampling.permutation import build_sample_order
 from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings
-from gpsl.storage.chain import MAGIC
 from gpsl.storage.records import encode_record
-from gpsl.transport.client_messages import Share
-from gpsl.transport.layout import Layout, RowType
 
 CLASS_INDEX = RowType("int64", ())
 

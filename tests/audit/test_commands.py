@@ -12,10 +12,10 @@ from typer.testing import CliRunner
 
 from gpsl.cli.audit import run_audit, write_report
 from gpsl.client.sample_list import SampleList
-from gpsl.coordinator import commands
 from gpsl.errors import GpslError
+from gpsl.ledger import commands
+from gpsl.ledger.chain import LINK_BYTES
 from gpsl.sampling import iterate_batches
-from gpsl.storage.chain import LINK_BYTES
 from tests.audit.recorded_run import RecordedRun
 
 COUNTS = [200, 30, 70]

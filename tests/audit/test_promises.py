@@ -12,11 +12,11 @@ from gpsl.audit.ledger_file import read_ledger, write_ledger
 from gpsl.audit.result import Findings
 from gpsl.audit.run import audit_run, format_audit
 from gpsl.consensus.interface import Entry
-from gpsl.coordinator import commands
 from gpsl.errors import GpslError
+from gpsl.ledger import commands
+from gpsl.ledger.chain import LINK_BYTES, encode_link
 from gpsl.sampling.draws import draw_block
 from gpsl.settings import RunSettings
-from gpsl.storage.chain import LINK_BYTES, encode_link
 from tests.audit.recorded_run import RecordedRun, compute_digest
 
 COUNTS = [1500, 0, 1, 60, 700, 12, 300]
@@ -341,9 +341,7 @@ def test_audit_does_not_import_the_code_that_it_checks():
     modules = subprocess.run(
         [sys.executable, "-c", code], capture_output=True, text=True, check=True
     ).stdout.split()
-    assert {"torch", "gpsl.sampling", "gpsl.coordinator.run_state", "gpsl.coordinator.state"}.isdisjoint(
-        modules
-    )
+    assert {"torch", "gpsl.sampling", "gpsl.ledger.run_state", "gpsl.ledger.state"}.isdisjoint(modules)
 
 
 def test_stopped_run_is_not_called_finished(tmp_path, tmp_path_factory):

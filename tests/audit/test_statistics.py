@@ -5,8 +5,8 @@ import pytest
 from scipy.stats import hypergeom
 
 from gpsl.audit.span_statistics import compute_span_sums
+from gpsl.ledger.layout import RowType
 from gpsl.sampling import iterate_batches
-from gpsl.transport.layout import RowType
 from tests.audit.biased_draws import build_rounded_draw, build_stall_avoiding_draw
 from tests.audit.calibration import build_honest_run, get_family_wise_log10_p, get_label_vectors
 from tests.audit.recorded_run import RecordedRun

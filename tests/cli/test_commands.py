@@ -14,19 +14,19 @@ import uvloop
 from gpsl.cli.common import escape_text, resolve_output_file
 from gpsl.cli.export import MAX_READ_ATTEMPTS, fetch_state
 from gpsl.cli.status import format_status
-from gpsl.coordinator.commands import RecordEvaluation
-from gpsl.coordinator.run_state import Checkpoint
-from gpsl.coordinator.state import PastRun
 from gpsl.deployment.cluster_file import load_cluster_file
 from gpsl.deployment.operator import Operator, RequestFailedError
 from gpsl.errors import GpslError
+from gpsl.ledger.commands import RecordEvaluation
+from gpsl.ledger.run_state import Checkpoint
+from gpsl.ledger.state import PastRun
+from gpsl.model.export import export_weights
+from gpsl.model.loading import load_task
+from gpsl.model.state_codec import Snapshot
+from gpsl.protocol import operator_messages as api
 from gpsl.settings import RunSettings
 from gpsl.storage.files import lock_directory
-from gpsl.training.export import export_weights
-from gpsl.training.loading import load_task
-from gpsl.training.split_model import SplitModel
-from gpsl.training.state_codec import Snapshot
-from gpsl.transport import operator_messages as api
+from gpsl.trainer.halves import SplitModel
 from tests.cli.harness import REPOSITORY_ROOT, Deployment, run_gpsl, wait_until
 from tests.cli.image_task import build_unsplit_model, write_clinic
 

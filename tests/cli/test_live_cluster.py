@@ -13,7 +13,7 @@ from gpsl.deployment import certificates
 from gpsl.deployment.bundle import load_bundle
 from gpsl.deployment.operator import Operator, RequestFailedError
 from gpsl.deployment.provision import issue_client_bundle
-from gpsl.transport import operator_messages as api
+from gpsl.protocol import operator_messages as api
 from gpsl.transport.tls import Credentials
 from tests.cli.harness import Deployment, run_gpsl, wait_until
 

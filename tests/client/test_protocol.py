@@ -9,10 +9,10 @@ import pytest
 from gpsl.client import runner
 from gpsl.client.protocol import ClientProtocol
 from gpsl.errors import ConfigurationError
+from gpsl.ledger.chain import ChainError, read_link
+from gpsl.model.task import ClientContext
+from gpsl.protocol import client_messages as wire
 from gpsl.settings import RunSettings, TrainingSettings
-from gpsl.storage.chain import ChainError, read_link
-from gpsl.training.task import ClientContext
-from gpsl.transport import client_messages as wire
 from tests.storage.chains import RUN_ID, build_chain, get_weights
 
 LEADER = 0

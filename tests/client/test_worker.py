@@ -13,18 +13,19 @@ import pytest
 import torch
 from torch.utils.data import Subset
 
+from gpsl.client import engine as client_engine
+from gpsl.client.engine import ClientEngine
 from gpsl.client.protocol import Work, _describe_kind
 from gpsl.client.sample_list import SAMPLE_LISTS_DIRECTORY_NAME, read_sample_ids
 from gpsl.client.worker import ClientWorker
 from gpsl.data import image_dataset, image_files
 from gpsl.data.image_files import load_image
 from gpsl.errors import DataError
+from gpsl.ledger.commands import Share
+from gpsl.model.task import ClientContext
+from gpsl.model.tensors import WeightsCodec
+from gpsl.protocol import client_messages as wire
 from gpsl.settings import RunSettings, TrainingSettings
-from gpsl.training import client_engine
-from gpsl.training.client_engine import ClientEngine
-from gpsl.training.task import ClientContext
-from gpsl.training.tensors import WeightsCodec
-from gpsl.transport import client_messages as wire
 from tests.cli.image_task import (
     CLASSES,
     IMAGE_SIZE,
@@ -70,7 +71,7 @@ def start_worker(directory, epochs=1, **task_methods):
 
 def commit_share(worker):
     inventory = worker.take_inventory(SimpleNamespace(request_id=1, epoch=0, previous_share=None))
-    return wire.Share(0, inventory.sample_count, inventory.digest)
+    return Share(0, inventory.sample_count, inventory.digest)
 
 
 def create_work(share, positions, window=0, attempt=1):

@@ -7,7 +7,7 @@ from collections import defaultdict
 from functools import partial
 
 from gpsl.client.protocol import ClientProtocol
-from gpsl.transport import client_messages as wire
+from gpsl.protocol import client_messages as wire
 from gpsl.transport.tls import Identity
 from tests.cluster_simulation.transport import MemoryChain
 from tests.cluster_simulation.worker import HashWorker

@@ -5,8 +5,8 @@
 
 import math
 
-from gpsl.coordinator import commands
-from gpsl.transport import operator_messages as api
+from gpsl.ledger import commands
+from gpsl.protocol import operator_messages as api
 from tests.deterministic.faults import FaultInjector
 
 DEFECTS = ["hang", "exception", "wrong shape", "NaN gradient"]

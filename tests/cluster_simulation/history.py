@@ -3,12 +3,13 @@
 import hashlib
 from collections import defaultdict
 
-from gpsl.coordinator import commands
+from gpsl.consensus.log_segments import scan_log
+from gpsl.ledger import commands
+from gpsl.ledger.chain import decode_links
+from gpsl.ledger.commands import Share
+from gpsl.protocol import client_messages as wire
+from gpsl.protocol import operator_messages as api
 from gpsl.storage.blobs import BlobError, load_blob
-from gpsl.storage.chain import decode_links
-from gpsl.storage.ledger import scan_log
-from gpsl.transport import client_messages as wire
-from gpsl.transport import operator_messages as api
 from tests.cluster_simulation import model
 from tests.cluster_simulation.reference import Sample
 from tests.cluster_simulation.run_checker import TIMEOUT_REASONS, RunChecker, digest_values, require
@@ -247,7 +248,7 @@ def _describe_command(command):
     def format_value(value):
         if isinstance(value, bytes):
             return value[:8].hex()
-        if isinstance(value, list) and any(isinstance(item, wire.Share) for item in value):
+        if isinstance(value, list) and any(isinstance(item, Share) for item in value):
             return [share and (share.sample_count, share.head_count, share.excluded) for share in value]
         return value
 

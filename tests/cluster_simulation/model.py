@@ -6,7 +6,7 @@ state is the client-side weight followed by the server-side weight. A label iden
 
 import struct
 
-from gpsl.transport.layout import Layout, RowType
+from gpsl.ledger.layout import Layout, RowType
 
 LAYOUT = Layout(RowType("float32", (1,)), RowType("float32", (1,)), "float32")
 WRONG_LAYOUT = Layout(RowType("float32", (2,)), LAYOUT.label, "float32")

@@ -2,8 +2,8 @@
 
 from collections import deque
 
-from gpsl.transport import client_messages as wire
-from gpsl.transport import operator_messages as api
+from gpsl.protocol import client_messages as wire
+from gpsl.protocol import operator_messages as api
 from gpsl.transport.tls import Identity
 
 POLL_INTERVAL = 0.25

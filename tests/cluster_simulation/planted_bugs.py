@@ -3,14 +3,14 @@
 import sys
 
 from gpsl.coordinator import membership
-from gpsl.coordinator.commands import CommitWindow
 from gpsl.coordinator.environment import broadcast_command
-from gpsl.coordinator.gateway_messages import ChainExtended
 from gpsl.coordinator.pipeline import Pipeline
 from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.run_leader import RunLeader
-from gpsl.coordinator.run_state import RunState
 from gpsl.coordinator.window import Phase, Window
+from gpsl.ledger.commands import CommitWindow
+from gpsl.ledger.run_state import RunState
+from gpsl.protocol.gateway_messages import ChainExtended
 from gpsl.sampling.schedule import EpochSchedule
 
 

@@ -6,14 +6,14 @@ from datetime import UTC, datetime
 import msgspec
 
 from gpsl.consensus.interface import Propose
-from gpsl.coordinator import gateway_messages as local
+from gpsl.consensus.log_segments import scan_log
 from gpsl.coordinator.core import TICK_INTERVAL_S, Coordinator
-from gpsl.coordinator.gateway import Gateway
-from gpsl.coordinator.state import ClusterState
+from gpsl.gateway.core import Gateway
+from gpsl.ledger.state import ClusterState
+from gpsl.protocol import client_messages as wire
+from gpsl.protocol import gateway_messages as local
+from gpsl.protocol import operator_messages as api
 from gpsl.storage.files import StorageError
-from gpsl.storage.ledger import scan_log
-from gpsl.transport import client_messages as wire
-from gpsl.transport import operator_messages as api
 from tests.cluster_simulation.trainer import HashTrainer
 from tests.cluster_simulation.transport import MemoryChain, Stream, build_connection, copy_message
 

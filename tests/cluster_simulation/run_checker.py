@@ -5,7 +5,7 @@ import struct
 from collections import Counter
 from copy import deepcopy
 
-from gpsl.coordinator import commands
+from gpsl.ledger import commands
 from gpsl.sampling import iterate_batches
 from tests.cluster_simulation import model
 from tests.cluster_simulation.reference import ReferenceEpoch, ReferenceModel, Sample

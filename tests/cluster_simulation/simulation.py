@@ -7,8 +7,8 @@ from collections import Counter
 from unittest.mock import patch
 
 from gpsl.coordinator import evaluation, run_leader
+from gpsl.protocol import operator_messages as api
 from gpsl.sampling import draws, schedule
-from gpsl.transport import operator_messages as api
 from tests.cluster_simulation import model
 from tests.cluster_simulation.client import Client
 from tests.cluster_simulation.faults import ClusterFaultInjector

@@ -1,9 +1,9 @@
-"""The trainer's side of `gpsl.training.messages`, for the hash model."""
+"""The trainer's side of `gpsl.protocol.trainer_messages`, for the hash model."""
 
 from collections import deque
 
-from gpsl.coordinator.commands import ClientMetrics, RecordEvaluation
-from gpsl.training import messages
+from gpsl.ledger.commands import ClientMetrics, RecordEvaluation
+from gpsl.protocol import trainer_messages as messages
 from tests.cluster_simulation import model
 from tests.deterministic.checker import SafetyViolation
 

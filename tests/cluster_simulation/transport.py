@@ -5,8 +5,8 @@ Every message is encoded and decoded, as between real processes.
 
 import msgspec
 
-from gpsl.storage.chain import LINK_BYTES
-from gpsl.transport import client_messages as wire
+from gpsl.ledger.chain import LINK_BYTES
+from gpsl.protocol import client_messages as wire
 
 BACKLOG_BYTES = 2**30
 
@@ -41,7 +41,7 @@ class Stream:
 
 
 class Endpoint:
-    """One end of a connection. Implements `gpsl.coordinator.gateway.Channel`."""
+    """One end of a connection. Implements `gpsl.gateway.core.Channel`."""
 
     def __init__(self, outgoing, decoder):
         self.outgoing = outgoing
@@ -93,7 +93,7 @@ def build_connection(cluster, max_delay, processes, decoders):
 
 
 class MemoryChain:
-    """Implements `gpsl.storage.chain.ChainStore`."""
+    """Implements `gpsl.ledger.chain.ChainStore`."""
 
     def __init__(self, check_writable=lambda: None):
         self.content = bytearray()

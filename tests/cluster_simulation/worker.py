@@ -6,9 +6,9 @@ import struct
 
 from gpsl.client.sample_list import SampleListChangedError
 from gpsl.errors import TaskError
+from gpsl.protocol import client_messages as wire
 from gpsl.sampling import build_sample_order
 from gpsl.sampling.permutation import find_head_ranks
-from gpsl.transport import client_messages as wire
 from tests.cluster_simulation import model
 
 

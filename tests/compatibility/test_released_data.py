@@ -14,7 +14,7 @@ import torch
 
 from gpsl.audit.run import audit_run
 from gpsl.client.sample_list import read_sample_ids
-from gpsl.coordinator.replica_files import ReplicaFiles
+from gpsl.ledger.replica_files import ReplicaFiles
 from tests.end_to_end.command import Simulation
 
 RELEASES = sorted(path.parent for path in Path(__file__).parent.glob("*/workload.toml"))

@@ -8,10 +8,10 @@ import pytest
 
 from gpsl.consensus.environment import Clock, PeriodicTimer
 from gpsl.consensus.interface import VerifyBlob, VerifyEntry
+from gpsl.consensus.log_segments import CorruptLogError, get_segment_path, list_segments, scan_log
 from gpsl.consensus.messages import LogReply, LogRequest
 from gpsl.storage.blobs import find_blob, get_blob_path, list_blobs, load_blob
 from gpsl.storage.files import StorageError
-from gpsl.storage.ledger import CorruptLogError, get_segment_path, list_segments, scan_log
 from gpsl.storage.packs import get_pack_path, list_packs
 from tests.deterministic import planted_bugs
 from tests.deterministic.cluster import SMALL_LIMITS

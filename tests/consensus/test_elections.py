@@ -5,8 +5,8 @@ from dataclasses import replace
 import pytest
 
 from gpsl.consensus.interface import Entry, Propose
+from gpsl.consensus.log_segments import LogWriter
 from gpsl.consensus.messages import Append
-from gpsl.storage.ledger import LogWriter
 from tests.deterministic import planted_bugs
 from tests.deterministic.cluster import SMALL_LIMITS
 from tests.deterministic.scenario import Scenario

@@ -13,11 +13,11 @@ import msgspec
 import pytest
 import uvloop
 
+from gpsl.consensus.log_segments import read_entries
 from gpsl.consensus.process import serve_consensus
 from gpsl.errors import GpslError
 from gpsl.storage.blobs import read_blob
 from gpsl.storage.files import lock_directory
-from gpsl.storage.ledger import read_entries
 from tests.consensus.processes import ProcessCluster, build_configs
 
 

@@ -4,7 +4,7 @@ import pytest
 
 from gpsl.coordinator.evaluation import DISCONNECTED_TIMEOUT_S, Evaluation
 from gpsl.coordinator.sessions import Sessions
-from gpsl.training import messages as trainer
+from gpsl.protocol import trainer_messages as trainer
 from tests.coordinator.test_pipeline import CLIENTS, ROW, Leader
 
 

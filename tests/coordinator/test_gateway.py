@@ -5,12 +5,12 @@ from datetime import UTC, datetime
 import msgspec
 import pytest
 
-from gpsl.coordinator import gateway_messages as local
-from gpsl.coordinator.gateway import MAX_OBSOLETE_BACKLOG_BYTES, Gateway
-from gpsl.coordinator.state import ClientEntry
+from gpsl.gateway.core import MAX_OBSOLETE_BACKLOG_BYTES, Gateway
+from gpsl.ledger.chain import read_link
+from gpsl.ledger.state import ClientEntry
+from gpsl.protocol import client_messages as wire
+from gpsl.protocol import gateway_messages as local
 from gpsl.settings import RunSettings
-from gpsl.storage.chain import read_link
-from gpsl.transport import client_messages as wire
 from gpsl.transport.framing import encode_frames
 from gpsl.transport.tls import Identity
 from tests.cluster_simulation.model import FINGERPRINT, LAYOUT

@@ -6,13 +6,13 @@ import numpy as np
 import pytest
 
 from gpsl.coordinator.inventory import InventoryRound
-from gpsl.coordinator.run_state import RunState
 from gpsl.coordinator.sessions import Sessions
+from gpsl.ledger.run_state import RunState
+from gpsl.protocol.client_messages import Inventory
 from gpsl.sampling.draws import SLOT_DTYPE
 from gpsl.sampling.permutation import build_sample_order, find_head_ranks
 from gpsl.sampling.schedule import Selection
 from gpsl.settings import RunSettings, TrainingSettings
-from gpsl.transport.client_messages import Inventory
 
 SAMPLE_COUNTS = [6, 6, 2]
 BATCH_SIZE = 6

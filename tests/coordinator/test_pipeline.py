@@ -5,20 +5,20 @@ import itertools
 import numpy as np
 import pytest
 
-from gpsl.coordinator import commands
 from gpsl.coordinator.pipeline import (
     MAX_PACING_DELAY_S,
     MAX_TRAINER_QUEUE_BYTES,
     MAX_UNANSWERED_WEIGHTS_BYTES,
     Pipeline,
 )
-from gpsl.coordinator.run_state import RunState
 from gpsl.coordinator.sessions import Sessions
 from gpsl.coordinator.window import Phase
+from gpsl.ledger import commands
+from gpsl.ledger.commands import Share
+from gpsl.ledger.run_state import RunState
+from gpsl.protocol import trainer_messages as trainer
 from gpsl.sampling.draws import SLOT_DTYPE
 from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings
-from gpsl.training import messages as trainer
-from gpsl.transport.client_messages import Share
 from tests.cluster_simulation.model import FINGERPRINT, LAYOUT
 
 CLIENTS = (0, 1)

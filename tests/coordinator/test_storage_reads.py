@@ -5,12 +5,12 @@ from unittest.mock import Mock
 import pytest
 
 from gpsl.consensus.interface import VerifyBlob, VerifyEntry
+from gpsl.consensus.log_segments import CorruptLogError
 from gpsl.coordinator.core import Coordinator
-from gpsl.coordinator.gateway_messages import FromOperator, ReplyToOperator
-from gpsl.coordinator.state import ClusterState
+from gpsl.ledger.state import ClusterState
+from gpsl.protocol import operator_messages as api
+from gpsl.protocol.gateway_messages import FromOperator, ReplyToOperator
 from gpsl.storage.blobs import BlobError
-from gpsl.storage.ledger import CorruptLogError
-from gpsl.transport import operator_messages as api
 
 DIGEST = bytes(32)
 

@@ -2,8 +2,8 @@
 
 import base64
 
-from gpsl.coordinator.commands import decode_record
-from gpsl.coordinator.state import ClusterState
+from gpsl.ledger.commands import decode_record
+from gpsl.ledger.state import ClusterState
 from gpsl.settings import PipelineSettings
 
 INITIALIZE_RECORD = base64.b64decode(

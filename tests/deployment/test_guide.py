@@ -9,7 +9,7 @@ import safetensors.torch
 import torch
 
 from gpsl.audit.sample_lookup import find_sample_uses
-from gpsl.training.metrics import compute_default_metrics
+from gpsl.model.metrics import compute_default_metrics
 from tests.cli.harness import Deployment, run_gpsl, scrape_metrics, wait_until
 from tests.cli.image_task import build_unsplit_model, load_images, write_clinic, write_images, write_labels
 

@@ -12,9 +12,9 @@ from gpsl.deployment.bundle import ReplicaAddress, load_bundle
 from gpsl.deployment.operator import NoLeaderError, Operator
 from gpsl.deployment.provision import provision_cluster
 from gpsl.deployment.versions import VersionMismatchError
+from gpsl.protocol import operator_messages as api
+from gpsl.protocol.client_messages import PROTOCOL_VERSION, Hello, Refusal
 from gpsl.settings import PipelineSettings
-from gpsl.transport import operator_messages as api
-from gpsl.transport.client_messages import PROTOCOL_VERSION, Hello, Refusal
 from gpsl.transport.connection import Connection
 from gpsl.transport.tls import Credentials, build_server_context
 

@@ -14,11 +14,11 @@ from random import Random
 
 from gpsl.consensus.environment import Limits
 from gpsl.consensus.interface import ConsensusStatus, Subscribe
+from gpsl.consensus.log_segments import scan_log
 from gpsl.consensus.replica import Replica
 from gpsl.consensus.stored_state import load_stored_state
 from gpsl.storage.blobs import BLOB_DIRECTORY, list_blobs, load_blob
 from gpsl.storage.files import StorageError
-from gpsl.storage.ledger import scan_log
 from gpsl.storage.packs import list_packs
 from gpsl.storage.records import RECORD_HEADER, iterate_records
 from tests.deterministic.checker import HistoryChecker, LivenessViolation

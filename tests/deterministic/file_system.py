@@ -3,8 +3,8 @@
 import errno
 from dataclasses import dataclass, replace
 
+from gpsl.consensus.log_segments import LOG_DIRECTORY
 from gpsl.storage.blobs import BLOB_DIRECTORY
-from gpsl.storage.ledger import LOG_DIRECTORY
 
 
 class SimulatedCrash(BaseException):

@@ -3,12 +3,12 @@
 from gpsl.consensus import blob_store
 from gpsl.consensus.leader import Leader
 from gpsl.consensus.log import ReplicatedLog
+from gpsl.consensus.log_segments import LogWriter, get_segment_path
 from gpsl.consensus.pack_pool import PackPool
 from gpsl.consensus.raft import Raft
 from gpsl.consensus.recovery import Recovery
 from gpsl.storage import blobs
 from gpsl.storage.blobs import get_blob_path
-from gpsl.storage.ledger import LogWriter, get_segment_path
 
 
 def acknowledge_before_log_fsync(monkeypatch):

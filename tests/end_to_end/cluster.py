@@ -14,15 +14,15 @@ import uvloop
 from gpsl.audit.result import AuditResult
 from gpsl.audit.run import audit_entries, format_audit
 from gpsl.client.records import read_sample_records
-from gpsl.coordinator import commands
+from gpsl.ledger import commands
+from gpsl.model.export import read_state_dicts
+from gpsl.model.task import prefix_state_dicts
+from gpsl.protocol import operator_messages as api
 from gpsl.settings import RunSettings
 from gpsl.simulation.cluster import LaunchOptions, LocalCluster
 from gpsl.simulation.directory import SimulationDirectory
 from gpsl.simulation.population import build_population
 from gpsl.simulation.workload import Workload
-from gpsl.training.export import read_state_dicts
-from gpsl.training.task import prefix_state_dicts
-from gpsl.transport import operator_messages as api
 from tests.training.tasks import TASK_NAME
 
 CLIENT_COUNT = 6

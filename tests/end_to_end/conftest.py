@@ -1,6 +1,6 @@
 import pytest
 
-from gpsl.transport import operator_messages as api
+from gpsl.protocol import operator_messages as api
 from tests.end_to_end.cluster import CLIENT_COUNT, Cluster
 
 

@@ -4,9 +4,9 @@ import json
 
 import pytest
 
-from gpsl.coordinator import commands
+from gpsl.ledger import commands
+from gpsl.protocol import operator_messages as api
 from gpsl.sampling import iterate_batches
-from gpsl.transport import operator_messages as api
 from tests.end_to_end.cluster import BATCH_SIZE, CLIENT_COUNT, SAMPLE_COUNTS, assert_same_result
 
 RANDOM_TASK = {"is_random": True, "optimizer": "adamw", "scheduler": "cosine"}

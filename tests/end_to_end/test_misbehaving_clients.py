@@ -9,7 +9,7 @@ import torch
 
 import gpsl
 from gpsl.client.runner import ClientConfig, ClientRunner, ComputeResources, Dialer
-from gpsl.transport import client_messages as wire
+from gpsl.protocol import client_messages as wire
 from gpsl.transport.connection import Connection
 from gpsl.transport.framing import HEADER, encode_frames
 from gpsl.transport.tls import Credentials

@@ -10,11 +10,11 @@ import tempfile
 
 import pytest
 
+from gpsl.consensus.log_segments import read_entries
+from gpsl.ledger.chain import ChainFile
+from gpsl.protocol import operator_messages as api
 from gpsl.storage.blobs import get_blob_path, read_blob
-from gpsl.storage.chain import ChainFile
 from gpsl.storage.files import StorageError
-from gpsl.storage.ledger import read_entries
-from gpsl.transport import operator_messages as api
 from tests.end_to_end.cluster import CLIENT_COUNT, Cluster, assert_same_result
 from tests.end_to_end.command import wait_until
 

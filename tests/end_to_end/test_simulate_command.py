@@ -5,8 +5,8 @@ import signal
 
 import pytest
 
+from gpsl.ledger.chain import LINK_BYTES
 from gpsl.simulation.directory import SimulationDirectory
-from gpsl.storage.chain import LINK_BYTES
 from tests.end_to_end.cluster import SAMPLE_COUNTS, assert_same_result
 from tests.end_to_end.command import Simulation, wait_until
 from tests.training.tasks import TRAINER_METHOD_NAMES

@@ -2,7 +2,7 @@
 
 import pytest
 
-from gpsl.coordinator import commands
+from gpsl.ledger import commands
 from gpsl.sampling import iterate_batches
 from tests.end_to_end.cluster import BATCH_SIZE, SAMPLE_COUNTS
 from tests.training.reference import (

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from gpsl.coordinator import commands
+from gpsl.ledger import commands
 from tests.end_to_end.command import Simulation
 
 SAMPLE_COUNTS = [100, 30]

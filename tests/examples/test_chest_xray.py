@@ -11,8 +11,8 @@ import gpsl
 from gpsl.coordinator.tuning import TensorSizes
 from gpsl.deployment.cluster_file import load_cluster_file, read_client_names
 from gpsl.errors import GpslError
+from gpsl.model.loading import build_client_model, build_server_model, load_task
 from gpsl.settings import load_toml
-from gpsl.training.loading import build_client_model, build_server_model, load_task
 
 EXAMPLE_DIR = Path(__file__).parents[2] / "examples" / "chest_xray"
 CPU = torch.device("cpu")

@@ -4,11 +4,11 @@ import pytest
 import torch
 
 from gpsl.errors import ConfigurationError
+from gpsl.model.task import ClientContext
 from gpsl.settings import PipelineSettings
 from gpsl.simulation.baseline import iterate_pooled_batches, train_centralized
 from gpsl.simulation.synthetic import SyntheticTask, build_task_config, evaluate_accuracy
 from gpsl.simulation.workload import PopulationSettings, Workload
-from gpsl.training.task import ClientContext
 
 
 def build_task(sample_counts=(20_000, 0, 300, 500, 700), **options):

@@ -2,7 +2,7 @@
 
 import hashlib
 
-from gpsl.storage.chain import encode_link
+from gpsl.ledger.chain import encode_link
 from tests.cluster_simulation.transport import MemoryChain
 
 RUN_ID = b"run"

@@ -1,8 +1,8 @@
 import pytest
 
 from gpsl.consensus.interface import Entry
+from gpsl.consensus.log_segments import CorruptLogError, LogWriter, get_segment_path, read_entries
 from gpsl.storage.files import LocalFileSystem, StorageError
-from gpsl.storage.ledger import CorruptLogError, LogWriter, get_segment_path, read_entries
 from gpsl.storage.records import encode_record
 
 ENTRIES = [Entry(1, index, b"payload %d" % index, (bytes(32),)) for index in range(1, 13)]

@@ -6,7 +6,7 @@ from torch import nn
 
 import gpsl
 from gpsl.errors import TaskError
-from gpsl.training.batch_norm import check_batch_independence
+from gpsl.model.batch_norm import check_batch_independence
 
 
 def build_model(normalization):

@@ -1,6 +1,6 @@
 import torch
 
-from gpsl.training.direct_calls import compute_gradients
+from gpsl.model.direct_calls import compute_gradients
 
 
 def test_gradients_equal_autograd_and_are_zero_for_an_unused_parameter():

@@ -9,7 +9,7 @@ from torch import optim
 
 from gpsl.errors import TaskError
 from gpsl.settings import PipelineSettings
-from gpsl.training.split_model import SplitModel
+from gpsl.trainer.halves import SplitModel
 from tests.training.reference import assert_weights_close, split_into_windows, train_pipelined
 from tests.training.tasks import build_task
 from tests.training.test_trainer import CPU, WINDOW_LENGTHS, SplitRun, fail_over

@@ -13,11 +13,11 @@ import torch
 from torch import nn
 from torch.utils._pytree import tree_map_only
 
+from gpsl.client.engine import ClientEngine
+from gpsl.model.loading import select_device
+from gpsl.protocol import trainer_messages as messages
 from gpsl.settings import PipelineSettings
-from gpsl.training import messages
-from gpsl.training.client_engine import ClientEngine
-from gpsl.training.loading import select_device
-from gpsl.training.trainer import Trainer
+from gpsl.trainer.core import Trainer
 from tests.cli.harness import REPOSITORY_ROOT, Deployment
 from tests.cli.image_task import write_clinic
 from tests.training.reference import assert_weights_close, train_unsplit

@@ -9,7 +9,7 @@ from torch import nn
 from torch.optim import SGD, Adam, AdamW
 from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 
-from gpsl.training.direct_calls import run_backward, step_optimizer
+from gpsl.model.direct_calls import run_backward, step_optimizer
 
 STEP_COUNT = 6
 
@@ -140,7 +140,7 @@ def test_tensor_subclass_intercepts_backward():
 
 
 def test_untested_version_of_pytorch_gets_the_public_methods(monkeypatch):
-    monkeypatch.setattr("gpsl.training.direct_calls.IS_TESTED_VERSION", False)
+    monkeypatch.setattr("gpsl.model.direct_calls.IS_TESTED_VERSION", False)
     with (
         mock.patch.object(Adam, "step", autospec=True, side_effect=Adam.step) as step,
         mock.patch.object(torch.autograd, "backward", wraps=torch.autograd.backward) as backward,

@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from gpsl.training.direct_calls import IS_TESTED_VERSION
+from gpsl.model.direct_calls import IS_TESTED_VERSION
 from tests.cli.harness import REPOSITORY_ROOT
 
 # The emulation has no sparse tensors or fused LSTM cell, and takes minutes for the X-ray example.

@@ -5,7 +5,7 @@ import safetensors.torch
 import torch
 
 from gpsl.errors import TaskError
-from gpsl.training.split_model import SplitModel
+from gpsl.trainer.halves import SplitModel
 from tests.training.tasks import build_task
 
 

@@ -4,7 +4,7 @@ import pytest
 import torch
 from scipy.stats import mannwhitneyu
 
-from gpsl.training.metrics import compute_default_metrics
+from gpsl.model.metrics import compute_default_metrics
 
 
 def test_accuracy_ignores_negative_class_indices():

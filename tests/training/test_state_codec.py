@@ -8,8 +8,8 @@ import pytest
 import torch
 
 from gpsl.errors import GpslError, TaskError
-from gpsl.training.state_codec import Snapshot, decode_state
-from gpsl.training.tensors import WeightsCodec, decode_rows, encode_tensor, get_row_type
+from gpsl.model.state_codec import Snapshot, decode_state
+from gpsl.model.tensors import WeightsCodec, decode_rows, encode_tensor, get_row_type
 
 DTYPES = [torch.bool, torch.uint8, torch.int64, torch.float16, torch.bfloat16, torch.float32, torch.float64]
 

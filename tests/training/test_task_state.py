@@ -7,12 +7,12 @@ import pytest
 import torch
 from torch import nn
 
+from gpsl.client.engine import ClientEngine
 from gpsl.client.sample_loader import SampleLoader
 from gpsl.errors import TaskError
+from gpsl.model.loading import load_task
+from gpsl.protocol import trainer_messages as messages
 from gpsl.settings import RunSettings, TrainingSettings
-from gpsl.training import messages
-from gpsl.training.client_engine import ClientEngine
-from gpsl.training.loading import load_task
 from tests.training.reference import assert_weights_close
 from tests.training.tasks import CLASSES, CUT, FEATURES, TASK_NAME, VARIANTS, ClientDataset, ConfigurableTask
 from tests.training.test_trainer import CPU, STEP_COUNT, SplitRun, TrainerFailedError

@@ -6,15 +6,15 @@ import torch
 from torch.utils.data import default_collate
 
 import gpsl
+from gpsl.client.engine import ClientEngine
 from gpsl.errors import TaskError
+from gpsl.model.export import read_state_dicts
+from gpsl.model.state_codec import decode_state
+from gpsl.model.task import prefix_state_dicts
+from gpsl.model.tensors import encode_tensor
+from gpsl.protocol import trainer_messages as messages
 from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings
-from gpsl.training import messages
-from gpsl.training.client_engine import ClientEngine
-from gpsl.training.export import read_state_dicts
-from gpsl.training.state_codec import decode_state
-from gpsl.training.task import prefix_state_dicts
-from gpsl.training.tensors import encode_tensor
-from gpsl.training.trainer import Trainer
+from gpsl.trainer.core import Trainer
 from tests.training.reference import (
     assert_weights_close,
     split_into_windows,

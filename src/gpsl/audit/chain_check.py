@@ -7,7 +7,7 @@ import numpy as np
 from gpsl.audit.history import History
 from gpsl.audit.result import Findings
 from gpsl.client.records import SampleRecord
-from gpsl.storage.chain import LINK_BYTES, MAGIC, count_valid_links, decode_links
+from gpsl.ledger.chain import LINK_BYTES, MAGIC, count_valid_links, decode_links
 
 
 class ChainCheck:

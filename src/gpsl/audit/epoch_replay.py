@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gpsl.audit.result import Promise
-from gpsl.transport.client_messages import Share
+from gpsl.ledger.commands import Share
 
 Array = NDArray[Any]
 

@@ -16,9 +16,9 @@ import numpy as np
 from gpsl.audit.epoch_replay import CLIENT_DTYPE, Array, EpochReplay
 from gpsl.audit.result import Drop, Findings
 from gpsl.consensus.interface import Entry
-from gpsl.coordinator import commands
 from gpsl.deciles import assign_size_deciles
 from gpsl.errors import GpslError
+from gpsl.ledger import commands
 from gpsl.settings import RunSettings
 
 

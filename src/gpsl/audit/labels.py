@@ -3,7 +3,7 @@
 import numpy as np
 
 from gpsl.audit.epoch_replay import Array
-from gpsl.transport.layout import RowType
+from gpsl.ledger.layout import RowType
 
 MAX_CLASSES = 2**15 - 1
 NO_CLASS = -1

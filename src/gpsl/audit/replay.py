@@ -8,7 +8,7 @@ import numpy as np
 from gpsl.audit.epoch_replay import CLIENT_DTYPE, UINT32, Array, EpochReplay, ReplayError, Slots
 from gpsl.audit.history import Commit, History, LoggedCommand, RunLog, Stratum
 from gpsl.audit.result import Drop, DropKind, Findings, format_names
-from gpsl.coordinator import commands
+from gpsl.ledger import commands
 
 MAX_RETURN_FRACTION = 0.01
 

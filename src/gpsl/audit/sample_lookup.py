@@ -15,7 +15,7 @@ from gpsl.audit.epoch_replay import UINT32
 from gpsl.client.records import CHAIN_FILE_NAME, read_sample_records
 from gpsl.client.sample_list import read_sample_ids
 from gpsl.errors import GpslError
-from gpsl.storage.chain import ChainFile, Link, count_valid_links, decode_links
+from gpsl.ledger.chain import ChainFile, Link, count_valid_links, decode_links
 
 MAX_SIMILAR_IDS = 5
 _RUN_DIRECTORY_PATTERN = re.compile("([0-9a-f]{2})+")

@@ -67,9 +67,9 @@ def run_client(
     from gpsl.client.records import RECORDS_DIRECTORY_NAME
     from gpsl.client.runner import ClientConfig
     from gpsl.logs import configure_logging
+    from gpsl.model.loading import import_task_class, select_device
+    from gpsl.model.task import ClientContext
     from gpsl.processes import run_event_loop
-    from gpsl.training.loading import import_task_class, select_device
-    from gpsl.training.task import ClientContext
 
     assert state_dir
     client_config = ClientConfig(
@@ -103,10 +103,10 @@ def _load_check_settings(bundle: "Bundle", config: Path | None, task: str | None
 
 def _check_client(bundle: "Bundle", settings: "RunSettings", data_dir: Path | None, device: str) -> None:
     from gpsl.client.check import DatasetScan, check_connections
+    from gpsl.client.engine import ClientEngine
+    from gpsl.model.loading import convert_task_errors, select_device
+    from gpsl.model.task import ClientContext
     from gpsl.processes import run_event_loop
-    from gpsl.training.client_engine import ClientEngine
-    from gpsl.training.loading import convert_task_errors, select_device
-    from gpsl.training.task import ClientContext
 
     results = run_event_loop(check_connections(bundle))
     for index, (replica, result) in enumerate(zip(bundle.replicas, results, strict=True)):

@@ -23,7 +23,7 @@ from gpsl.errors import ConfigurationError, GpslError
 if TYPE_CHECKING:
     from gpsl.deployment.bundle import ClientRegistration
     from gpsl.deployment.operator import Operator
-    from gpsl.transport.operator_messages import ClientStatus
+    from gpsl.protocol.operator_messages import ClientStatus
 
 app = typer.Typer(help="Add, renew, revoke, drop and list clients.", no_args_is_help=True)
 
@@ -96,7 +96,7 @@ def revoke_client(
     name: NameArgument, bundle: OperatorBundleOption, timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S
 ) -> None:
     """Refuse all of a client's certificates, and drop its unused samples from the current run."""
-    from gpsl.transport import operator_messages as api
+    from gpsl.protocol import operator_messages as api
 
     operator = load_operator(bundle, timeout_s)
     name = _require_client(_fetch_clients(operator), name).name
@@ -115,7 +115,7 @@ def drop_clients(
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
     """Remove clients from the current run, on record. Their certificates stay valid for the next run."""
-    from gpsl.transport import operator_messages as api
+    from gpsl.protocol import operator_messages as api
 
     if bool(names) == is_timed_out:
         context.fail("Give either client names or --timed-out.")
@@ -157,7 +157,7 @@ def list_clients(
 def _fetch_clients(operator: "Operator") -> "dict[str, ClientStatus]":
     """Return the roster, keyed by folded name."""
     from gpsl.deployment.client_names import fold_client_name
-    from gpsl.transport import operator_messages as api
+    from gpsl.protocol import operator_messages as api
 
     clients = call_leader(operator, api.ListClients(), api.ClientList).clients
     return {fold_client_name(client.name): client for client in clients}
@@ -177,7 +177,7 @@ def _require_client(clients: "dict[str, ClientStatus]", name: str) -> "ClientSta
 
 def _is_barred(operator: "Operator", client: "ClientStatus") -> bool:
     """Return whether an operator has revoked the client, or dropped it from the run in progress."""
-    from gpsl.transport import operator_messages as api
+    from gpsl.protocol import operator_messages as api
 
     if client.state != "departed":
         return client.state == "revoked"
@@ -220,7 +220,7 @@ def _load_registration(operator_dir: Path, issued_dir: Path, name: str) -> "Clie
 def _register_certificate(
     operator: "Operator", registration: "ClientRegistration", directory: Path, revokes_others: bool
 ) -> None:
-    from gpsl.transport import operator_messages as api
+    from gpsl.protocol import operator_messages as api
 
     request = api.RegisterClients([(registration.name, registration.serial)], revokes_others)
     try:

@@ -15,7 +15,7 @@ from gpsl.logs import escape_text
 
 if TYPE_CHECKING:
     from gpsl.deployment.operator import Operator
-    from gpsl.transport.operator_messages import OperatorReply, OperatorRequest
+    from gpsl.protocol.operator_messages import OperatorReply, OperatorRequest
 
 R = TypeVar("R", bound="OperatorReply")
 

@@ -33,11 +33,11 @@ def run_coordinator(
     if bundle is None or state_dir is None:
         context.fail(f"Missing option '{'--bundle' if bundle is None else '--state-dir'}'.")
     exit_on_signals()
-    from gpsl.coordinator.replica_process import ReplicaConfig, serve_replica
     from gpsl.deployment.bundle import load_bundle
     from gpsl.deployment.roster import check_state_directory
     from gpsl.logs import configure_logging
     from gpsl.processes import raise_descriptor_limit, run_event_loop
+    from gpsl.replica.process import ReplicaConfig, serve_replica
 
     metrics_address = None if metrics is None else parse_metrics_address(metrics)
     check_state_directory(state_dir, load_bundle(bundle, "replica").clients)
@@ -55,7 +55,7 @@ def override_recovery(
 ) -> None:
     """Let a restarted replica vote without hearing from the unreachable ones. This can lose commits."""
     from gpsl.processes import run_event_loop
-    from gpsl.transport import operator_messages as api
+    from gpsl.protocol import operator_messages as api
 
     operator = load_operator(bundle)
     if replica >= len(operator.addresses):

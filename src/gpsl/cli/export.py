@@ -16,9 +16,9 @@ from gpsl.cli.common import (
 from gpsl.errors import GpslError, TaskError
 
 if TYPE_CHECKING:
-    from gpsl.coordinator.run_state import Checkpoint
-    from gpsl.coordinator.state import PastRun
     from gpsl.deployment.operator import Operator
+    from gpsl.ledger.run_state import Checkpoint
+    from gpsl.ledger.state import PastRun
 
 MAX_READ_ATTEMPTS = 20
 
@@ -41,8 +41,8 @@ def run_export(
     target = resolve_output_file(output)
     run, checkpoint, state = run_event_loop(fetch_state(load_operator(bundle, timeout_s), run_prefix, step))
 
-    from gpsl.training.export import export_weights
-    from gpsl.training.loading import load_task
+    from gpsl.model.export import export_weights
+    from gpsl.model.loading import load_task
 
     try:
         task = None if is_prefixed else load_task(run.settings)
@@ -60,7 +60,7 @@ async def fetch_state(
 ) -> "tuple[PastRun, Checkpoint, memoryview]":
     """Retry if a later commit releases the last committed state between listing and reading it."""
     from gpsl.deployment.operator import RequestFailedError
-    from gpsl.transport import operator_messages as api
+    from gpsl.protocol import operator_messages as api
 
     failure: tuple[Checkpoint, RequestFailedError] | None = None
     for _ in range(MAX_READ_ATTEMPTS):

@@ -55,7 +55,7 @@ def start_run(
 ) -> None:
     """Start a run with the [training], [cluster] and [task] tables of CLUSTER.toml."""
     from gpsl.deployment.bundle import load_bundle
-    from gpsl.transport import operator_messages as api
+    from gpsl.protocol import operator_messages as api
 
     operator = load_operator(bundle, timeout_s)
     settings = _load_settings(cluster_path, overrides or [], load_bundle(bundle, "operator"))
@@ -81,7 +81,7 @@ def wait_for_run(
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
     """Wait until the run has finished and is evaluated. Exit with 1 if it fails or is stopped."""
-    from gpsl.transport import operator_messages as api
+    from gpsl.protocol import operator_messages as api
 
     operator = load_operator(bundle, timeout_s)
     run = call_leader(operator, api.GetStatus(), api.ReplicaStatus).run
@@ -93,7 +93,7 @@ def wait_for_run(
 @app.command("pause")
 def pause_run(bundle: OperatorBundleOption, timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S) -> None:
     """Commit no further step. Departure timeouts do not run during a pause."""
-    from gpsl.transport import operator_messages as api
+    from gpsl.protocol import operator_messages as api
 
     call_leader(load_operator(bundle, timeout_s), api.PauseRun(), api.Done)
     print_lines("Paused the run.")
@@ -106,7 +106,7 @@ def resume_run(
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
     """Continue a run that an operator or an error has paused."""
-    from gpsl.transport import operator_messages as api
+    from gpsl.protocol import operator_messages as api
 
     operator = load_operator(bundle, timeout_s)
     if pause_step is None:
@@ -124,7 +124,7 @@ def resume_run(
 @app.command("stop")
 def stop_run(bundle: OperatorBundleOption, timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S) -> None:
     """End the run. It cannot be resumed, but its committed states can be exported."""
-    from gpsl.transport import operator_messages as api
+    from gpsl.protocol import operator_messages as api
 
     call_leader(load_operator(bundle, timeout_s), api.StopRun(), api.Done)
     print_lines("The run has ended.")
@@ -135,7 +135,7 @@ def show_metrics(
     bundle: OperatorBundleOption, is_json: JsonOption = False, timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S
 ) -> None:
     """Show the run's latest validation result, pooled and for each client."""
-    from gpsl.transport import operator_messages as api
+    from gpsl.protocol import operator_messages as api
 
     operator = load_operator(bundle, timeout_s)
     run_list = call_leader(operator, api.ListRuns(), api.RunList)
@@ -224,9 +224,9 @@ def _check_task(settings: "RunSettings", weights: bytes | None, weights_path: Pa
     """Do what the leader's trainer will do first, unless the Task's modules are not installed here."""
     import torch
 
+    from gpsl.model.loading import convert_task_errors, import_task_class, load_task
     from gpsl.settings import PipelineSettings
-    from gpsl.training.loading import convert_task_errors, import_task_class, load_task
-    from gpsl.training.split_model import SplitModel
+    from gpsl.trainer.halves import SplitModel
 
     try:
         import_task_class(settings.training.task)

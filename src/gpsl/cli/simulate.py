@@ -90,9 +90,9 @@ def _check_client_count(data_directories: list[Path], client_count: object) -> N
 
 
 def _count_samples(settings: "RunSettings", data_directories: list[Path]) -> list[int]:
+    from gpsl.model.loading import convert_task_errors, load_task
+    from gpsl.model.task import ClientContext
     from gpsl.settings import SYNTHETIC_TASK
-    from gpsl.training.loading import convert_task_errors, load_task
-    from gpsl.training.task import ClientContext
 
     if settings.training.task == SYNTHETIC_TASK:
         raise ConfigurationError("the synthetic task does not read --data-dir; set training.task")

@@ -16,7 +16,7 @@ from gpsl.cli.common import (
 )
 
 if TYPE_CHECKING:
-    from gpsl.transport.operator_messages import LeaderStatus, ReplicaStatus, RunStatus
+    from gpsl.protocol.operator_messages import LeaderStatus, ReplicaStatus, RunStatus
 
 MAX_LISTED_ITEMS = 20
 EXPIRY_NOTICE = timedelta(days=90)

@@ -8,14 +8,14 @@ from typing import Any, NamedTuple
 
 from torch.utils.data import Dataset
 
+from gpsl.client.engine import ClientEngine
 from gpsl.client.runner import Dialer
 from gpsl.client.sample_list import SampleList
 from gpsl.client.sample_loader import SampleLoader
 from gpsl.deployment.bundle import Bundle
 from gpsl.errors import GpslError
-from gpsl.training.client_engine import ClientEngine
-from gpsl.training.loading import convert_task_errors, describe_exception
-from gpsl.transport import client_messages as wire
+from gpsl.model.loading import convert_task_errors, describe_exception
+from gpsl.protocol import client_messages as wire
 from gpsl.transport.tls import build_client_context
 
 GREETING_TIMEOUT_S = 10.0

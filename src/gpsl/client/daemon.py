@@ -11,8 +11,8 @@ import torch
 from gpsl.client.records import read_client_names
 from gpsl.client.runner import ClientConfig, ClientRunner, ComputeResources
 from gpsl.errors import ConfigurationError, GpslError
+from gpsl.protocol import client_messages as wire
 from gpsl.storage.files import lock_directory
-from gpsl.transport import client_messages as wire
 
 logger = logging.getLogger(__name__)
 

@@ -18,8 +18,9 @@ from typing import Any, NamedTuple, Protocol
 
 from gpsl.client.sample_list import SampleListChangedError
 from gpsl.errors import ConfigurationError, DataError, GpslError
-from gpsl.storage.chain import LINK_BYTES, ChainError, ChainStore, count_valid_links, read_link
-from gpsl.transport import client_messages as wire
+from gpsl.ledger.chain import LINK_BYTES, ChainError, ChainStore, count_valid_links, read_link
+from gpsl.ledger.commands import Share
+from gpsl.protocol import client_messages as wire
 
 logger = logging.getLogger(__name__)
 
@@ -59,7 +60,7 @@ class Worker(Protocol):
     @property
     def chain(self) -> ChainStore: ...
     def take_inventory(self, request: wire.InventoryRequest) -> wire.Inventory: ...
-    def check_share(self, share: wire.Share) -> None: ...
+    def check_share(self, share: Share) -> None: ...
     def run_forward(self, work: Work) -> Generator[None, None, wire.ClientMessage]: ...
     def run_backward(
         self, work: Work, activation_gradients: memoryview

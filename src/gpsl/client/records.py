@@ -1,7 +1,7 @@
 """A client's own record of the samples that it loaded: the evidence for an audit.
 
 A records directory has one subdirectory for each run, named by the run id in hexadecimal:
-- `chain`: the commits that the client saw (`gpsl.storage.chain`).
+- `chain`: the commits that the client saw (`gpsl.ledger.chain`).
 - `samples-NNNNNN`: one file for each start of the client, with a `RecordsHeader` and then `SampleRecord`s,
   framed by `gpsl.storage.records`.
 
@@ -18,9 +18,9 @@ from typing import BinaryIO
 import msgspec
 
 from gpsl.errors import GpslError
+from gpsl.ledger.layout import RowType
 from gpsl.storage.files import LocalFileSystem
 from gpsl.storage.records import encode_record, iterate_records
-from gpsl.transport.layout import RowType
 
 RECORDS_FORMAT_VERSION = 1
 MAX_RECORDED_LABEL_BYTES = 1024

@@ -17,13 +17,13 @@ from typing import Any
 import msgspec
 import torch
 
+from gpsl.client.engine import ClientEngine
 from gpsl.client.protocol import ClientProtocol, Priority, Worker
 from gpsl.client.worker import ClientWorker
 from gpsl.errors import ConfigurationError, GpslError
+from gpsl.model.task import ClientContext
+from gpsl.protocol import client_messages as wire
 from gpsl.settings import ClusterSettings
-from gpsl.training.client_engine import ClientEngine
-from gpsl.training.task import ClientContext
-from gpsl.transport import client_messages as wire
 from gpsl.transport.connection import Connection
 from gpsl.transport.heartbeat import HeartbeatTimer
 from gpsl.transport.tls import Credentials, build_client_context, get_peer_identity

@@ -11,13 +11,13 @@ import torch
 from torch.utils._pytree import tree_leaves
 from torch.utils.data import Dataset, Subset, default_collate
 
+from gpsl.client.engine import ClientEngine
 from gpsl.errors import DataError, TaskError
+from gpsl.ledger.layout import Layout
+from gpsl.model.loading import convert_task_errors, describe_exception
+from gpsl.model.randomness import seed_generators
+from gpsl.model.tensors import encode_tensor
 from gpsl.sampling.draws import Array
-from gpsl.training.client_engine import ClientEngine
-from gpsl.training.loading import convert_task_errors, describe_exception
-from gpsl.training.randomness import seed_generators
-from gpsl.training.tensors import encode_tensor
-from gpsl.transport.layout import Layout
 
 logger = logging.getLogger(__name__)
 

@@ -11,21 +11,22 @@ from typing import Any, NamedTuple
 import numpy as np
 import torch
 
+from gpsl.client.engine import ChunkKey, ClientEngine
 from gpsl.client.protocol import Work
 from gpsl.client.records import CHAIN_FILE_NAME, MAX_RECORDED_LABEL_BYTES, RecordWriter, SampleRecord
 from gpsl.client.sample_list import MISSING_ROW, SAMPLE_LISTS_DIRECTORY_NAME, SampleList
 from gpsl.client.sample_loader import MIN_ROWS_FOR_OUTAGE, SampleLoader, check_finite
 from gpsl.errors import DataError, TaskError
+from gpsl.ledger.chain import ChainFile
+from gpsl.ledger.commands import Share
+from gpsl.ledger.layout import is_finite
+from gpsl.model.loading import convert_task_errors
+from gpsl.model.randomness import encode_generator_states, seed_generators
+from gpsl.model.task import ClientContext
+from gpsl.model.tensors import encode_tensor, get_row_type
+from gpsl.protocol import client_messages as wire
 from gpsl.sampling.draws import Array
 from gpsl.sampling.permutation import INDEX_DTYPE, build_sample_order, find_head_ranks
-from gpsl.storage.chain import ChainFile
-from gpsl.training.client_engine import ChunkKey, ClientEngine
-from gpsl.training.loading import convert_task_errors
-from gpsl.training.randomness import encode_generator_states, seed_generators
-from gpsl.training.task import ClientContext
-from gpsl.training.tensors import encode_tensor, get_row_type
-from gpsl.transport import client_messages as wire
-from gpsl.transport.layout import is_finite
 
 
 @dataclasses.dataclass
@@ -33,7 +34,7 @@ class _EpochData:
     loader: SampleLoader
     current_list: SampleList
     """The list of the dataset as it was loaded."""
-    share: wire.Share | None = None
+    share: Share | None = None
     committed_list: SampleList = dataclasses.field(init=False)
     order: Array = dataclasses.field(init=False)
 
@@ -114,7 +115,7 @@ class ClientWorker:
             find_head_ranks(samples.sample_count, seed, request.epoch, self._client_index, tail, unreadable),
         )
 
-    def check_share(self, share: wire.Share) -> None:
+    def check_share(self, share: Share) -> None:
         self._load_epoch(share.epoch)
         self._open_share(share)
 
@@ -219,7 +220,7 @@ class ClientWorker:
         self._epochs[epoch] = _EpochData(loader, samples)
         return self._epochs[epoch]
 
-    def _open_share(self, share: wire.Share) -> _EpochData:
+    def _open_share(self, share: Share) -> _EpochData:
         data = self._epochs.get(share.epoch) or self._load_epoch(share.epoch)
         if data.share != share:
             data.committed_list = data.current_list.resolve_digest(share.digest, self._lists_directory)

@@ -17,10 +17,10 @@ from gpsl.consensus.blob_store import BlobStore
 from gpsl.consensus.disk_queue import Callback, DiskQueue
 from gpsl.consensus.environment import Limits
 from gpsl.consensus.interface import Entry
+from gpsl.consensus.log_segments import CorruptLogError, scan_log
 from gpsl.consensus.messages import LogPosition
 from gpsl.consensus.stored_state import StoredState
 from gpsl.storage.files import FileSystem, StorageError
-from gpsl.storage.ledger import CorruptLogError, scan_log
 from gpsl.storage.metadata import Checkpoint, store_metadata
 
 logger = logging.getLogger(__name__)

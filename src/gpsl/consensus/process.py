@@ -16,12 +16,12 @@ import msgspec
 from gpsl.consensus.deferred_call import DeferredCall
 from gpsl.consensus.environment import Limits
 from gpsl.consensus.interface import ApplicationMessage, ConsensusOutput
+from gpsl.consensus.log_segments import LOG_DIRECTORY
 from gpsl.consensus.network import FlowControlledConnection, PeerNetwork
 from gpsl.consensus.replica import Replica
 from gpsl.consensus.stored_state import StoredState, load_stored_state
 from gpsl.storage.blobs import BLOB_DIRECTORY
 from gpsl.storage.files import LocalFileSystem, StorageError, lock_directory
-from gpsl.storage.ledger import LOG_DIRECTORY
 from gpsl.transport.connection import attach_local_socket
 from gpsl.transport.framing import FrameError
 from gpsl.transport.tls import Credentials

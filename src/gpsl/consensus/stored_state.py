@@ -5,9 +5,9 @@ from collections import deque
 from dataclasses import dataclass
 
 from gpsl.consensus.interface import Entry
+from gpsl.consensus.log_segments import CorruptLogError, LogWriter, is_committed_by_later_record, scan_log
 from gpsl.storage.blobs import BLOB_DIRECTORY, BlobError, find_blob, get_blob_path, list_blobs
 from gpsl.storage.files import FileSystem, StorageError
-from gpsl.storage.ledger import CorruptLogError, LogWriter, is_committed_by_later_record, scan_log
 from gpsl.storage.metadata import Checkpoint, Vote, load_metadata
 from gpsl.storage.packs import get_pack_path, list_packs
 

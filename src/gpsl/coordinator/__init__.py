@@ -1,1 +1,1 @@
-"""The replicated state machine, the window pipeline and the processes of a replica."""
+"""The leader: the window pipeline and membership."""

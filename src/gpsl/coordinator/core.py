@@ -10,19 +10,20 @@ from datetime import datetime
 import msgspec
 
 from gpsl.consensus import interface as consensus
-from gpsl.coordinator import commands, status
-from gpsl.coordinator import gateway_messages as local
+from gpsl.consensus.log_segments import CorruptLogError
+from gpsl.coordinator import status
 from gpsl.coordinator.environment import Environment, broadcast_command
 from gpsl.coordinator.operations import propose_change
 from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.run_leader import RunLeader
-from gpsl.coordinator.state import ClusterState
 from gpsl.errors import GpslError
+from gpsl.ledger import commands
+from gpsl.ledger.state import ClusterState
+from gpsl.protocol import gateway_messages as local
+from gpsl.protocol import operator_messages as api
+from gpsl.protocol import trainer_messages as trainer
 from gpsl.settings import RunSettings
 from gpsl.storage.blobs import BlobError
-from gpsl.storage.ledger import CorruptLogError
-from gpsl.training import messages as trainer
-from gpsl.transport import operator_messages as api
 
 logger = logging.getLogger(__name__)
 event_logger = logging.getLogger("gpsl.events")

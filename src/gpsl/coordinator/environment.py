@@ -4,9 +4,9 @@ from collections.abc import Iterator
 from typing import Protocol
 
 from gpsl.consensus.interface import ApplicationMessage, Entry
-from gpsl.coordinator.gateway_messages import GatewayCommand
-from gpsl.storage.chain import ChainStore
-from gpsl.training.messages import TrainerRequest
+from gpsl.ledger.chain import ChainStore
+from gpsl.protocol.gateway_messages import GatewayCommand
+from gpsl.protocol.trainer_messages import TrainerRequest
 
 
 class Environment(Protocol):

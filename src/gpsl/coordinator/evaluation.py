@@ -6,13 +6,13 @@ that make no progress are listed as missing instead of holding the result back.
 
 import msgspec
 
-from gpsl.coordinator.commands import RecordEvaluation
 from gpsl.coordinator.environment import Environment
-from gpsl.coordinator.run_state import Checkpoint, RunState
 from gpsl.coordinator.sessions import Sessions
-from gpsl.training import messages as trainer
-from gpsl.transport.client_messages import ValidationReply, ValidationRequest
-from gpsl.transport.layout import is_finite
+from gpsl.ledger.commands import RecordEvaluation
+from gpsl.ledger.layout import is_finite
+from gpsl.ledger.run_state import Checkpoint, RunState
+from gpsl.protocol import trainer_messages as trainer
+from gpsl.protocol.client_messages import ValidationReply, ValidationRequest
 
 MAX_REPLY_BYTES = 16 * 2**20
 MAX_REPLY_ROWS = 4096

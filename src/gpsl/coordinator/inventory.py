@@ -5,13 +5,13 @@ from collections.abc import Collection
 
 import numpy as np
 
-from gpsl.coordinator.commands import OpenEpoch
-from gpsl.coordinator.run_state import RunState
 from gpsl.coordinator.sessions import Sessions
+from gpsl.ledger.commands import OpenEpoch, Share
+from gpsl.ledger.layout import Layout
+from gpsl.ledger.run_state import RunState
+from gpsl.protocol.client_messages import Inventory, InventoryRequest
 from gpsl.sampling.draws import MAX_POOL_SAMPLES, draw_head_slots
 from gpsl.sampling.schedule import Selection
-from gpsl.transport.client_messages import Inventory, InventoryRequest, Share
-from gpsl.transport.layout import Layout
 
 _ENCODED_INDEX_BYTES = 5
 

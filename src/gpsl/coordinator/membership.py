@@ -5,14 +5,15 @@ from collections.abc import Callable, Mapping
 
 import numpy as np
 
-from gpsl.coordinator import commands
 from gpsl.coordinator.proposer import Proposer
-from gpsl.coordinator.run_state import RunState
 from gpsl.coordinator.sessions import Sessions
 from gpsl.coordinator.timeouts import ClientTimers, check_drop_guard
+from gpsl.ledger import commands
+from gpsl.ledger.commands import Share
+from gpsl.ledger.run_state import RunState
+from gpsl.protocol import client_messages as wire
 from gpsl.sampling.draws import draw_return_offsets
 from gpsl.sampling.permutation import INDEX_DTYPE
-from gpsl.transport import client_messages as wire
 
 logger = logging.getLogger(__name__)
 
@@ -143,7 +144,7 @@ class Membership:
             self.depart_clients({client: timeouts[client].reason for client in expired})
         return departed_before
 
-    def _get_returnable_share(self, client: int) -> wire.Share | None:
+    def _get_returnable_share(self, client: int) -> Share | None:
         run = self._run
         departure = run.departures.get(client)
         share = run.epoch.get_share(client) if run.epoch else None

@@ -1,12 +1,12 @@
 """Turns an operator's requests into proposals. Every request may be repeated after a failover."""
 
-from gpsl.coordinator import commands
 from gpsl.coordinator.membership import build_departure, is_barred
 from gpsl.coordinator.proposer import Proposer, digest_blob
 from gpsl.coordinator.run_leader import RunLeader
 from gpsl.errors import GpslError
+from gpsl.ledger import commands
+from gpsl.protocol import operator_messages as api
 from gpsl.sampling.draws import MAX_CLIENTS
-from gpsl.transport import operator_messages as api
 
 
 def propose_change(

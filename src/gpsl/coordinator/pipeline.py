@@ -13,15 +13,15 @@ Rules:
 import sys
 from collections.abc import Iterable
 
-from gpsl.coordinator import gateway_messages as local
-from gpsl.coordinator.commands import CommitWindow
 from gpsl.coordinator.environment import Environment, broadcast_command
-from gpsl.coordinator.run_state import RunState
 from gpsl.coordinator.sessions import Sessions
 from gpsl.coordinator.window import Phase, Window
+from gpsl.ledger.commands import CommitWindow
+from gpsl.ledger.run_state import RunState
+from gpsl.protocol import gateway_messages as local
+from gpsl.protocol import trainer_messages as trainer
+from gpsl.protocol.client_messages import WindowSpec
 from gpsl.sampling.schedule import Selection
-from gpsl.training import messages as trainer
-from gpsl.transport.client_messages import WindowSpec
 
 MAX_UNANSWERED_WEIGHTS_BYTES = 16 * 2**20
 MAX_PACING_DELAY_S = 0.25

@@ -6,9 +6,9 @@ from collections import deque
 from collections.abc import Callable, Sequence
 
 from gpsl.consensus.interface import Propose
-from gpsl.coordinator.commands import Command, encode_record
 from gpsl.coordinator.environment import Environment
-from gpsl.coordinator.state import ClusterState
+from gpsl.ledger.commands import Command, encode_record
+from gpsl.ledger.state import ClusterState
 
 Blob = tuple[bytes, memoryview]
 

@@ -10,8 +10,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from gpsl.coordinator import commands
-from gpsl.coordinator import gateway_messages as local
 from gpsl.coordinator.environment import Environment, broadcast_command
 from gpsl.coordinator.evaluation import Evaluation, find_unevaluated_checkpoint
 from gpsl.coordinator.inventory import InventoryRound
@@ -23,11 +21,13 @@ from gpsl.coordinator.timeouts import ClientTimers
 from gpsl.coordinator.tuning import TensorSizes, choose_pipeline_settings
 from gpsl.coordinator.window import Phase
 from gpsl.errors import ConfigurationError
+from gpsl.ledger import commands
+from gpsl.ledger.layout import Layout, is_finite
+from gpsl.protocol import client_messages as wire
+from gpsl.protocol import gateway_messages as local
+from gpsl.protocol import trainer_messages as trainer
 from gpsl.sampling.draws import draw_block
 from gpsl.settings import PipelineSettings
-from gpsl.training import messages as trainer
-from gpsl.transport import client_messages as wire
-from gpsl.transport.layout import Layout, is_finite
 
 MIN_EVALUATION_INTERVAL_S = 60.0
 """Evaluations share the trainer with training, so checkpoints that come faster than this are passed over."""

@@ -4,8 +4,8 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 from gpsl.coordinator.environment import Environment
-from gpsl.coordinator.gateway_messages import CloseSession, SendToClient
-from gpsl.transport.client_messages import ControlRequest
+from gpsl.protocol.client_messages import ControlRequest
+from gpsl.protocol.gateway_messages import CloseSession, SendToClient
 
 
 class Sessions:

@@ -5,14 +5,14 @@ from datetime import datetime
 
 import msgspec
 
-from gpsl.coordinator import commands
 from gpsl.coordinator.evaluation import find_unevaluated_checkpoint
 from gpsl.coordinator.run_leader import RunLeader
-from gpsl.coordinator.run_state import RunState
-from gpsl.coordinator.state import ClusterState, summarize_run
 from gpsl.deciles import DECILE_COUNT, assign_size_deciles
+from gpsl.ledger import commands
+from gpsl.ledger.run_state import RunState
+from gpsl.ledger.state import ClusterState, summarize_run
+from gpsl.protocol import operator_messages as api
 from gpsl.sampling.draws import Array
-from gpsl.transport import operator_messages as api
 
 MAX_LISTED_CLIENTS = 20
 

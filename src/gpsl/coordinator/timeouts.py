@@ -3,8 +3,8 @@
 from collections.abc import Collection, Iterable
 from typing import Literal, NamedTuple
 
-from gpsl.coordinator.commands import TIMEOUT_REASONS
-from gpsl.coordinator.run_state import RunState
+from gpsl.ledger.commands import TIMEOUT_REASONS
+from gpsl.ledger.run_state import RunState
 
 MAX_TICK_FRACTION = 0.01
 MIN_TICK_LIMIT_S = 0.25

@@ -4,11 +4,11 @@ import enum
 
 import numpy as np
 
-from gpsl.coordinator.run_state import digest_samples
+from gpsl.ledger.run_state import digest_samples
+from gpsl.protocol.client_messages import WindowSpec
 from gpsl.sampling.draws import Array
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.sampling.schedule import Selection
-from gpsl.transport.client_messages import WindowSpec
 
 
 class Phase(enum.Enum):

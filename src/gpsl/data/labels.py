@@ -14,7 +14,7 @@ import torch
 
 from gpsl.data.csv_table import fold_column_name, read_csv_rows
 from gpsl.errors import ConfigurationError
-from gpsl.training.metrics import MASKED_LABEL
+from gpsl.model.metrics import MASKED_LABEL
 
 PATH_COLUMN = ("path", "file_path", "image_path", "file_name", "file", "image", "image_index")
 

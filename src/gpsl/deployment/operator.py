@@ -12,8 +12,8 @@ from gpsl.consensus.interface import Entry
 from gpsl.deployment.bundle import Bundle
 from gpsl.deployment.versions import VersionMismatchError, check_version
 from gpsl.errors import GpslError
-from gpsl.transport import operator_messages as api
-from gpsl.transport.client_messages import PROTOCOL_VERSION, Hello, Refusal
+from gpsl.protocol import operator_messages as api
+from gpsl.protocol.client_messages import PROTOCOL_VERSION, Hello, Refusal
 from gpsl.transport.connection import Connection
 from gpsl.transport.tls import build_client_context
 

@@ -10,12 +10,12 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from gpsl.consensus.interface import Entry
-from gpsl.coordinator import commands
-from gpsl.coordinator.replica_files import ReplicaFiles
-from gpsl.coordinator.state import ClusterState
+from gpsl.consensus.log_segments import read_entries
 from gpsl.deployment.bundle import ClientRegistration
 from gpsl.errors import ConfigurationError, GpslError
-from gpsl.storage.ledger import read_entries
+from gpsl.ledger import commands
+from gpsl.ledger.replica_files import ReplicaFiles
+from gpsl.ledger.state import ClusterState
 
 
 @dataclass(frozen=True)

@@ -9,7 +9,7 @@ import re
 import msgspec
 
 from gpsl.errors import GpslError
-from gpsl.transport.client_messages import PROTOCOL_VERSION, Refusal
+from gpsl.protocol.client_messages import PROTOCOL_VERSION, Refusal
 
 _REFUSED_VERSION = re.compile(r"expected protocol version (\d+)")
 _UNKNOWN_CONTENT = re.compile(r"Object contains unknown field|Invalid enum value")

@@ -15,7 +15,6 @@ from typing import Any
 
 import msgspec
 
-from gpsl.coordinator.replica_process import CLIENTS_PER_GATEWAY, ReplicaConfig
 from gpsl.deployment.bundle import ReplicaAddress, load_bundle
 from gpsl.deployment.operator import Operator
 from gpsl.deployment.provision import provision_cluster
@@ -28,6 +27,7 @@ from gpsl.processes import (
     signal_process_group,
     start_child,
 )
+from gpsl.replica.process import CLIENTS_PER_GATEWAY, ReplicaConfig
 from gpsl.simulation import host_messages as messages
 from gpsl.simulation.directory import SimulationDirectory
 from gpsl.simulation.population import Population
@@ -161,7 +161,7 @@ class LocalCluster:
             peer_addresses=peer_addresses,
         )
         self._replicas[replica] = self._start_child(
-            f"replica-{replica}", "gpsl.coordinator.replica_process:serve_replica", config
+            f"replica-{replica}", "gpsl.replica.process:serve_replica", config
         )
 
     def signal_replica(self, replica: int, signal_number: int) -> None:

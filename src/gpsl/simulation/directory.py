@@ -6,12 +6,12 @@ from pathlib import Path
 
 import msgspec
 
-from gpsl.coordinator.commands import CommitWindow, decode_record
-from gpsl.coordinator.replica_files import ReplicaFiles
+from gpsl.consensus.log_segments import LOG_DIRECTORY, read_entries
 from gpsl.errors import ConfigurationError
+from gpsl.ledger.commands import CommitWindow, decode_record
+from gpsl.ledger.replica_files import ReplicaFiles
 from gpsl.simulation.workload import Workload
 from gpsl.storage.files import write_file_atomically
-from gpsl.storage.ledger import LOG_DIRECTORY, read_entries
 
 MANIFEST_FORMAT_VERSION = 1
 

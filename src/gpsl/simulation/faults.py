@@ -17,10 +17,10 @@ from gpsl.client.records import CHAIN_FILE_NAME
 from gpsl.deployment.bundle import load_bundle
 from gpsl.deployment.operator import RequestFailedError
 from gpsl.errors import ConfigurationError
+from gpsl.protocol import operator_messages as api
 from gpsl.simulation.cluster import LocalCluster
 from gpsl.simulation.population import Population
 from gpsl.simulation.workload import Fault, Workload
-from gpsl.transport import operator_messages as api
 
 logger = logging.getLogger(__name__)
 

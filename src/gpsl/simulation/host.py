@@ -9,13 +9,13 @@ import msgspec
 
 from gpsl.client.runner import ClientConfig, ClientRunner, ComputeResources
 from gpsl.errors import TaskError
+from gpsl.model.loading import select_device
+from gpsl.model.task import ClientContext
 from gpsl.simulation import host_messages as messages
 from gpsl.simulation.directory import SimulationDirectory
 from gpsl.simulation.links import HostNetwork, SimulatedLink
 from gpsl.simulation.population import build_population
 from gpsl.simulation.stalls import build_link_profiles
-from gpsl.training.loading import select_device
-from gpsl.training.task import ClientContext
 from gpsl.transport.connection import Connection, attach_local_socket
 from gpsl.transport.tls import Credentials
 

@@ -19,7 +19,16 @@ from gpsl.audit.ledger_file import write_ledger
 from gpsl.audit.run import audit_run, format_audit
 from gpsl.consensus.interface import Entry
 from gpsl.errors import ConfigurationError, GpslError
+from gpsl.model.export import export_weights, read_state_dicts
+from gpsl.model.loading import (
+    build_client_model,
+    build_server_model,
+    import_task_class,
+    load_task,
+    select_device,
+)
 from gpsl.processes import count_usable_cores, run_event_loop
+from gpsl.protocol import operator_messages as api
 from gpsl.settings import RunSettings
 from gpsl.simulation.baseline import train_centralized
 from gpsl.simulation.cluster import LaunchOptions, LocalCluster
@@ -31,15 +40,6 @@ from gpsl.simulation.summary import summarize_ledger
 from gpsl.simulation.synthetic import SyntheticTask, build_task_config, evaluate_accuracy
 from gpsl.simulation.workload import Workload
 from gpsl.storage.files import lock_directory, write_file_atomically
-from gpsl.training.export import export_weights, read_state_dicts
-from gpsl.training.loading import (
-    build_client_model,
-    build_server_model,
-    import_task_class,
-    load_task,
-    select_device,
-)
-from gpsl.transport import operator_messages as api
 
 logger = logging.getLogger(__name__)
 

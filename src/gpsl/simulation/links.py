@@ -11,8 +11,8 @@ from typing import Any
 import msgspec
 
 from gpsl.client.runner import Dialer
+from gpsl.protocol.client_messages import ForwardRequest
 from gpsl.simulation.stalls import LinkProfile
-from gpsl.transport.client_messages import ForwardRequest
 from gpsl.transport.connection import Connection
 from gpsl.transport.framing import encode_frames
 

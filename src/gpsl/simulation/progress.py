@@ -9,7 +9,7 @@ from rich.console import Console
 from rich.live import Live
 from rich.text import Text
 
-from gpsl.transport.operator_messages import ReplicaStatus
+from gpsl.protocol.operator_messages import ReplicaStatus
 
 logger = logging.getLogger(__name__)
 

@@ -8,9 +8,9 @@ from typing import Any
 import msgspec
 
 from gpsl.consensus.interface import Entry
-from gpsl.coordinator import commands
+from gpsl.ledger import commands
+from gpsl.protocol.operator_messages import RunStatus
 from gpsl.sampling.draws import SLOT_DTYPE
-from gpsl.transport.operator_messages import RunStatus
 
 SUMMARY_FORMAT_VERSION = 1
 

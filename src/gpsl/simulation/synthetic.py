@@ -14,10 +14,10 @@ from torch.optim.lr_scheduler import LambdaLR
 from torch.utils.data import Dataset
 
 from gpsl.errors import ConfigurationError
+from gpsl.model.task import ClientContext, Task
 from gpsl.simulation.population import Population, build_population
 from gpsl.simulation.samples import INPUT_SIZE, SampleGenerator
 from gpsl.simulation.workload import MAX_SAMPLES, PopulationSettings, Workload
-from gpsl.training.task import ClientContext, Task
 
 CUT_SIZE = 32
 HIDDEN_SIZE = 128

@@ -1,1 +1,1 @@
-"""Durable files: the replicated log, blobs and commit chains."""
+"""Durable files."""

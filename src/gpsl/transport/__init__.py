@@ -1,1 +1,1 @@
-"""Frames, messages and mutual TLS."""
+"""Frames and mutual TLS."""

@@ -7,23 +7,23 @@ from collections import defaultdict
 
 import torch
 
-from gpsl.coordinator.commands import ClientMetrics, RecordEvaluation
 from gpsl.errors import TaskError
-from gpsl.settings import RunSettings
-from gpsl.training import messages
-from gpsl.training.loading import (
+from gpsl.ledger.commands import ClientMetrics, RecordEvaluation
+from gpsl.ledger.layout import Layout
+from gpsl.model.loading import (
     build_client_model,
     build_server_model,
     describe_exception,
     find_shared_tensor,
     load_task,
 )
-from gpsl.training.randomness import preserve_generators
-from gpsl.training.split_model import SplitModel, load_model_state
-from gpsl.training.state_codec import decode_state
-from gpsl.training.task import Task
-from gpsl.training.tensors import WeightsCodec, decode_rows, get_torch_dtype
-from gpsl.transport.layout import Layout
+from gpsl.model.randomness import preserve_generators
+from gpsl.model.state_codec import decode_state
+from gpsl.model.task import Task
+from gpsl.model.tensors import WeightsCodec, decode_rows, get_torch_dtype
+from gpsl.protocol import trainer_messages as messages
+from gpsl.settings import RunSettings
+from gpsl.trainer.halves import SplitModel, load_model_state
 
 logger = logging.getLogger(__name__)
 

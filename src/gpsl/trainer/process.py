@@ -11,8 +11,8 @@ import warnings
 import msgspec
 import numpy as np
 
-from gpsl.training import messages
-from gpsl.training.sgemm import load_native_sgemm
+from gpsl.protocol import trainer_messages as messages
+from gpsl.trainer.sgemm import load_native_sgemm
 from gpsl.transport.connection import LOCAL_SOCKET_BUFFER_BYTES
 from gpsl.transport.framing import HEADER, encode_frames
 
@@ -24,8 +24,8 @@ def serve_trainer(config: messages.TrainerConfig, coordinator_socket: socket.soc
     logger.info("the native sgemm is %s", "loaded" if load_native_sgemm() else "not available")
     import torch
 
-    from gpsl.training.loading import select_device
-    from gpsl.training.trainer import Trainer
+    from gpsl.model.loading import select_device
+    from gpsl.trainer.core import Trainer
 
     # The client-side scheduler advances through a window before that window's update.
     warnings.filterwarnings("ignore", message=r"Detected call of `lr_scheduler.step\(\)` before")

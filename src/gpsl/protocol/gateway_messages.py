@@ -4,12 +4,13 @@ from datetime import datetime
 
 import msgspec
 
-from gpsl.coordinator.state import ClientEntry
+from gpsl.ledger.commands import Share
+from gpsl.ledger.layout import Layout
+from gpsl.ledger.state import ClientEntry
+from gpsl.protocol import client_messages as wire
+from gpsl.protocol.operator_messages import OperatorReply, OperatorRequest
 from gpsl.settings import RunSettings
-from gpsl.transport import client_messages as wire
 from gpsl.transport.framing import Message
-from gpsl.transport.layout import Layout
-from gpsl.transport.operator_messages import OperatorReply, OperatorRequest
 
 
 class Roster(Message):
@@ -40,8 +41,8 @@ class ChainExtended(Message):
 class BeginAttempt(Message):
     layout: Layout
     gradient_bytes: int
-    shares: list[wire.Share | None]
-    head_shares: list[wire.Share | None] | None
+    shares: list[Share | None]
+    head_shares: list[Share | None] | None
 
 
 class ForwardBatch(Message):

@@ -9,12 +9,12 @@ from pathlib import Path
 
 import msgspec
 
-from gpsl.coordinator import gateway_messages as local
-from gpsl.coordinator.gateway import Gateway, Peer
-from gpsl.coordinator.replica_files import ReplicaFiles
 from gpsl.errors import GpslError
-from gpsl.storage.chain import ChainFile
-from gpsl.transport import client_messages, operator_messages
+from gpsl.gateway.core import Gateway, Peer
+from gpsl.ledger.chain import ChainFile
+from gpsl.ledger.replica_files import ReplicaFiles
+from gpsl.protocol import client_messages, operator_messages
+from gpsl.protocol import gateway_messages as local
 from gpsl.transport.connection import Connection, attach_local_socket
 from gpsl.transport.framing import MAX_FRAME_BYTES, FrameError
 from gpsl.transport.heartbeat import HeartbeatTimer

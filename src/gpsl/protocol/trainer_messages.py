@@ -2,10 +2,10 @@
 
 import msgspec
 
-from gpsl.coordinator.commands import RecordEvaluation
+from gpsl.ledger.commands import RecordEvaluation
+from gpsl.ledger.layout import Layout
 from gpsl.settings import PipelineSettings, RunSettings
 from gpsl.transport.framing import Message
-from gpsl.transport.layout import Layout
 
 
 class TrainerConfig(msgspec.Struct):

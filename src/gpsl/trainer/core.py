@@ -12,18 +12,18 @@ from typing import NamedTuple
 import torch
 
 from gpsl.errors import TaskError
+from gpsl.ledger.layout import Layout, RowType
+from gpsl.model.direct_calls import run_backward, step_optimizer
+from gpsl.model.loading import compute_fingerprint, describe_exception, load_task
+from gpsl.model.randomness import derive_seed, seed_generators, seed_torch
+from gpsl.model.state_codec import Snapshot
+from gpsl.model.task import Task
+from gpsl.model.tensors import decode_rows, encode_tensor, get_torch_dtype
+from gpsl.protocol import trainer_messages as messages
 from gpsl.settings import PipelineSettings, RunSettings
-from gpsl.training import messages
-from gpsl.training.direct_calls import run_backward, step_optimizer
-from gpsl.training.evaluator import Evaluator
-from gpsl.training.loading import compute_fingerprint, describe_exception, load_task
-from gpsl.training.randomness import derive_seed, seed_generators, seed_torch
-from gpsl.training.sgemm import set_thread_count
-from gpsl.training.split_model import SplitModel
-from gpsl.training.state_codec import Snapshot
-from gpsl.training.task import Task
-from gpsl.training.tensors import decode_rows, encode_tensor, get_torch_dtype
-from gpsl.transport.layout import Layout, RowType
+from gpsl.trainer.evaluator import Evaluator
+from gpsl.trainer.halves import SplitModel
+from gpsl.trainer.sgemm import set_thread_count
 
 _STATE_COPIES_PER_PARAMETER = 2
 """Adam's two moments. Used only to estimate the state's size before the first step creates them."""

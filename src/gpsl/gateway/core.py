@@ -17,12 +17,12 @@ from typing import Protocol
 
 import msgspec
 
-from gpsl.coordinator import gateway_messages as local
+from gpsl.ledger.chain import LINK_BYTES, ChainError, ChainStore, count_valid_links, read_link
+from gpsl.ledger.layout import ElementType, is_finite
+from gpsl.protocol import client_messages as wire
+from gpsl.protocol import gateway_messages as local
+from gpsl.protocol import operator_messages
 from gpsl.sampling.permutation import INDEX_DTYPE
-from gpsl.storage.chain import LINK_BYTES, ChainError, ChainStore, count_valid_links, read_link
-from gpsl.transport import client_messages as wire
-from gpsl.transport import operator_messages
-from gpsl.transport.layout import ElementType, is_finite
 from gpsl.transport.tls import Identity
 
 logger = logging.getLogger(__name__)

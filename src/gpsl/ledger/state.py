@@ -5,8 +5,8 @@ from typing import Any, Self
 import msgspec
 import numpy as np
 
-from gpsl.coordinator import commands
-from gpsl.coordinator.run_state import Checkpoint, Effects, RunState
+from gpsl.ledger import commands
+from gpsl.ledger.run_state import Checkpoint, Effects, RunState
 from gpsl.settings import RunSettings
 
 

@@ -7,11 +7,11 @@ Its formats 1 and 2 differ as the ledger's do, and both lack `RunState.last_epoc
 import logging
 from pathlib import Path
 
-from gpsl.coordinator.state import ClusterState
+from gpsl.consensus.log_segments import read_entries
 from gpsl.errors import GpslError
-from gpsl.storage.chain import ChainFile, read_link
+from gpsl.ledger.chain import ChainFile, read_link
+from gpsl.ledger.state import ClusterState
 from gpsl.storage.files import LocalFileSystem, write_file_atomically
-from gpsl.storage.ledger import read_entries
 from gpsl.storage.records import encode_record, iterate_records
 
 logger = logging.getLogger(__name__)

@@ -9,10 +9,10 @@ from typing import Literal
 import msgspec
 
 from gpsl.consensus.interface import Entry
-from gpsl.coordinator.commands import DepartureReason, RecordEvaluation
-from gpsl.coordinator.state import PastRun
+from gpsl.ledger.commands import DepartureReason, RecordEvaluation
+from gpsl.ledger.state import PastRun
+from gpsl.protocol.client_messages import Heartbeat, Hello, Refusal
 from gpsl.settings import PipelineSettings, RunSettings
-from gpsl.transport.client_messages import Heartbeat, Hello, Refusal
 from gpsl.transport.framing import Message
 
 RunPhase = Literal["starting", "training", "paused", "finished", "stopped"]

@@ -7,7 +7,7 @@ import numpy as np
 import torch
 
 from gpsl.errors import TaskError
-from gpsl.transport.layout import ElementType, RowType
+from gpsl.ledger.layout import ElementType, RowType
 
 _ALIGNMENT_BYTES = 16
 _ELEMENT_TYPES: dict[torch.dtype, ElementType] = {

@@ -8,7 +8,7 @@ from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
 from gpsl.errors import ConfigurationError
-from gpsl.transport.operator_messages import ReplicaStatus
+from gpsl.protocol.operator_messages import ReplicaStatus
 
 
 class StatusCollector(Collector):

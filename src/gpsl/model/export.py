@@ -5,10 +5,10 @@ from pathlib import Path
 import safetensors.torch
 import torch
 
+from gpsl.model.loading import convert_task_errors
+from gpsl.model.state_codec import decode_state
+from gpsl.model.task import Task, prefix_state_dicts
 from gpsl.storage.files import write_file_atomically
-from gpsl.training.loading import convert_task_errors
-from gpsl.training.state_codec import decode_state
-from gpsl.training.task import Task, prefix_state_dicts
 
 
 def read_state_dicts(state: bytes | memoryview) -> tuple[dict[str, torch.Tensor], dict[str, torch.Tensor]]:

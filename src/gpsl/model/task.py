@@ -11,8 +11,8 @@ import torch
 from torch.optim.lr_scheduler import LRScheduler
 from torch.utils.data import ConcatDataset, Dataset, Subset
 
+from gpsl.model.metrics import compute_default_metrics
 from gpsl.settings import PipelineSettings
-from gpsl.training.metrics import compute_default_metrics
 
 
 @dataclass(frozen=True)

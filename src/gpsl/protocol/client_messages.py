@@ -10,9 +10,10 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta
 
+from gpsl.ledger.commands import Share
+from gpsl.ledger.layout import Layout
 from gpsl.settings import RunSettings
 from gpsl.transport.framing import Message
-from gpsl.transport.layout import Layout
 
 PROTOCOL_VERSION = 1
 MAX_DETAIL_CHARACTERS = 2000
@@ -21,18 +22,6 @@ MAX_CONTROL_FRAME_BYTES = 2**20
 Digest = Annotated[bytes, Meta(min_length=32, max_length=32)]
 Detail = Annotated[str, Meta(max_length=MAX_DETAIL_CHARACTERS)]
 Count = Annotated[int, Meta(ge=0, lt=2**32)]
-
-
-class Share(msgspec.Struct, frozen=True, array_like=True):
-    """A client's committed part of one epoch. With the seed, it determines the client's sample order."""
-
-    epoch: int
-    sample_count: int
-    digest: bytes
-    """The digest of the client's sample list."""
-    head_count: int = 0
-    excluded: tuple[int, ...] = ()
-    """Indices in the sample list that the head must avoid: the previous epoch's tail, and unreadable ones."""
 
 
 class WindowSpec(msgspec.Struct, frozen=True, array_like=True):

@@ -12,7 +12,7 @@ import numpy as np
 import torch
 
 from gpsl.errors import GpslError, TaskError
-from gpsl.training.tensors import decode_tensor, encode_tensor
+from gpsl.model.tensors import decode_tensor, encode_tensor
 
 STATE_FORMAT_VERSION = 1
 _SEQUENCE_TYPES = {"list": list, "tuple": tuple, "set": set}

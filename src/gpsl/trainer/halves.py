@@ -8,17 +8,17 @@ import safetensors.torch
 import torch
 
 from gpsl.errors import TaskError
-from gpsl.settings import PipelineSettings
-from gpsl.training.loading import (
+from gpsl.model.loading import (
     build_client_model,
     build_server_model,
     convert_task_errors,
     find_shared_tensor,
     get_trainable_parameters,
 )
-from gpsl.training.state_codec import Snapshot, decode_state
-from gpsl.training.task import Task
-from gpsl.training.tensors import WeightsCodec
+from gpsl.model.state_codec import Snapshot, decode_state
+from gpsl.model.task import Task
+from gpsl.model.tensors import WeightsCodec
+from gpsl.settings import PipelineSettings
 
 OptimizerBuilder = Callable[[Iterable[torch.nn.Parameter]], torch.optim.Optimizer]
 

@@ -6,13 +6,13 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from gpsl.coordinator import commands
+from gpsl.ledger import commands
+from gpsl.ledger.chain import decode_links, encode_link
+from gpsl.ledger.commands import Share
 from gpsl.sampling.draws import SLOT_DTYPE, Array
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.sampling.schedule import EpochCounts, EpochSchedule, Selection, rank_occurrences
 from gpsl.settings import RunSettings
-from gpsl.storage.chain import decode_links, encode_link
-from gpsl.transport.client_messages import Share
 
 
 class Effects(NamedTuple):

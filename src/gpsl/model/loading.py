@@ -12,10 +12,10 @@ from pathlib import Path
 import torch
 
 from gpsl.errors import ConfigurationError, GpslError, TaskError
+from gpsl.model.batch_norm import check_batch_independence
+from gpsl.model.randomness import seed_generators
+from gpsl.model.task import Task
 from gpsl.settings import RunSettings, split_task_name
-from gpsl.training.batch_norm import check_batch_independence
-from gpsl.training.randomness import seed_generators
-from gpsl.training.task import Task
 
 _LIBRARY_DIRECTORIES = (str(Path(__file__).parents[1]), str(Path(torch.__file__).parent), "<")
 

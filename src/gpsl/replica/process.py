@@ -18,19 +18,19 @@ import msgspec
 
 from gpsl.consensus.deferred_call import DeferredCall
 from gpsl.consensus.interface import ApplicationMessage, ConsensusOutput, Entry
+from gpsl.consensus.log_segments import read_entries
 from gpsl.consensus.process import ConsensusConfig
 from gpsl.coordinator.core import TICK_INTERVAL_S, Coordinator
-from gpsl.coordinator.gateway_messages import GatewayCommand, GatewayEvents
-from gpsl.coordinator.gateway_process import LISTEN_BACKLOG, GatewayConfig
-from gpsl.coordinator.replica_files import ReplicaFiles
 from gpsl.deployment.bundle import load_bundle
 from gpsl.errors import ConfigurationError, GpslError
+from gpsl.gateway.process import LISTEN_BACKLOG, GatewayConfig
+from gpsl.ledger.chain import ChainFile
+from gpsl.ledger.replica_files import ReplicaFiles
 from gpsl.processes import Child, count_usable_cores, start_child
+from gpsl.protocol.gateway_messages import GatewayCommand, GatewayEvents
+from gpsl.protocol.trainer_messages import TrainerConfig, TrainerReply, TrainerRequest
 from gpsl.storage.blobs import read_blob
-from gpsl.storage.chain import ChainFile
 from gpsl.storage.files import lock_directory
-from gpsl.storage.ledger import read_entries
-from gpsl.training.messages import TrainerConfig, TrainerReply, TrainerRequest
 from gpsl.transport.connection import Connection, attach_local_socket
 
 SNAPSHOT_INTERVAL_S = 5.0
@@ -150,9 +150,7 @@ class _ReplicaProcess:
             lambda output: self._coordinator.handle_consensus_output(output),
         )
         self._trainer = self._add_child(
-            start_child(
-                "trainer", "gpsl.training.trainer_process:serve_trainer", TrainerConfig(config.device)
-            ),
+            start_child("trainer", "gpsl.trainer.process:serve_trainer", TrainerConfig(config.device)),
             TrainerReply,
             lambda reply: self._coordinator.handle_trainer_reply(reply),
         )
@@ -161,7 +159,7 @@ class _ReplicaProcess:
                 gateway_config = GatewayConfig(
                     listener.fileno(), config.bundle_directory, config.state_directory
                 )
-                function_name = "gpsl.coordinator.gateway_process:serve_gateway"
+                function_name = "gpsl.gateway.process:serve_gateway"
                 child = start_child(f"gateway-{index}", function_name, gateway_config, [listener.fileno()])
             self._gateways.append(
                 self._add_child(child, GatewayEvents, functools.partial(self._handle_gateway_events, index))
@@ -188,7 +186,7 @@ class _ReplicaProcess:
     async def _run_timers(self) -> None:
         coordinator, collector = self._coordinator, None
         if self._config.metrics_address:
-            from gpsl.coordinator.metrics import StatusCollector
+            from gpsl.replica.metrics import StatusCollector
 
             collector = StatusCollector(coordinator.get_status(), self._bundle.expires_at)
             collector.start_server(*self._config.metrics_address)

@@ -8,9 +8,8 @@ from typing import Literal
 import msgspec
 
 from gpsl.errors import GpslError
+from gpsl.ledger.layout import Layout
 from gpsl.settings import PipelineSettings, RunSettings
-from gpsl.transport.client_messages import Share
-from gpsl.transport.layout import Layout
 
 LEDGER_FORMAT_VERSION = 2
 """Version 1 lacks `PipelineSettings.client_optimizer_steps`, whose default has its meaning."""
@@ -19,6 +18,18 @@ DepartureReason = Literal[
     "announced", "operator", "revoked", "no_contact", "no_progress", "sample_list_changed", "wrong_layout"
 ]
 TIMEOUT_REASONS = ("no_contact", "no_progress")
+
+
+class Share(msgspec.Struct, frozen=True, array_like=True):
+    """A client's committed part of one epoch. With the seed, it determines the client's sample order."""
+
+    epoch: int
+    sample_count: int
+    digest: bytes
+    """The digest of the client's sample list."""
+    head_count: int = 0
+    excluded: tuple[int, ...] = ()
+    """Indices in the sample list that the head must avoid: the previous epoch's tail, and unreadable ones."""
 
 
 class _Command(msgspec.Struct, tag=True, frozen=True):

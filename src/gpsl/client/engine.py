@@ -10,12 +10,12 @@ import torch
 from torch.utils._pytree import tree_map_only
 
 from gpsl.errors import TaskError
+from gpsl.ledger.layout import Layout, RowType
+from gpsl.model.direct_calls import compute_gradients
+from gpsl.model.loading import build_client_model, compute_fingerprint, get_trainable_parameters, load_task
+from gpsl.model.randomness import seed_generators
+from gpsl.model.tensors import WeightsCodec, decode_rows, encode_tensor, get_row_type, get_torch_dtype
 from gpsl.settings import RunSettings
-from gpsl.training.direct_calls import compute_gradients
-from gpsl.training.loading import build_client_model, compute_fingerprint, get_trainable_parameters, load_task
-from gpsl.training.randomness import seed_generators
-from gpsl.training.tensors import WeightsCodec, decode_rows, encode_tensor, get_row_type, get_torch_dtype
-from gpsl.transport.layout import Layout, RowType
 
 INPUT_CACHE_BYTES = 512 * 2**20
 

@@ -1,0 +1,1 @@
+"""The Task interface, and the codecs of tensors and states."""

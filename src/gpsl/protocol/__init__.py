@@ -1,0 +1,1 @@
+"""The messages between clients, operators and the processes of a replica."""

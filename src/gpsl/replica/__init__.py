@@ -1,0 +1,1 @@
+"""Starts and supervises a replica's processes, and serves its metrics."""

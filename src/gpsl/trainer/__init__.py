@@ -1,0 +1,1 @@
+"""The server-side steps and the client-side update."""

@@ -1,1 +1,0 @@
-"""The Task interface and the tensor computations of both model halves."""
