@@ -12,7 +12,7 @@ from gpsl.client.records import CHAIN_FILE_NAME, RECORDS_FORMAT_VERSION, Records
 from gpsl.consensus.interface import Entry
 from gpsl.ledger import commands
 from gpsl.ledger.chain import MAGIC
-from gpsl.ledger.commands import Share
+from gpsl.ledger.commands import Allocation
 from gpsl.ledger.layout import Layout, RowType
 from gpsl.ledger.run_state import digest_samples
 from gpsl.ledger.state import ClusterState
@@ -80,12 +80,17 @@ class RecordedRun:
         self.entries.append(Entry(self.term, len(self.entries) + 1, payload))
         self.links += self.cluster.apply_command(command, payload).link
 
-    def get_order(self, client, share):
-        if (client, share) not in self.orders:
-            self.orders[client, share] = build_sample_order(
-                share.sample_count, self.training.seed, share.epoch, client, share.head_count, share.excluded
+    def get_order(self, client, allocation):
+        if (client, allocation) not in self.orders:
+            self.orders[client, allocation] = build_sample_order(
+                allocation.sample_count,
+                self.training.seed,
+                allocation.epoch,
+                client,
+                allocation.head_count,
+                allocation.excluded,
             )
-        return self.orders[client, share]
+        return self.orders[client, allocation]
 
     def select_samples(self, sample_count):
         epoch = self.state.epoch
@@ -101,18 +106,20 @@ class RecordedRun:
         if tail_count:
             tail = self.select_samples(tail_count)
             for client, position in zip(tail.clients.tolist(), tail.positions.tolist(), strict=True):
-                excluded[client].append(int(self.get_order(client, state.epoch.shares[client])[position]))
+                excluded[client].append(
+                    int(self.get_order(client, state.epoch.allocations[client])[position])
+                )
         eligible = np.array([count - len(excluded[c]) for c, count in enumerate(self.sample_counts)])
         eligible[list(absent_clients)] = 0
         head = draw_head_slots(eligible, -tail_count % self.training.batch_size, self.training.seed, epoch)
         head_counts = np.bincount(head, minlength=len(eligible)).tolist()
-        shares = [
+        allocations = [
             None
             if client in absent_clients
-            else Share(epoch, count, compute_digest(count), head_counts[client], tuple(excluded[client]))
+            else Allocation(epoch, count, compute_digest(count), head_counts[client], tuple(excluded[client]))
             for client, count in enumerate(self.sample_counts)
         ]
-        self.append(commands.OpenEpoch(epoch, shares, head.tobytes()))
+        self.append(commands.OpenEpoch(epoch, allocations, head.tobytes()))
 
     def load_window(self):
         """Record the next window at its clients, and return its selection."""
@@ -128,16 +135,20 @@ class RecordedRun:
         order = np.argsort(selection.clients, kind="stable").astype("<u4")
         clients, starts = np.unique(selection.clients[order], return_index=True)
         for client, offsets in zip(clients.tolist(), np.split(order, starts[1:]), strict=True):
-            head_share = state.opening.shares[client] if state.opening else None
-            tail_count = len(offsets) - (head_share.head_count if head_share else 0)
+            head_allocation = state.opening.allocations[client] if state.opening else None
+            tail_count = len(offsets) - (head_allocation.head_count if head_allocation else 0)
             positions = selection.positions[offsets]
             parts = [
-                (state.epoch.shares[client], positions[:tail_count]),
-                (head_share, positions[tail_count:]),
+                (state.epoch.allocations[client], positions[:tail_count]),
+                (head_allocation, positions[tail_count:]),
             ]
-            parts = [(share, self.get_order(client, share)[part]) for share, part in parts if len(part)]
+            parts = [
+                (allocation, self.get_order(client, allocation)[part])
+                for allocation, part in parts
+                if len(part)
+            ]
             indices = np.concatenate([part for _, part in parts])
-            segments = [(share.epoch, share.digest, len(part)) for share, part in parts]
+            segments = [(allocation.epoch, allocation.digest, len(part)) for allocation, part in parts]
             labels = self.get_labels(client, indices).tobytes()
             self.records[client].append(
                 SampleRecord(

@@ -15,13 +15,13 @@ from torch.utils.data import Subset
 
 from gpsl.client import engine as client_engine
 from gpsl.client.engine import ClientEngine
-from gpsl.client.protocol import Work, _describe_kind
+from gpsl.client.protocol import WindowJob, _describe_kind
 from gpsl.client.sample_list import SAMPLE_LISTS_DIRECTORY_NAME, read_sample_ids
 from gpsl.client.worker import ClientWorker
 from gpsl.data import image_dataset, image_files
 from gpsl.data.image_files import load_image
 from gpsl.errors import DataError
-from gpsl.ledger.commands import Share
+from gpsl.ledger.commands import Allocation
 from gpsl.model.task import ClientContext
 from gpsl.model.tensors import WeightsCodec
 from gpsl.protocol import client_messages as wire
@@ -69,18 +69,18 @@ def start_worker(directory, epochs=1, **task_methods):
     return ClientWorker(engine, announcement, context, directory, directory / "records", syncs_records=False)
 
 
-def commit_share(worker):
-    inventory = worker.take_inventory(SimpleNamespace(request_id=1, epoch=0, previous_share=None))
-    return Share(0, inventory.sample_count, inventory.digest)
+def commit_allocation(worker):
+    inventory = worker.take_inventory(SimpleNamespace(request_id=1, epoch=0, previous_allocation=None))
+    return Allocation(0, inventory.sample_count, inventory.digest)
 
 
-def create_work(share, positions, window=0, attempt=1):
+def create_work(allocation, positions, window=0, attempt=1):
     rows = np.array(positions, "<u4").data.cast("B")
     spec = wire.WindowSpec(attempt, window, 0, 0, bytes(32))
     request = SimpleNamespace(
-        spec=spec, weights=WEIGHTS, positions=rows, offsets=rows, share=share, head_share=None
+        spec=spec, weights=WEIGHTS, positions=rows, offsets=rows, allocation=allocation, head_allocation=None
     )
-    return Work(request, link_count=1)
+    return WindowJob(request, link_count=1)
 
 
 def finish_job(job):
@@ -104,50 +104,52 @@ def test_prefetching_changes_no_augmented_activation(tmp_path, decodings, monkey
     dataset.transform = lambda image: image + torch.randn_like(image)
     wrapper = Subset(dataset, [9, 2, 7, 0, 11, 4]) if is_subset else dataset
     worker = start_worker(tmp_path, load_dataset=lambda _: wrapper)
-    work = create_work(commit_share(worker), range(len(wrapper)))
+    job = create_work(commit_allocation(worker), range(len(wrapper)))
     decodings.clear()
-    actual = finish_job(worker.run_forward(work))
+    actual = finish_job(worker.run_forward(job))
     assert [is_main_thread for _, is_main_thread in decodings] == [False] * len(wrapper)
     dataset.prefetch_samples = None
-    assert actual.activations == finish_job(worker.run_forward(work)).activations
+    assert actual.activations == finish_job(worker.run_forward(job)).activations
 
 
 @pytest.mark.usefixtures("label_rows")
 def test_full_input_cache_keeps_the_oldest_window_of_the_latest_attempt(tmp_path, decodings, monkeypatch):
     monkeypatch.setattr(client_engine, "INPUT_CACHE_BYTES", 4 * IMAGE_SIZE**2 * torch.float32.itemsize)
     worker = start_worker(tmp_path)
-    share = commit_share(worker)
-    finish_job(worker.run_forward(create_work(share, range(4), window=7, attempt=1)))
+    allocation = commit_allocation(worker)
+    finish_job(worker.run_forward(create_work(allocation, range(4), window=7, attempt=1)))
     decodings.clear()
-    windows = [create_work(share, range(4 * index, 4 * index + 4), index, attempt=2) for index in range(3)]
-    replies = [finish_job(worker.run_forward(work)) for work in windows]
+    windows = [
+        create_work(allocation, range(4 * index, 4 * index + 4), index, attempt=2) for index in range(3)
+    ]
+    replies = [finish_job(worker.run_forward(job)) for job in windows]
     finish_job(worker.run_backward(windows[0], replies[0].activations))
     assert Counter(name for name, _ in decodings).most_common(1)[0][1] == 1
 
 
 def test_unreadable_samples_are_logged_by_id(tmp_path, label_rows, caplog):
-    share = commit_share(start_worker(tmp_path))
+    allocation = commit_allocation(start_worker(tmp_path))
     write_labels(tmp_path / "labels.csv", label_rows[:-1])
     (tmp_path / "image-003.png").write_bytes(b"damaged")
-    reply = finish_job(start_worker(tmp_path).run_forward(create_work(share, range(SAMPLE_COUNT))))
+    reply = finish_job(start_worker(tmp_path).run_forward(create_work(allocation, range(SAMPLE_COUNT))))
     assert len(reply.rows) == 2 and "image-0" not in reply.detail
     assert "sample 'image-011.png' is unreadable" in caplog.text
     assert "sample 'image-003.png' is unreadable" in caplog.text
 
 
 def test_labels_file_without_rows_after_a_restart_is_an_outage(tmp_path, label_rows):
-    work = create_work(commit_share(start_worker(tmp_path)), range(4))
+    job = create_work(commit_allocation(start_worker(tmp_path)), range(4))
     write_labels(tmp_path / "labels.csv", [])
     worker = start_worker(tmp_path)
     with pytest.raises(DataError, match="none of the 12 samples"):
-        finish_job(worker.run_forward(work))
+        finish_job(worker.run_forward(job))
     write_labels(tmp_path / "labels.csv", label_rows)
-    assert isinstance(finish_job(worker.run_forward(work)), wire.ForwardReply)
+    assert isinstance(finish_job(worker.run_forward(job)), wire.ForwardReply)
 
 
 def test_labels_file_without_rows_before_an_epoch_is_an_outage(tmp_path, label_rows):
     worker = start_worker(tmp_path, epochs=2)
-    request = wire.InventoryRequest(2, 1, commit_share(worker), [])
+    request = wire.InventoryRequest(2, 1, commit_allocation(worker), [])
     write_labels(tmp_path / "labels.csv", [])
     with pytest.raises(DataError, match="empty, but had 12 samples"):
         worker.take_inventory(request)
@@ -158,7 +160,7 @@ def test_labels_file_without_rows_before_an_epoch_is_an_outage(tmp_path, label_r
 
 def test_dataset_may_be_empty_in_the_epoch_after_the_last(tmp_path, label_rows):
     worker = start_worker(tmp_path)
-    request = wire.InventoryRequest(2, 1, commit_share(worker), [11])
+    request = wire.InventoryRequest(2, 1, commit_allocation(worker), [11])
     write_labels(tmp_path / "labels.csv", [])
     assert worker.take_inventory(request).sample_count == 0
 

@@ -6,7 +6,7 @@ from collections import defaultdict
 from gpsl.consensus.log_segments import scan_log
 from gpsl.ledger import commands
 from gpsl.ledger.chain import decode_links
-from gpsl.ledger.commands import Share
+from gpsl.ledger.commands import Allocation
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import operator_messages as api
 from gpsl.storage.blobs import BlobError, load_blob
@@ -33,19 +33,21 @@ class ClientReplies:
             case wire.Inventory():
                 self.sample_counts.add((client, reply.sample_count))
             case wire.ForwardReply():
-                key = reply.echo.attempt, reply.echo.window
+                key = reply.request_key.attempt, reply.request_key.window
                 request = self._requests[client, *key]
                 offsets, labels = decode_indices(request.offsets), model.decode_values(reply.labels)
-                head_start = len(offsets) - (request.head_share.head_count if request.head_share else 0)
+                head_start = len(offsets) - (
+                    request.head_allocation.head_count if request.head_allocation else 0
+                )
                 for row, (offset, label) in enumerate(zip(offsets, labels, strict=True)):
-                    share = request.share if row < head_start else request.head_share
-                    sample = Sample(share.epoch, *model.get_sample(label))
+                    allocation = request.allocation if row < head_start else request.head_allocation
+                    sample = Sample(allocation.epoch, *model.get_sample(label))
                     require(
                         self._rows[key].setdefault(offset, sample) == sample,
                         f"a retry of window {key[1]} names another sample at offset {offset}",
                     )
             case wire.BackwardReply():
-                self._gradient_senders[reply.echo.attempt, reply.echo.window].add(client)
+                self._gradient_senders[reply.request_key.attempt, reply.request_key.window].add(client)
 
     def get_window_samples(self, attempt, window):
         """Return the samples of a committed window in slot order."""
@@ -248,8 +250,11 @@ def _describe_command(command):
     def format_value(value):
         if isinstance(value, bytes):
             return value[:8].hex()
-        if isinstance(value, list) and any(isinstance(item, Share) for item in value):
-            return [share and (share.sample_count, share.head_count, share.excluded) for share in value]
+        if isinstance(value, list) and any(isinstance(item, Allocation) for item in value):
+            return [
+                allocation and (allocation.sample_count, allocation.head_count, allocation.excluded)
+                for allocation in value
+            ]
         return value
 
     fields = [name for name in command.__struct_fields__ if not name.endswith("digest")]

@@ -62,7 +62,7 @@ def apply_obsolete_gradient(monkeypatch):
 
 def commit_without_one_gradient(monkeypatch):
     """A window stops waiting for its last gradient after half a second."""
-    advance = Pipeline.advance
+    advance = Pipeline.send_ready_requests
 
     def advance_without_last_gradient(self):
         for window in self.windows.values():
@@ -71,7 +71,7 @@ def commit_without_one_gradient(monkeypatch):
                 window.add_reply(Phase.BACKWARD, min(window.missing_clients), memoryview(bytes(4)))
         advance(self)
 
-    monkeypatch.setattr(Pipeline, "advance", advance_without_last_gradient)
+    monkeypatch.setattr(Pipeline, "send_ready_requests", advance_without_last_gradient)
 
 
 def disable_drop_guard(monkeypatch):
@@ -97,7 +97,7 @@ def ignore_timeouts_of_reentering_clients(monkeypatch):
 
 def drop_samples_at_first_report(monkeypatch):
     """An unreadable sample also discards the windows before it."""
-    monkeypatch.setattr(Pipeline, "is_void", property(lambda self: self._first_void_window < sys.maxsize))
+    monkeypatch.setattr(Pipeline, "is_void", property(lambda self: self._first_invalid_window < sys.maxsize))
 
 
 def keep_sample_errors_of_earlier_attempts(monkeypatch):
@@ -113,16 +113,18 @@ def keep_sample_errors_of_earlier_attempts(monkeypatch):
 
 def commit_window_with_unreadable_backward_pass(monkeypatch):
     """A client's unreadable samples in the backward pass count as a gradient of zero."""
-    void_window = Pipeline.void_window
+    invalidate_window = Pipeline.invalidate_window
 
     def void_forward_pass_only(self, window, client):
         if not window.add_reply(Phase.BACKWARD, client, memoryview(bytes(4))):
-            void_window(self, window, client)
+            invalidate_window(self, window, client)
 
-    monkeypatch.setattr(Pipeline, "void_window", void_forward_pass_only)
+    monkeypatch.setattr(Pipeline, "invalidate_window", void_forward_pass_only)
 
 
 def await_client_with_unreadable_samples(monkeypatch):
     """The void window still lacks the reply of the client that reported the samples."""
-    void_window = Pipeline.void_window
-    monkeypatch.setattr(Pipeline, "void_window", lambda self, window, _: void_window(self, window, None))
+    invalidate_window = Pipeline.invalidate_window
+    monkeypatch.setattr(
+        Pipeline, "invalidate_window", lambda self, window, _: invalidate_window(self, window, None)
+    )

@@ -185,11 +185,11 @@ class ReplicaApplication:
         if self._is_advance_scheduled:
             return
         if self.process.random.random() < 0.8 and hasattr(self.process, "application"):
-            self.coordinator.advance()
+            self.coordinator.process_changes()
         else:
             self._is_advance_scheduled = True
             self.process.schedule(self.process.random.random() * 0.01, self._advance)
 
     def _advance(self):
         self._is_advance_scheduled = False
-        self.coordinator.advance()
+        self.coordinator.process_changes()

@@ -121,15 +121,17 @@ class RunChecker:
             require(list(self.used_samples) == expected, "P6: the batches differ from iterate_batches")
 
     def _check_opening(self, command):
-        shares = {client: share for client, share in enumerate(command.shares) if share}
+        allocations = {
+            client: allocation for client, allocation in enumerate(command.allocations) if allocation
+        }
         for client, is_valid in self._roster.items():
-            if client in shares:
+            if client in allocations:
                 require(
                     is_valid and client not in self.barred_clients, f"dropped client {client} is a member"
                 )
                 require(
-                    (client, shares[client].sample_count) in self._replies.sample_counts,
-                    f"client {client} never reported {shares[client].sample_count} samples",
+                    (client, allocations[client].sample_count) in self._replies.sample_counts,
+                    f"client {client} never reported {allocations[client].sample_count} samples",
                 )
             else:
                 require(
@@ -141,7 +143,10 @@ class RunChecker:
         self.opening = ReferenceEpoch(
             self._training.seed,
             self.epoch.index + 1 if self.epoch else 0,
-            {client: (share.sample_count, share.excluded) for client, share in shares.items()},
+            {
+                client: (allocation.sample_count, allocation.excluded)
+                for client, allocation in allocations.items()
+            },
             -tail_count % self._training.batch_size,
             {c: self.epoch.get_remaining_samples(c) for c in self.epoch.orders} if self.epoch else {},
         )

@@ -33,7 +33,7 @@ class HashWorker:
         self._client.saved_sample_counts.add(sample_count)
         unreadable, tail = self._unreadable_heads.get(request.epoch, set()), []
         if request.tail_positions:
-            order = self._get_order(request.previous_share)
+            order = self._get_order(request.previous_allocation)
             tail = [order[position] for position in request.tail_positions]
         excluded = tuple(sorted(unreadable.union(tail)))
         ranks = find_head_ranks(sample_count, self._seed, request.epoch, self._index, tail, unreadable)
@@ -43,35 +43,37 @@ class HashWorker:
             layout = model.WRONG_LAYOUT
         return wire.Inventory(request.request_id, sample_count, digest, excluded, layout, ranks)
 
-    def check_share(self, share):
-        self._get_order(share)
+    def check_allocation(self, allocation):
+        self._get_order(allocation)
 
-    def run_forward(self, work):
+    def run_forward(self, job):
         yield
-        labels = self._load_labels(work.request)
+        labels = self._load_labels(job.request)
         if None in labels:
-            return self._report_unreadable(work, labels)
+            return self._report_unreadable(job, labels)
         while self._client.defect == "hang":
             yield
         if self._client.defect == "exception":
             raise TaskError("the forward pass failed")
-        (weight,) = model.decode_values(work.request.weights)
-        activations = [model.compute_activation(weight, work.request.spec.window, label) for label in labels]
+        (weight,) = model.decode_values(job.request.weights)
+        activations = [model.compute_activation(weight, job.request.spec.window, label) for label in labels]
         if self._client.defect == "wrong shape":
             activations.append(0)
-        return wire.ForwardReply(work.echo, model.encode_values(*activations), model.encode_values(*labels))
+        return wire.ForwardReply(
+            job.request_key, model.encode_values(*activations), model.encode_values(*labels)
+        )
 
-    def run_backward(self, work, activation_gradients):
+    def run_backward(self, job, activation_gradients):
         yield
-        labels = self._load_labels(work.request)
+        labels = self._load_labels(job.request)
         if None in labels:
             self._client.simulation.coverage["backward passes with unreadable samples"] += 1
-            return self._report_unreadable(work, labels)
-        (weight,) = model.decode_values(work.request.weights)
+            return self._report_unreadable(job, labels)
+        (weight,) = model.decode_values(job.request.weights)
         gradient = model.compute_gradient(weight, labels, model.decode_values(activation_gradients))
         if self._client.defect == "NaN gradient":
             gradient = math.nan
-        return wire.BackwardReply(work.echo, model.encode_values(gradient))
+        return wire.BackwardReply(job.request_key, model.encode_values(gradient))
 
     def run_validation(self, request):
         yield
@@ -84,28 +86,33 @@ class HashWorker:
         tensors = model.encode_values(*activations), model.encode_values(*labels)
         return wire.ValidationReply(request.evaluation_id, request.first_row, len(all_labels), *tensors)
 
-    def _get_order(self, share):
-        if share not in self._orders:
-            if share.sample_count not in {self._client.sample_count, *self._client.saved_sample_counts}:
-                raise SampleListChangedError(f"no sample list has {share.sample_count} samples")
-            self._orders[share] = build_sample_order(
-                share.sample_count, self._seed, share.epoch, self._index, share.head_count, share.excluded
+    def _get_order(self, allocation):
+        if allocation not in self._orders:
+            if allocation.sample_count not in {self._client.sample_count, *self._client.saved_sample_counts}:
+                raise SampleListChangedError(f"no sample list has {allocation.sample_count} samples")
+            self._orders[allocation] = build_sample_order(
+                allocation.sample_count,
+                self._seed,
+                allocation.epoch,
+                self._index,
+                allocation.head_count,
+                allocation.excluded,
             ).tolist()
-        return self._orders[share]
+        return self._orders[allocation]
 
     def _load_labels(self, request):
         """Return each row's label, or None if its sample is unreadable."""
         positions, labels = decode_indices(request.positions), []
-        head_start = len(positions) - (request.head_share.head_count if request.head_share else 0)
+        head_start = len(positions) - (request.head_allocation.head_count if request.head_allocation else 0)
         for row, position in enumerate(positions):
-            share = request.share if row < head_start else request.head_share
-            index = self._get_order(share)[position]
+            allocation = request.allocation if row < head_start else request.head_allocation
+            index = self._get_order(allocation)[position]
             is_readable = index not in self._client.unreadable_indices
             if not is_readable and row >= head_start:
-                self._unreadable_heads.setdefault(share.epoch, set()).add(index)
+                self._unreadable_heads.setdefault(allocation.epoch, set()).add(index)
             labels.append(model.get_label(self._index, index) if is_readable else None)
         return labels
 
-    def _report_unreadable(self, work, labels):
+    def _report_unreadable(self, job, labels):
         rows = [row for row, label in enumerate(labels) if label is None]
-        return wire.UnreadableSamples(work.echo, rows, "OSError")
+        return wire.UnreadableSamples(job.request_key, rows, "OSError")

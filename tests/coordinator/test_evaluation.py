@@ -19,5 +19,5 @@ def test_connected_client_gets_the_departure_timeout_for_its_reply(is_connected)
     evaluation.handle_trainer_reply(trainer.EvaluationBegun(7, ROW))
     timeout_s = leader.run.settings.cluster.departure_timeout_s if is_connected else DISCONNECTED_TIMEOUT_S
     for leader.now, is_finished in ((timeout_s - 1, False), (timeout_s + 1, True)):
-        evaluation.advance()
+        evaluation.check_completion()
         assert (trainer.FinishEvaluation(7, 0, list(CLIENTS)) in leader.trainer_requests) is is_finished

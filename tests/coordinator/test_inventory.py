@@ -30,8 +30,12 @@ def draw_head(seed, found, tail_indices):
         inventory.add_inventory(client, Inventory(1, sample_count, b"", (*tail, *unreadable), None, ranks))
     opening = inventory.build_opening(len(SAMPLE_COUNTS))
     orders = [
-        iter(build_sample_order(share.sample_count, seed, 0, client, share.head_count, share.excluded))
-        for client, share in enumerate(opening.shares)
+        iter(
+            build_sample_order(
+                allocation.sample_count, seed, 0, client, allocation.head_count, allocation.excluded
+            )
+        )
+        for client, allocation in enumerate(opening.allocations)
     ]
     return [(client, next(orders[client])) for client in np.frombuffer(opening.head_slots, SLOT_DTYPE)]
 

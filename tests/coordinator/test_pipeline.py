@@ -14,7 +14,7 @@ from gpsl.coordinator.pipeline import (
 from gpsl.coordinator.sessions import Sessions
 from gpsl.coordinator.window import Phase
 from gpsl.ledger import commands
-from gpsl.ledger.commands import Share
+from gpsl.ledger.commands import Allocation
 from gpsl.ledger.run_state import RunState
 from gpsl.protocol import trainer_messages as trainer
 from gpsl.sampling.draws import SLOT_DTYPE
@@ -39,7 +39,7 @@ class Leader:
             commands.InitializeRun(
                 FINGERPRINT, LAYOUT, PipelineSettings(1, depth), STEP_COUNT, 4, DIGEST, DIGEST
             ),
-            commands.OpenEpoch(0, [Share(0, STEP_COUNT, DIGEST) for _ in CLIENTS], b""),
+            commands.OpenEpoch(0, [Allocation(0, STEP_COUNT, DIGEST) for _ in CLIENTS], b""),
             commands.DrawBlock(0, 0, np.array(CLIENTS * STEP_COUNT, SLOT_DTYPE).tobytes()),
         ):
             self.run.apply_command(command, b"")
@@ -57,7 +57,7 @@ class Leader:
     def advance_pipeline(self, elapsed_s=0.0):
         """Return the indices of the open windows."""
         self.now += elapsed_s
-        self.pipeline.advance()
+        self.pipeline.send_ready_requests()
         return list(self.pipeline.windows)
 
     def answer_forward(self, window, clients=CLIENTS):
@@ -67,11 +67,11 @@ class Leader:
     def finish_window(self, window):
         """Return the window's commit, which is not yet applied."""
         self.answer_forward(window)
-        self.pipeline.advance()
+        self.pipeline.send_ready_requests()
         self.pipeline.handle_window_trained(trainer.WindowTrained(1, window, memoryview(bytes(8))))
         for client in CLIENTS:
             self.pipeline.windows[window].add_reply(Phase.BACKWARD, client, ROW)
-        self.pipeline.advance()
+        self.pipeline.send_ready_requests()
         reply = trainer.WindowFinished(1, window, 0.0, memoryview(self.weights), ROW)
         return self.pipeline.finish_window(reply, DIGEST, DIGEST)
 
@@ -127,7 +127,7 @@ def test_completed_windows_wait_for_the_trainer_beyond_its_queue_limit(window_by
     windows = leader.advance_pipeline()
 
     def list_requested_windows(request_type):
-        pipeline.advance()
+        pipeline.send_ready_requests()
         return [request.window for request in leader.trainer_requests if type(request) is request_type]
 
     for window, client in itertools.product(windows, CLIENTS):
@@ -146,16 +146,16 @@ def test_windows_before_an_unreadable_sample_commit_and_later_ones_never_train()
     leader = Leader(depth=4)
     pipeline = leader.pipeline
     leader.advance_pipeline()
-    pipeline.void_window(pipeline.windows[3], 1)
-    pipeline.void_window(pipeline.windows[2], 0)
+    pipeline.invalidate_window(pipeline.windows[3], 1)
+    pipeline.invalidate_window(pipeline.windows[2], 0)
     for window in (0, 1):
-        assert not pipeline.is_void
+        assert not pipeline.is_invalidated
         leader.run.apply_command(leader.finish_window(window), b"")
     assert leader.advance_pipeline() == [2, 3, 4, 5]
-    assert (pipeline.get_awaited_clients(), pipeline.is_void) == ({1}, False)
+    assert (pipeline.get_awaited_clients(), pipeline.is_invalidated) == ({1}, False)
     leader.answer_forward(2)
     leader.advance_pipeline()
-    assert (pipeline.get_awaited_clients(), pipeline.is_void) == (set(), True)
+    assert (pipeline.get_awaited_clients(), pipeline.is_invalidated) == (set(), True)
     trained = [request.window for request in leader.trainer_requests if type(request) is trainer.TrainWindow]
     assert trained == [0, 1]
 
@@ -168,9 +168,9 @@ def test_sample_that_is_unreadable_only_in_the_backward_pass_prevents_the_update
         leader.advance_pipeline()
         pipeline.handle_window_trained(trainer.WindowTrained(1, window, memoryview(bytes(8))))
     pipeline.windows[0].add_reply(Phase.BACKWARD, 0, ROW)
-    pipeline.void_window(pipeline.windows[0], 1)
+    pipeline.invalidate_window(pipeline.windows[0], 1)
     leader.advance_pipeline()
-    assert pipeline.is_void
+    assert pipeline.is_invalidated
     assert trainer.ApplyGradient not in map(type, leader.trainer_requests)
 
 
@@ -178,5 +178,5 @@ def test_void_window_does_not_wait_for_its_slowest_clients(monkeypatch):
     monkeypatch.setattr("gpsl.coordinator.pipeline.MAX_UNCHECKED_FRACTION", 1 / len(CLIENTS))
     leader = Leader(depth=1)
     leader.advance_pipeline()
-    leader.pipeline.void_window(leader.pipeline.windows[0], 0)
-    assert (leader.pipeline.get_awaited_clients(), leader.pipeline.is_void) == ({1}, True)
+    leader.pipeline.invalidate_window(leader.pipeline.windows[0], 0)
+    assert (leader.pipeline.get_awaited_clients(), leader.pipeline.is_invalidated) == ({1}, True)

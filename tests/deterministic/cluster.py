@@ -90,7 +90,7 @@ class Process:
             return
         try:
             callback(*arguments)
-            self.replica.advance()
+            self.replica.process_changes()
         except SimulatedCrash:
             node.crash_and_restart()
         except StorageError:

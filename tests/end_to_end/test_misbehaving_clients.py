@@ -70,7 +70,9 @@ INVALID_REPLIES = {
     "long_labels": (replace_field("labels", lambda data: bytes(data) * 2), "labels have the wrong shape"),
     "empty_gradient": (replace_field("gradient", lambda data: b""), "gradients have the wrong shape"),
     "other_weights": (
-        replace_field("echo", lambda echo: msgspec.structs.replace(echo, weights_digest=bytes(32))),
+        replace_field(
+            "request_key", lambda request_key: msgspec.structs.replace(request_key, weights_digest=bytes(32))
+        ),
         "other positions or weights",
     ),
     "oversized_frame": (lambda *_: HEADER.pack(2**31), "exceeds the limit"),

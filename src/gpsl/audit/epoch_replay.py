@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gpsl.audit.result import Promise
-from gpsl.ledger.commands import Share
+from gpsl.ledger.commands import Allocation
 
 Array = NDArray[Any]
 
@@ -40,11 +40,15 @@ class Slots(NamedTuple):
 class EpochReplay:
     """All count arrays are indexed by client."""
 
-    def __init__(self, index: int, shares: list[Share | None], client_count: int) -> None:
+    def __init__(self, index: int, allocations: list[Allocation | None], client_count: int) -> None:
         self.index = index
-        self.shares = shares + [None] * (client_count - len(shares))
-        self.registered = np.array([share.sample_count if share else 0 for share in self.shares], np.int64)
-        self.head_counts = np.array([share.head_count if share else 0 for share in self.shares], np.int64)
+        self.allocations = allocations + [None] * (client_count - len(allocations))
+        self.registered = np.array(
+            [allocation.sample_count if allocation else 0 for allocation in self.allocations], np.int64
+        )
+        self.head_counts = np.array(
+            [allocation.head_count if allocation else 0 for allocation in self.allocations], np.int64
+        )
         self.used = np.zeros(client_count, np.int64)
         self.departure_drops = np.zeros(client_count, np.int64)
         self.skipped = np.zeros(client_count, np.int64)

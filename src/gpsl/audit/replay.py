@@ -179,9 +179,9 @@ class _RunReplay:
             raise ReplayError("P4", message)
         if len(head) != -tail_count % history.batch_size:
             raise ReplayError("P1", f"the boundary step has {tail_count} tail and {len(head)} head samples")
-        head_counts = [share.head_count if share else 0 for share in opening.shares]
+        head_counts = [allocation.head_count if allocation else 0 for allocation in opening.allocations]
         if (
-            len(opening.shares) > len(history.client_names)
+            len(opening.allocations) > len(history.client_names)
             or np.bincount(head, minlength=len(head_counts)).tolist() != head_counts
         ):
             raise ReplayError("P1", f"the shares of epoch {opening.epoch} do not match its head slots")
@@ -196,10 +196,10 @@ class _RunReplay:
             history.epochs[-1].is_closed = True
             if not self._has_new_pool:  # A sequence that always ends at a readable sample is not uniform.
                 self._append_rows(history.epochs[-1].take_final_slots(), None)
-        epoch = EpochReplay(opening.epoch, opening.shares, len(history.client_names))
+        epoch = EpochReplay(opening.epoch, opening.allocations, len(history.client_names))
         epoch.first_row = self._row_count
         history.epochs.append(epoch)
-        members = {client for client, share in enumerate(epoch.shares) if share}
+        members = {client for client, allocation in enumerate(epoch.allocations) if allocation}
         if absent := sorted(self._expected_members - members - self._departed_clients):
             names = format_names([history.client_names[client] for client in absent])
             self._findings.add_violation("P4", f"epoch {epoch.index} omits {names} without a departure")
@@ -208,7 +208,9 @@ class _RunReplay:
         self._departed_clients -= members
         epoch.absent_clients = sorted(self._departed_clients)
         self._expected_members, self._opening, self._has_new_pool = members, None, True
-        excluded_counts = [len(set(share.excluded)) if share else 0 for share in epoch.shares]
+        excluded_counts = [
+            len(set(allocation.excluded)) if allocation else 0 for allocation in epoch.allocations
+        ]
         head_pool: Array = epoch.registered - excluded_counts
         if (epoch.head_counts > head_pool).any():
             self._findings.add_violation(
@@ -247,7 +249,7 @@ class _RunReplay:
     def _readmit_client(self, command: commands.ReadmitClient) -> None:
         name, epoch = self._begin_change(command.client, command.step), self._get_epoch()
         offsets = np.frombuffer(command.offsets, UINT32)
-        if command.client not in self._departed_clients or epoch.shares[command.client] is None:
+        if command.client not in self._departed_clients or epoch.allocations[command.client] is None:
             raise ReplayError("P4", f"client {name!r} returns, but is not a departed member of the epoch")
         if len(offsets) > MAX_RETURN_FRACTION * epoch.sequence_length:
             self._findings.add_violation(

@@ -138,7 +138,7 @@ def _summarize_epochs(history: History) -> list[EpochSummary]:
     return [
         EpochSummary(
             epoch=epoch.index,
-            client_count=sum(share is not None for share in epoch.shares),
+            client_count=sum(allocation is not None for allocation in epoch.allocations),
             registered=int(epoch.registered.sum()),
             used=int(epoch.used.sum()),
             dropped=int(epoch.dropped.sum()),

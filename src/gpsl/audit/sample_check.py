@@ -102,8 +102,8 @@ class SampleCheck:
             self._findings.add_violation("P2", f"client {name!r} counted a sample against the wrong epoch")
             return None
         for epoch, digest in {segment[:2] for segment in segments if segment[2]}:
-            share = history.epochs[epoch].shares[client]
-            if share is None or share.digest != digest:
+            allocation = history.epochs[epoch].allocations[client]
+            if allocation is None or allocation.digest != digest:
                 self._findings.add_violation(
                     "P2", f"in epoch {epoch}, client {name!r} used a sample list that it did not commit"
                 )
@@ -168,16 +168,16 @@ class SampleCheck:
     def _check_boundary_steps(self, client: int, samples: _Samples) -> None:
         history, name = self._history, self._history.client_names[client]
         for epoch in history.epochs[1:]:
-            share = epoch.shares[client]
-            if share is None or share.head_count == 0:
+            allocation = epoch.allocations[client]
+            if allocation is None or allocation.head_count == 0:
                 continue
             step_row = epoch.first_row - epoch.first_row % history.batch_size
             start, stop = np.searchsorted(samples.rows, [step_row, step_row + history.batch_size])
             is_head = samples.epochs[start:stop] == epoch.index
             indices = samples.indices[start:stop]
-            forbidden = set(share.excluded)
-            previous_share = history.epochs[epoch.index - 1].shares[client]
-            if previous_share and previous_share.digest == share.digest:
+            forbidden = set(allocation.excluded)
+            previous_allocation = history.epochs[epoch.index - 1].allocations[client]
+            if previous_allocation and previous_allocation.digest == allocation.digest:
                 forbidden.update(indices[~is_head].tolist())
             elif not is_head.all():
                 self.changed_list_count += 1

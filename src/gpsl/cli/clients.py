@@ -59,7 +59,7 @@ def add_client(
     name = client.name if client else name
     if issued_dir:
         registration, directory = _load_registration(bundle, issued_dir, name), issued_dir
-    elif client and not _is_barred(operator, client):
+    elif client and not _is_excluded_by_operator(operator, client):
         raise GpslError(f"client {name!r} is already registered; `gpsl clients renew` issues a new bundle")
     else:
         registration, directory = _issue_bundle(bundle, name, output_dir)
@@ -83,7 +83,7 @@ def renew_client(
     """Issue and register a new bundle for a client. Its earlier certificates stay valid."""
     operator = load_operator(bundle, timeout_s)
     client = _require_client(_fetch_clients(operator), name)
-    if _is_barred(operator, client):  # Registering a certificate would readmit it.
+    if _is_excluded_by_operator(operator, client):  # Registering a certificate would readmit it.
         raise GpslError(f"client {client.name!r} is dropped or revoked; `gpsl clients add` readmits it")
     _register_certificate(operator, *_issue_bundle(bundle, client.name, output_dir), revokes_old)
     print_lines(
@@ -175,7 +175,7 @@ def _require_client(clients: "dict[str, ClientStatus]", name: str) -> "ClientSta
     raise GpslError(f"no client is named {name!r}; `gpsl clients list` shows the names")
 
 
-def _is_barred(operator: "Operator", client: "ClientStatus") -> bool:
+def _is_excluded_by_operator(operator: "Operator", client: "ClientStatus") -> bool:
     """Return whether an operator has revoked the client, or dropped it from the run in progress."""
     from gpsl.protocol import operator_messages as api
 

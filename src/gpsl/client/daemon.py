@@ -39,7 +39,7 @@ class _LoggingRunner(ClientRunner):
                 logger.info("serving %d validation samples", message.total_rows)
             case wire.BackwardReply() if time.monotonic() >= self._next_progress_at:
                 self._next_progress_at = time.monotonic() + PROGRESS_LOG_INTERVAL_S
-                logger.info("sent the gradient of window %d", message.echo.window)
+                logger.info("sent the gradient of window %d", message.request_key.window)
 
 
 async def serve_client(config: ClientConfig, device: torch.device) -> None:

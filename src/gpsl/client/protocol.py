@@ -19,7 +19,7 @@ from typing import Any, NamedTuple, Protocol
 from gpsl.client.sample_list import SampleListChangedError
 from gpsl.errors import ConfigurationError, DataError, GpslError
 from gpsl.ledger.chain import LINK_BYTES, ChainError, ChainStore, count_valid_links, read_link
-from gpsl.ledger.commands import Share
+from gpsl.ledger.commands import Allocation
 from gpsl.protocol import client_messages as wire
 
 logger = logging.getLogger(__name__)
@@ -38,7 +38,7 @@ _VALIDATION_PRIORITY = Priority(math.inf, True)
 
 
 @dataclasses.dataclass
-class Work:
+class WindowJob:
     """A client's part of one window, from the forward request to the backward reply."""
 
     request: wire.ForwardRequest
@@ -47,9 +47,9 @@ class Work:
     is_backward: bool = False
 
     @property
-    def echo(self) -> wire.Echo:
+    def request_key(self) -> wire.RequestKey:
         spec = self.request.spec
-        return wire.Echo(spec.attempt, spec.window, spec.weights_digest, self.request.positions)
+        return wire.RequestKey(spec.attempt, spec.window, spec.weights_digest, self.request.positions)
 
 
 class Worker(Protocol):
@@ -60,10 +60,10 @@ class Worker(Protocol):
     @property
     def chain(self) -> ChainStore: ...
     def take_inventory(self, request: wire.InventoryRequest) -> wire.Inventory: ...
-    def check_share(self, share: Share) -> None: ...
-    def run_forward(self, work: Work) -> Generator[None, None, wire.ClientMessage]: ...
+    def check_allocation(self, allocation: Allocation) -> None: ...
+    def run_forward(self, job: WindowJob) -> Generator[None, None, wire.ClientMessage]: ...
     def run_backward(
-        self, work: Work, activation_gradients: memoryview
+        self, job: WindowJob, activation_gradients: memoryview
     ) -> Generator[None, None, wire.ClientMessage]: ...
     def run_validation(
         self, request: wire.ValidationRequest
@@ -92,7 +92,7 @@ class ClientProtocol:
         self._link_count = 0
         self._chain_hash = b""
         self._attempt = 0
-        self._work: dict[int, Work] = {}
+        self._work: dict[int, WindowJob] = {}
         self._is_leaving = False
         self._has_failed = False
 
@@ -214,26 +214,26 @@ class ClientProtocol:
         if spec.attempt != self._attempt:
             self._attempt = spec.attempt
             self._work.clear()
-        self._work[spec.window] = work = Work(request, self._link_count)
+        self._work[spec.window] = job = WindowJob(request, self._link_count)
         self._schedule(
             Priority(spec.window, True),
-            worker.run_forward(work),
-            lambda: self._work.get(spec.window) is work and not work.is_backward,
+            worker.run_forward(job),
+            lambda: self._work.get(spec.window) is job and not job.is_backward,
         )
 
     def _begin_backward(self, worker: Worker, request: wire.BackwardRequest) -> None:
-        work = self._work.get(request.window)
-        if work is None or request.attempt != self._attempt or work.is_backward:
+        job = self._work.get(request.window)
+        if job is None or request.attempt != self._attempt or job.is_backward:
             return
-        work.is_backward = True
+        job.is_backward = True
 
         def run_and_release() -> Generator[None, None, wire.ClientMessage]:
-            reply = yield from worker.run_backward(work, request.activation_gradients)
+            reply = yield from worker.run_backward(job, request.activation_gradients)
             del self._work[request.window]
             return reply
 
         self._schedule(
-            Priority(request.window, False), run_and_release(), lambda: self._work.get(request.window) is work
+            Priority(request.window, False), run_and_release(), lambda: self._work.get(request.window) is job
         )
 
     def _run_validation(
@@ -250,7 +250,7 @@ class ClientProtocol:
             )
 
     def _accept_return(self, worker: Worker, offer: wire.ReturnOffer) -> wire.ReturnRequest:
-        worker.check_share(offer.share)
+        worker.check_allocation(offer.allocation)
         return wire.ReturnRequest()
 
     def _schedule(

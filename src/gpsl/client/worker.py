@@ -12,13 +12,13 @@ import numpy as np
 import torch
 
 from gpsl.client.engine import ChunkKey, ClientEngine
-from gpsl.client.protocol import Work
+from gpsl.client.protocol import WindowJob
 from gpsl.client.records import CHAIN_FILE_NAME, MAX_RECORDED_LABEL_BYTES, RecordWriter, SampleRecord
 from gpsl.client.sample_list import MISSING_ROW, SAMPLE_LISTS_DIRECTORY_NAME, SampleList
 from gpsl.client.sample_loader import MIN_ROWS_FOR_OUTAGE, SampleLoader, check_finite
 from gpsl.errors import DataError, TaskError
 from gpsl.ledger.chain import ChainFile
-from gpsl.ledger.commands import Share
+from gpsl.ledger.commands import Allocation
 from gpsl.ledger.layout import is_finite
 from gpsl.model.loading import convert_task_errors
 from gpsl.model.randomness import encode_generator_states, seed_generators
@@ -34,7 +34,7 @@ class _EpochData:
     loader: SampleLoader
     current_list: SampleList
     """The list of the dataset as it was loaded."""
-    share: Share | None = None
+    allocation: Allocation | None = None
     committed_list: SampleList = dataclasses.field(init=False)
     order: Array = dataclasses.field(init=False)
 
@@ -91,18 +91,18 @@ class ClientWorker:
         # A slow load can outlast its connection, and the request is then repeated.
         is_repeated = request.request_id == self._inventory_id and request.epoch in self._epochs
         data = self._epochs[request.epoch] if is_repeated else self._load_epoch(request.epoch)
-        samples, previous_share = data.current_list, request.previous_share
+        samples, previous_allocation = data.current_list, request.previous_allocation
         # The epoch after the last one only lends samples to the last step, so it may be empty.
         is_empty = not samples.sample_count and request.epoch < self._engine.training.epochs
-        if is_empty and previous_share and previous_share.sample_count >= MIN_ROWS_FOR_OUTAGE:
+        if is_empty and previous_allocation and previous_allocation.sample_count >= MIN_ROWS_FOR_OUTAGE:
             del self._epochs[request.epoch]  # The next request loads the dataset again.
-            raise DataError(f"its dataset is empty, but had {previous_share.sample_count} samples")
+            raise DataError(f"its dataset is empty, but had {previous_allocation.sample_count} samples")
         self._inventory_id = request.request_id
         samples.save(self._lists_directory)
         unreadable = self._unreadable_heads.get((request.epoch, samples.digest), set())
         tail: list[int] = []
-        if previous_share and request.tail_positions:
-            previous = self._open_share(previous_share)
+        if previous_allocation and request.tail_positions:
+            previous = self._open_allocation(previous_allocation)
             tail_indices = previous.order[request.tail_positions].tolist()
             tail = previous.committed_list.translate_indices(tail_indices, samples)
         seed = self._engine.training.seed
@@ -115,12 +115,14 @@ class ClientWorker:
             find_head_ranks(samples.sample_count, seed, request.epoch, self._client_index, tail, unreadable),
         )
 
-    def check_share(self, share: Share) -> None:
-        self._load_epoch(share.epoch)
-        self._open_share(share)
+    def check_allocation(self, allocation: Allocation) -> None:
+        self._load_epoch(allocation.epoch)
+        self._open_allocation(allocation)
 
-    def run_forward(self, work: Work) -> Generator[None, None, wire.ForwardReply | wire.UnreadableSamples]:
-        request, chunks = work.request, self._split_request(work.request)
+    def run_forward(
+        self, job: WindowJob
+    ) -> Generator[None, None, wire.ForwardReply | wire.UnreadableSamples]:
+        request, chunks = job.request, self._split_request(job.request)
         activation_parts: list[memoryview] = []
         label_parts = []
         try:
@@ -136,37 +138,37 @@ class ClientWorker:
                     label_parts.append(encode_tensor(labels))
                     self._engine.input_cache.put_inputs(request.spec.attempt, chunk.key, inputs)
         except _UnreadableChunkError as error:
-            return self._report_unreadable(work, chunks[len(activation_parts) :], error)
+            return self._report_unreadable(job, chunks[len(activation_parts) :], error)
         label_bytes = _join_parts(label_parts)
-        self._record_samples(work, chunks, label_bytes)
-        return wire.ForwardReply(work.echo, _join_parts(activation_parts), label_bytes)
+        self._record_samples(job, chunks, label_bytes)
+        return wire.ForwardReply(job.request_key, _join_parts(activation_parts), label_bytes)
 
     def run_backward(
-        self, work: Work, activation_gradients: memoryview
+        self, job: WindowJob, activation_gradients: memoryview
     ) -> Generator[None, None, wire.BackwardReply | wire.UnreadableSamples]:
-        request, chunks = work.request, self._split_request(work.request)
+        request, chunks = job.request, self._split_request(job.request)
         total: torch.Tensor | None = None
         label_parts = []
         cache, attempt = self._engine.input_cache, request.spec.attempt
         try:
             with _prefetch_chunks(
-                chunk for chunk in chunks if not (work.is_recorded and cache.has_inputs(attempt, chunk.key))
+                chunk for chunk in chunks if not (job.is_recorded and cache.has_inputs(attempt, chunk.key))
             ):
                 for chunk in chunks:
                     if total is not None:
                         yield
                     inputs = cache.pop_inputs(attempt, chunk.key)
-                    if inputs is None or not work.is_recorded:
+                    if inputs is None or not job.is_recorded:
                         inputs, labels = self._load_chunk(chunk)
                         label_parts.append(encode_tensor(labels))
                     gradient = self._run_chunk_backward(request.weights, chunk, inputs, activation_gradients)
                     total = gradient if total is None else total.add_(gradient)
         except _UnreadableChunkError as error:
-            return self._report_unreadable(work, chunks, error)
-        if not work.is_recorded:
-            self._record_samples(work, chunks, _join_parts(label_parts))
+            return self._report_unreadable(job, chunks, error)
+        if not job.is_recorded:
+            self._record_samples(job, chunks, _join_parts(label_parts))
         assert total is not None
-        return wire.BackwardReply(work.echo, encode_tensor(total))
+        return wire.BackwardReply(job.request_key, encode_tensor(total))
 
     def run_validation(self, request: wire.ValidationRequest) -> Generator[None, None, wire.ValidationReply]:
         if request.first_row == 0:
@@ -220,35 +222,37 @@ class ClientWorker:
         self._epochs[epoch] = _EpochData(loader, samples)
         return self._epochs[epoch]
 
-    def _open_share(self, share: Share) -> _EpochData:
-        data = self._epochs.get(share.epoch) or self._load_epoch(share.epoch)
-        if data.share != share:
-            data.committed_list = data.current_list.resolve_digest(share.digest, self._lists_directory)
-            rows = data.committed_list.get_rows(np.arange(share.sample_count))
+    def _open_allocation(self, allocation: Allocation) -> _EpochData:
+        data = self._epochs.get(allocation.epoch) or self._load_epoch(allocation.epoch)
+        if data.allocation != allocation:
+            data.committed_list = data.current_list.resolve_digest(allocation.digest, self._lists_directory)
+            rows = data.committed_list.get_rows(np.arange(allocation.sample_count))
             if len(rows) >= MIN_ROWS_FOR_OUTAGE and (rows == MISSING_ROW).all():
-                del self._epochs[share.epoch]  # The next request loads the dataset again.
-                raise DataError(f"its dataset has none of the {len(rows)} samples of epoch {share.epoch}")
+                del self._epochs[allocation.epoch]  # The next request loads the dataset again.
+                raise DataError(
+                    f"its dataset has none of the {len(rows)} samples of epoch {allocation.epoch}"
+                )
             data.order = build_sample_order(
-                share.sample_count,
+                allocation.sample_count,
                 self._engine.training.seed,
-                share.epoch,
+                allocation.epoch,
                 self._client_index,
-                share.head_count,
-                share.excluded,
+                allocation.head_count,
+                allocation.excluded,
             )
-            data.share = share
+            data.allocation = allocation
         return data
 
     def _split_request(self, request: wire.ForwardRequest) -> list[_Chunk]:
         positions = np.frombuffer(request.positions, INDEX_DTYPE)
-        head_start = len(positions) - (request.head_share.head_count if request.head_share else 0)
+        head_start = len(positions) - (request.head_allocation.head_count if request.head_allocation else 0)
         chunks: list[_Chunk] = []
-        for share, start, stop in (
-            (request.share, 0, head_start),
-            (request.head_share, head_start, len(positions)),
+        for allocation, start, stop in (
+            (request.allocation, 0, head_start),
+            (request.head_allocation, head_start, len(positions)),
         ):
-            if share and start < stop:
-                data = self._open_share(share)
+            if allocation and start < stop:
+                data = self._open_allocation(allocation)
                 for row in range(start, stop, data.loader.chunk_size):
                     key = (request.spec.window, self._client_index, len(chunks))
                     indices = data.order[positions[row : min(row + data.loader.chunk_size, stop)]]
@@ -272,7 +276,7 @@ class ClientWorker:
         except Exception as error:
             raise _UnreadableChunkError from error
         if loader.layout is None:
-            del self._epochs[chunk.data.share.epoch]  # type: ignore[union-attr]
+            del self._epochs[chunk.data.allocation.epoch]  # type: ignore[union-attr]
             raise DataError("the dataset became readable after it was loaded; it will be loaded again")
         if get_row_type(labels) != loader.layout.label:
             raise TaskError(
@@ -290,14 +294,14 @@ class ClientWorker:
             raise _UnreadableChunkError
 
     def _report_unreadable(
-        self, work: Work, chunks: list[_Chunk], cause: Exception
+        self, job: WindowJob, chunks: list[_Chunk], cause: Exception
     ) -> wire.UnreadableSamples:
         errors = {}
         for chunk in chunks:
             for index, error in chunk.find_unreadable_rows().items():
                 errors[chunk.first_row + index] = error
-                if (share := chunk.data.share) and share == work.request.head_share:
-                    self._unreadable_heads.setdefault((share.epoch, share.digest), set()).add(
+                if (allocation := chunk.data.allocation) and allocation == job.request.head_allocation:
+                    self._unreadable_heads.setdefault((allocation.epoch, allocation.digest), set()).add(
                         int(chunk.indices[index])
                     )
         if not errors:
@@ -306,15 +310,15 @@ class ClientWorker:
                 raise cause.__cause__
             with convert_task_errors("loading a batch"):
                 raise cause.__cause__ or cause
-        return wire.UnreadableSamples(work.echo, list(errors), ", ".join(sorted(set(errors.values()))))
+        return wire.UnreadableSamples(job.request_key, list(errors), ", ".join(sorted(set(errors.values()))))
 
-    def _record_samples(self, work: Work, chunks: list[_Chunk], labels: memoryview) -> None:
-        spec, layout = work.request.spec, chunks[0].data.loader.layout
+    def _record_samples(self, job: WindowJob, chunks: list[_Chunk], labels: memoryview) -> None:
+        spec, layout = job.request.spec, chunks[0].data.loader.layout
         assert layout
         segments = [
-            (share.epoch, share.digest, sum(len(chunk.indices) for chunk in group))
-            for share, group in itertools.groupby(chunks, lambda chunk: chunk.data.share)
-            if share
+            (allocation.epoch, allocation.digest, sum(len(chunk.indices) for chunk in group))
+            for allocation, group in itertools.groupby(chunks, lambda chunk: chunk.data.allocation)
+            if allocation
         ]
         record = SampleRecord(
             spec.attempt,
@@ -322,15 +326,15 @@ class ClientWorker:
             spec.completed_steps,
             spec.weights_version,
             spec.weights_digest,
-            work.link_count,
+            job.link_count,
             segments,
-            bytes(work.request.offsets),
+            bytes(job.request.offsets),
             b"".join(chunk.indices.tobytes() for chunk in chunks),
             layout.label,
             bytes(labels) if layout.label.row_bytes <= MAX_RECORDED_LABEL_BYTES else b"",
         )
         self._records.append_record(record)
-        work.is_recorded = True
+        job.is_recorded = True
 
 
 @contextlib.contextmanager

@@ -59,7 +59,7 @@ class Clock:
     def __init__(self) -> None:
         self.now = 0.0
 
-    def advance(self, elapsed_timeouts: float) -> None:
+    def add_elapsed_time(self, elapsed_timeouts: float) -> None:
         self.now += min(elapsed_timeouts, self.HEARTBEAT_INTERVAL)
 
 

@@ -165,7 +165,7 @@ class Leader:
                 self._network.send_control(peer_id, Heartbeat(self.term, commit_index, rejoin))
                 progress.send_probe()
 
-    def advance(self) -> None:
+    def replicate_entries(self) -> None:
         log = self._log
         if log.commit_index < log.last_index:
             indices = sorted(

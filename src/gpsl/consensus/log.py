@@ -21,7 +21,7 @@ from gpsl.consensus.log_segments import CorruptLogError, scan_log
 from gpsl.consensus.messages import LogPosition
 from gpsl.consensus.stored_state import StoredState
 from gpsl.storage.files import FileSystem, StorageError
-from gpsl.storage.metadata import Checkpoint, store_metadata
+from gpsl.storage.metadata import LogSummary, store_metadata
 
 logger = logging.getLogger(__name__)
 
@@ -150,7 +150,7 @@ class ReplicatedLog:
                 job = partial(self._writer.repair, entries)
                 self._disk.submit("log", job, self._finish_repair, self._record_corruption)
 
-    def advance(self) -> None:
+    def flush_entries(self) -> None:
         """Start the next group commit, and update the durable and stable indices."""
         entries = self._entries
         if self._pending_write_index is None and self.written_index < self.last_index:
@@ -183,7 +183,7 @@ class ReplicatedLog:
             self.checkpoint_index = index
 
         term_starts = [start for start in self._term_starts if start[0] <= index]
-        checkpoint = Checkpoint(index, term_starts, dict(self.blobs.reference_counts))
+        checkpoint = LogSummary(index, term_starts, dict(self.blobs.reference_counts))
         self._is_checkpoint_pending = True
         self._disk.submit(
             "checkpoint", partial(store_metadata, self._file_system, checkpoint), finish_checkpoint

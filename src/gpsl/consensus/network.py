@@ -112,7 +112,7 @@ class PeerNetwork:
             connection.abort()
 
     def tick(self, elapsed_timeouts: float) -> None:
-        self._clock.advance(elapsed_timeouts)
+        self._clock.add_elapsed_time(elapsed_timeouts)
         now = self._clock.now
         if now < self._keepalive_time:
             return

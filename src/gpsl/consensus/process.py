@@ -87,8 +87,8 @@ class _ReplicaDriver:
         self._start_job = start_job
         self._loop = asyncio.get_running_loop()
         self._finished: asyncio.Future[None] = self._loop.create_future()
-        # One advance for all events of an event loop iteration batches writes and replies.
-        self._schedule_advance = DeferredCall(lambda: self._call_handler(self._advance)).schedule
+        # One call for all events of an event loop iteration batches writes and replies.
+        self._schedule_processing = DeferredCall(lambda: self._call_handler(self._process_changes)).schedule
         self._unstarted_jobs: list[Job] = []
         self._election_timeout_s = config.election_timeout_ms / 1000
         self._application = FlowControlledConnection(
@@ -96,7 +96,7 @@ class _ReplicaDriver:
             lambda message: self._run_event(self._replica.handle_application_message, message),
             lambda error: self._finish(error if isinstance(error, FrameError) else None),
         )
-        self._application.on_resume = self._schedule_advance
+        self._application.on_resume = self._schedule_processing
         self._network = PeerNetwork(
             config.replica_id,
             config.peer_addresses,
@@ -104,7 +104,7 @@ class _ReplicaDriver:
             self._election_timeout_s,
             lambda peer_id, message: self._run_event(self._replica.handle_peer_message, peer_id, message),
             lambda peer_id: self._run_event(self._replica.handle_disconnect, peer_id),
-            self._schedule_advance,
+            self._schedule_processing,
         )
         self._replica: Replica = Replica(
             config.replica_id,
@@ -155,10 +155,10 @@ class _ReplicaDriver:
 
     def _run_event(self, handler: Callable[..., None], *arguments: Any) -> None:
         self._call_handler(handler, *arguments)
-        self._schedule_advance()
+        self._schedule_processing()
 
-    def _advance(self) -> None:
-        self._replica.advance()
+    def _process_changes(self) -> None:
+        self._replica.process_changes()
         # Jobs start after the sends: TLS releases the GIL for every 16 KB, and a disk thread would take it.
         for job in self._unstarted_jobs:
             self._start_job(job)

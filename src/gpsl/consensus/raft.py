@@ -145,7 +145,7 @@ class Raft:
             self._campaign_deadline = self._clock.now + self._get_stagger(peer_id)
             self.leader_id = None
 
-    def advance(self) -> None:
+    def process_changes(self) -> None:
         """Act on the state changes since the last call."""
         if self.term != self._durable_vote.term or self._voted_id != self._durable_vote.candidate_id:
             self._write_vote()
@@ -163,7 +163,7 @@ class Raft:
         elif self._log.blobs.missing:
             self._resign("a referenced blob is corrupt or missing")
         else:
-            self.leader.advance()
+            self.leader.replicate_entries()
 
     # Terms and votes
 

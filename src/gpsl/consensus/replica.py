@@ -1,7 +1,7 @@
 """One replica without I/O: Raft, the log, data transfer and delivery to the application.
 
-The caller passes in events (`tick`, the `handle_*` methods, the executor's callbacks) and calls `advance`
-after them, and whenever the network or the application can accept more data.
+The caller passes in events (`tick`, the `handle_*` methods, the executor's callbacks) and calls
+`process_changes` after them, and whenever the network or the application can accept more data.
 """
 
 import logging
@@ -81,7 +81,7 @@ class Replica:
 
     def tick(self, elapsed_timeouts: float) -> None:
         """Advance time by a fraction of the election timeout, at least once per heartbeat interval."""
-        self.clock.advance(elapsed_timeouts)
+        self.clock.add_elapsed_time(elapsed_timeouts)
         self.raft.tick()
         self.log.blobs.write_packs()  # No log write follows a requested blob.
         self._receiver.request_missing_blobs()
@@ -129,11 +129,11 @@ class Replica:
                 logger.warning("the operator overrides recovery: unreachable replicas are not polled")
                 self.raft.recovery.is_overridden = True
 
-    def advance(self) -> None:
+    def process_changes(self) -> None:
         # The first call updates the durable index; the second applies a new commit index.
-        self.log.advance()
-        self.raft.advance()
-        self.log.advance()
+        self.log.flush_entries()
+        self.raft.process_changes()
+        self.log.flush_entries()
         self._deliver_entries()
         if self.log.corruption is not None and not self._is_repair_requested:
             self._request_repair()  # Maintenance repeats the request.

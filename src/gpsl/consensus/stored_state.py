@@ -8,7 +8,7 @@ from gpsl.consensus.interface import Entry
 from gpsl.consensus.log_segments import CorruptLogError, LogWriter, is_committed_by_later_record, scan_log
 from gpsl.storage.blobs import BLOB_DIRECTORY, BlobError, find_blob, get_blob_path, list_blobs
 from gpsl.storage.files import FileSystem, StorageError
-from gpsl.storage.metadata import Checkpoint, Vote, load_metadata
+from gpsl.storage.metadata import LogSummary, Vote, load_metadata
 from gpsl.storage.packs import get_pack_path, list_packs
 
 logger = logging.getLogger(__name__)
@@ -20,7 +20,7 @@ _BACKUP_ADVICE = "no other replica exists, so restore the directory from a backu
 class StoredState:
     vote: Vote
     checkpoint_index: int
-    committed: Checkpoint
+    committed: LogSummary
     """The stored checkpoint, advanced to the highest commit index in the log's records."""
     uncommitted_entries: list[Entry]
     blob_sizes: dict[bytes, int]
@@ -87,21 +87,21 @@ def load_stored_state(file_system: FileSystem, has_peers: bool) -> StoredState:
     )
 
 
-def _load_checkpoint(file_system: FileSystem, has_peers: bool) -> Checkpoint:
-    checkpoint = load_metadata(file_system, Checkpoint)
+def _load_checkpoint(file_system: FileSystem, has_peers: bool) -> LogSummary:
+    checkpoint = load_metadata(file_system, LogSummary)
     try:
         next(scan_log(file_system, max(checkpoint.index, 1), checkpoint.index), None)
     except CorruptLogError as error:
         if not has_peers:
             raise StorageError(f"{error}; {_BACKUP_ADVICE}") from error
         logger.error("%s; the log from there on will be fetched from the other replicas", error)
-        file_system.delete(Checkpoint.file_name)
+        file_system.delete(LogSummary.file_name)
         file_system.sync("")
-        return Checkpoint()
+        return LogSummary()
     return checkpoint
 
 
-def _replay_log(file_system: FileSystem, committed: Checkpoint) -> list[Entry]:
+def _replay_log(file_system: FileSystem, committed: LogSummary) -> list[Entry]:
     """Advance `committed` over the entries known to be committed, and return the others."""
     entries: deque[Entry] = deque()
     for scanned_entry, commit_index in scan_log(file_system, committed.index + 1, None):

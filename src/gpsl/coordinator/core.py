@@ -1,7 +1,8 @@
 """The coordinator's logic in every role, without I/O.
 
 Every replica applies the committed entries, extends the chain, and keeps its gateways' roster and its trainer
-current. The leader also proposes. The caller passes in events, and calls `advance` after each batch of them.
+current. The leader also proposes. The caller passes in events, and calls `process_changes` after
+each batch of them.
 """
 
 import logging
@@ -103,7 +104,7 @@ class Coordinator:
         if self._run_leader:
             self._run_leader.handle_tick()
 
-    def advance(self) -> None:
+    def process_changes(self) -> None:
         run, proposer = self.state.run, self._proposer
         if self._is_roster_stale:
             self._is_roster_stale = False
@@ -123,7 +124,7 @@ class Coordinator:
                     commands.PauseRun(run.step_count, f"replica {self._replica_id}: {self._prepare_error}")
                 )
         if self._run_leader:
-            self._run_leader.advance()
+            self._run_leader.process_changes()
 
     def get_status(self) -> api.ReplicaStatus:
         state, role = self.state, self.consensus_status

@@ -39,7 +39,7 @@ class Evaluation:
         self._layout = run.initialization.layout
         self._timeout_s = run.settings.cluster.departure_timeout_s
         self._last_progress_at = environment.get_time()
-        members = [client for client, share in enumerate(run.epoch.shares) if share]
+        members = [client for client, allocation in enumerate(run.epoch.allocations) if allocation]
         self._missing_clients = list(run.departures)
         self._next_rows = {client: 0 for client in members if client not in run.departures}
         self._total_rows: dict[int, int] = {}
@@ -114,7 +114,7 @@ class Evaluation:
                 return RecordEvaluation(self._checkpoint.step, 0, {}, [], [], reply.detail)
         return None
 
-    def advance(self) -> None:
+    def check_completion(self) -> None:
         idle_s = self._environment.get_time() - self._last_progress_at
         is_expired = idle_s > self._timeout_s or (
             idle_s > DISCONNECTED_TIMEOUT_S

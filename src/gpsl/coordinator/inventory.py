@@ -6,7 +6,7 @@ from collections.abc import Collection
 import numpy as np
 
 from gpsl.coordinator.sessions import Sessions
-from gpsl.ledger.commands import OpenEpoch, Share
+from gpsl.ledger.commands import Allocation, OpenEpoch
 from gpsl.ledger.layout import Layout
 from gpsl.ledger.run_state import RunState
 from gpsl.protocol.client_messages import Inventory, InventoryRequest
@@ -47,8 +47,8 @@ class InventoryRound:
     def handle_session_opened(self, client: int) -> None:
         if client in self.missing_clients:
             positions = self._tail_positions.get(client, [])
-            share = self._run.epoch.get_share(client) if self._run.epoch else None
-            request = InventoryRequest(self._request_id, self._epoch, share, positions)
+            allocation = self._run.epoch.get_allocation(client) if self._run.epoch else None
+            request = InventoryRequest(self._request_id, self._epoch, allocation, positions)
             self._sessions.send_request(client, request, _ENCODED_INDEX_BYTES * len(positions))
 
     def add_inventory(self, client: int, inventory: Inventory) -> bool:
@@ -105,12 +105,12 @@ class InventoryRound:
         slot_count = -self._tail_count % training.batch_size
         head = draw_head_slots(eligible_counts, slot_count, training.seed, self._epoch, unreadable)
         head_counts = np.bincount(head, minlength=roster_size).tolist()
-        shares: list[Share | None] = [None] * roster_size
+        allocations: list[Allocation | None] = [None] * roster_size
         for client, inventory in self.inventories.items():
-            shares[client] = Share(
+            allocations[client] = Allocation(
                 self._epoch, inventory.sample_count, inventory.digest, head_counts[client], inventory.excluded
             )
-        return OpenEpoch(self._epoch, shares, head.tobytes())
+        return OpenEpoch(self._epoch, allocations, head.tobytes())
 
 
 def _count_eligible_samples(inventory: Inventory) -> int:

@@ -9,7 +9,7 @@ from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.sessions import Sessions
 from gpsl.coordinator.timeouts import ClientTimers, check_drop_guard
 from gpsl.ledger import commands
-from gpsl.ledger.commands import Share
+from gpsl.ledger.commands import Allocation
 from gpsl.ledger.run_state import RunState
 from gpsl.protocol import client_messages as wire
 from gpsl.sampling.draws import draw_return_offsets
@@ -46,7 +46,7 @@ class Membership:
             client
             for client, entry in enumerate(self._proposer.proposed.clients)
             if entry.serials
-            and not is_barred(run.departures.get(client))
+            and not is_excluded_by_operator(run.departures.get(client))
             and not (client in run.departures and (run.next_epoch_index, client) in self.boundary_failures)
         ]
 
@@ -83,12 +83,12 @@ class Membership:
             )
 
     def offer_return(self, client: int) -> None:
-        if share := self._get_returnable_share(client):
-            self._sessions.send_request(client, wire.ReturnOffer(share))
+        if allocation := self._get_returnable_allocation(client):
+            self._sessions.send_request(client, wire.ReturnOffer(allocation))
 
     def readmit_client(self, client: int) -> None:
         run = self._run
-        if run.epoch is None or self._get_returnable_share(client) is None:
+        if run.epoch is None or self._get_returnable_allocation(client) is None:
             return
         schedule = run.epoch.schedule
         offsets = draw_return_offsets(
@@ -144,12 +144,12 @@ class Membership:
             self.depart_clients({client: timeouts[client].reason for client in expired})
         return departed_before
 
-    def _get_returnable_share(self, client: int) -> Share | None:
+    def _get_returnable_allocation(self, client: int) -> Allocation | None:
         run = self._run
         departure = run.departures.get(client)
-        share = run.epoch.get_share(client) if run.epoch else None
-        if departure and departure.may_return and share and run.epoch and not run.is_finished:
-            return share if run.epoch.schedule.can_readmit(client) else None
+        allocation = run.epoch.get_allocation(client) if run.epoch else None
+        if departure and departure.may_return and allocation and run.epoch and not run.is_finished:
+            return allocation if run.epoch.schedule.can_readmit(client) else None
         return None
 
     def _notify_departed(self, client: int) -> None:
@@ -168,13 +168,13 @@ class Membership:
 def build_departure(
     run: RunState, client: int, reason: commands.DepartureReason, may_return: bool, detail: str = ""
 ) -> commands.Departure:
-    is_member = run.epoch is not None and run.epoch.get_share(client) is not None
+    is_member = run.epoch is not None and run.epoch.get_allocation(client) is not None
     dropped_samples = int(run.epoch.schedule.get_remaining_counts()[client]) if run.epoch and is_member else 0
     if run.epoch is None and not detail:
         detail = "before the first epoch, so its samples are not counted"
     return commands.Departure(client, reason, run.step_count, dropped_samples, may_return, detail)
 
 
-def is_barred(departure: commands.Departure | None) -> bool:
+def is_excluded_by_operator(departure: commands.Departure | None) -> bool:
     """Return whether an operator has dropped the client and not added it again."""
     return departure is not None and departure.reason in ("operator", "revoked") and not departure.may_return

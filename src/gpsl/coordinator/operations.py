@@ -1,6 +1,6 @@
 """Turns an operator's requests into proposals. Every request may be repeated after a failover."""
 
-from gpsl.coordinator.membership import build_departure, is_barred
+from gpsl.coordinator.membership import build_departure, is_excluded_by_operator
 from gpsl.coordinator.proposer import Proposer, digest_blob
 from gpsl.coordinator.run_leader import RunLeader
 from gpsl.errors import GpslError
@@ -39,7 +39,7 @@ def propose_change(
         case api.RevokeClient():
             (client,) = _find_clients(proposer, [request.name])
             proposer.propose(commands.RevokeClient(client), operator=operator)
-            if run and not is_barred(run.departures.get(client)):
+            if run and not is_excluded_by_operator(run.departures.get(client)):
                 proposer.propose(
                     commands.DepartClients([build_departure(run, client, "revoked", False)]),
                     operator=operator,
@@ -50,7 +50,9 @@ def propose_change(
             return
         case api.DropClients():
             clients = [
-                c for c in _find_clients(proposer, request.names) if not is_barred(run.departures.get(c))
+                c
+                for c in _find_clients(proposer, request.names)
+                if not is_excluded_by_operator(run.departures.get(c))
             ]
             if clients:
                 departures = [build_departure(run, client, "operator", False) for client in clients]

@@ -6,8 +6,8 @@ Rules:
   gradients are in. Who answers first never matters.
 - A reply counts only for the attempt that requested it.
 - A boundary step is an attempt of its own.
-- An unreadable sample voids its window and the later ones. The earlier windows still commit. Void windows
-  keep opening, so that one attempt finds the unreadable samples of `depth` windows.
+- An unreadable sample invalidates its window and the later ones. The earlier windows still commit.
+  Invalid windows keep opening, so that one attempt finds the unreadable samples of `depth` windows.
 """
 
 import sys
@@ -29,11 +29,11 @@ MAX_PACING_DELAY_S = 0.25
 leader's link and delay the first commit and the heartbeats. So the next window waits, for this long at most,
 while the unanswered requests carry more than the bytes above. See journal/failover.md."""
 MAX_UNCHECKED_FRACTION = 0.05
-"""A void window does not wait for its slowest clients, which may be stalled.
+"""An invalid window does not wait for its slowest clients, which may be stalled.
 See journal/unreadable-samples.md."""
 MIN_TRAINER_QUEUE_LENGTH = 3
 MAX_TRAINER_QUEUE_BYTES = 16 * 2**20
-"""The end of a long stall completes many windows at once. Merging all their replies in one call of `advance`
+"""The end of a long stall completes many windows at once. Merging all their replies in one call
 would delay the first one's next phase. So once this many windows and bytes of one phase are at the trainer,
 the others wait for its next reply. See journal/reference-epoch.md."""
 
@@ -56,7 +56,7 @@ class Pipeline:
         self._sessions = sessions
         self._opened_steps = self._first_step = run.step_count
         self._next_to_open = self._next_to_train = self._next_to_update = run.window_count
-        self._first_void_window = sys.maxsize
+        self._first_invalid_window = sys.maxsize
         self._weights = {
             digest: memoryview(environment.read_blob(digest)) for digest in set(run.weights_digests)
         }
@@ -67,11 +67,11 @@ class Pipeline:
         environment.send_to_trainer(
             trainer.Restore(attempt, self._settings, initialization.total_steps, initialization.layout, state)
         )
-        head_shares = run.opening.shares if run.opening else None
+        head_allocations = run.opening.allocations if run.opening else None
         broadcast_command(
             environment,
             local.BeginAttempt(
-                initialization.layout, initialization.gradient_bytes, run.epoch.shares, head_shares
+                initialization.layout, initialization.gradient_bytes, run.epoch.allocations, head_allocations
             ),
         )
 
@@ -80,10 +80,10 @@ class Pipeline:
         return not self.windows and self._get_next_step_count() == 0
 
     @property
-    def is_void(self) -> bool:
-        """Whether only void windows remain, and nearly all clients have answered for the first."""
+    def is_invalidated(self) -> bool:
+        """Whether only invalid windows remain, and nearly all clients have answered for the first."""
         window = next(iter(self.windows.values()), None)
-        if window is None or window.spec.window != self._first_void_window:
+        if window is None or window.spec.window != self._first_invalid_window:
             return False
         max_missing_count = MAX_UNCHECKED_FRACTION * window.client_count
         return window.phase is not Phase.FORWARD or len(window.missing_clients) <= max_missing_count
@@ -95,11 +95,11 @@ class Pipeline:
     def get_awaited_clients(self) -> set[int]:
         return set().union(*(window.missing_clients for window in self._list_awaited_windows()))
 
-    def void_window(self, window: Window, client: int) -> None:
+    def invalidate_window(self, window: Window, client: int) -> None:
         """`client` has answered with unreadable samples."""
         assert window.phase is not Phase.UPDATING
         window.missing_clients.discard(client)
-        self._first_void_window = min(self._first_void_window, window.spec.window)
+        self._first_invalid_window = min(self._first_invalid_window, window.spec.window)
 
     def get_window(self, attempt: int, index: int) -> Window | None:
         return self.windows.get(index) if attempt == self.attempt else None
@@ -133,7 +133,7 @@ class Pipeline:
     def retain_weights(self, digests: Iterable[bytes]) -> None:
         self._weights = {digest: self._weights[digest] for digest in digests}
 
-    def advance(self) -> None:
+    def send_ready_requests(self) -> None:
         """Send every request whose inputs are ready."""
         while window := self._get_ready_window(self._next_to_update, Phase.BACKWARD, Phase.UPDATING):
             self._environment.send_to_trainer(
@@ -157,12 +157,12 @@ class Pipeline:
         return [
             window
             for index, window in self.windows.items()
-            if index < self._first_void_window
-            or (index == self._first_void_window and window.phase is Phase.FORWARD)
+            if index < self._first_invalid_window
+            or (index == self._first_invalid_window and window.phase is Phase.FORWARD)
         ]
 
     def _get_ready_window(self, index: int, phase: Phase, next_phase: Phase) -> Window | None:
-        window = self.windows.get(index) if index < self._first_void_window else None
+        window = self.windows.get(index) if index < self._first_invalid_window else None
         if window is None or window.phase is not phase or window.missing_clients:
             return None
         sizes = [queued.reply_bytes for queued in self.windows.values() if queued.phase is next_phase]

@@ -166,11 +166,11 @@ class RunLeader:
                 self.inventory = None  # Count again: clients may have more samples by now.
                 self.membership.boundary_failures.clear()
 
-    def advance(self) -> None:
+    def process_changes(self) -> None:
         """Act on everything that has happened since the last call."""
         if self.pipeline:
-            self.pipeline.advance()
-            if self.pipeline.is_void:
+            self.pipeline.send_ready_requests()
+            if self.pipeline.is_invalidated:
                 self.membership.drop_samples(self._sample_errors)
             elif self.pipeline.is_complete:
                 self.pipeline = None
@@ -197,7 +197,7 @@ class RunLeader:
             )
         elif run.opening or run.get_remaining_samples() >= run.settings.training.batch_size:
             self.pipeline = Pipeline(next(self._ids), self._committed, self._environment, self.sessions)
-            self.pipeline.advance()
+            self.pipeline.send_ready_requests()
         elif self.inventory is None:
             self._begin_inventory()
         if (
@@ -291,7 +291,7 @@ class RunLeader:
     def _advance_evaluation(self) -> None:
         run, now = self._committed, self._environment.get_time()
         if self.evaluation:
-            self.evaluation.advance()
+            self.evaluation.check_completion()
         elif (
             self._prepared.has_validation
             and self._proposer.is_idle
@@ -319,8 +319,8 @@ class RunLeader:
         if not (self.pipeline and window) or event.client not in window or window.phase is Phase.UPDATING:
             return
         positions = window.get_positions(event.client)
-        head_share = self._run.opening.shares[event.client] if self._run.opening else None
-        tail_count = len(positions) - (head_share.head_count if head_share else 0)
+        head_allocation = self._run.opening.allocations[event.client] if self._run.opening else None
+        tail_count = len(positions) - (head_allocation.head_count if head_allocation else 0)
         errors = {(event.client, positions[row]): event.detail for row in event.rows if row < tail_count}
         if not errors:
             self.membership.void_opening(event.client, event.detail)
@@ -328,7 +328,7 @@ class RunLeader:
         if event.client in window.missing_clients:
             self.membership.timers.record_progress(event.client)
         self._sample_errors |= errors
-        self.pipeline.void_window(window, event.client)
+        self.pipeline.invalidate_window(window, event.client)
 
     def _handle_client_event(self, client: int, event: wire.ClientEvent) -> None:
         match event:

@@ -87,7 +87,7 @@ def list_clients(
             row.sample_count, row.used_samples, row.dropped_samples = (
                 int(column[client]) for column in (counts.total, counts.used, counts.dropped)
             )
-        if epoch and epoch.get_share(client):
+        if epoch and epoch.get_allocation(client):
             row.state = "member"
         row.certificate_expires_at = expiries.get(client) if entry.serials else None
         if not entry.serials:
@@ -128,8 +128,8 @@ def describe_command(state: ClusterState, command: commands.Command) -> Iterator
                 f"({command.detail}); dropped after step {command.step}"
             )
         case commands.OpenEpoch():
-            for client, share in zip(state.clients, command.shares, strict=False):
-                if share and not share.sample_count:
+            for client, allocation in zip(state.clients, command.allocations, strict=False):
+                if allocation and not allocation.sample_count:
                     yield f"client {client.name!r} has no training samples in epoch {command.epoch}"
         case commands.RevokeClient():
             yield f"client {state.clients[command.client].name!r} is revoked"

@@ -62,7 +62,11 @@ class ClientTimers:
 def check_drop_guard(run: RunState, clients: Collection[int], roster_size: int) -> str:
     """Return why `clients` may not depart by timeout, or an empty string if they may."""
     if run.epoch:
-        holdings = {client: share.sample_count for client, share in enumerate(run.epoch.shares) if share}
+        holdings = {
+            client: allocation.sample_count
+            for client, allocation in enumerate(run.epoch.allocations)
+            if allocation
+        }
     else:
         holdings = dict.fromkeys(range(roster_size), 0)
     earlier = [client for client, departure in run.departures.items() if departure.reason in TIMEOUT_REASONS]

@@ -43,7 +43,7 @@ class Channel(Protocol):
 
 @dataclasses.dataclass(slots=True)
 class _Outstanding:
-    echo: wire.Echo
+    request_key: wire.RequestKey
     is_backward: bool = False
 
 
@@ -57,7 +57,7 @@ class Peer:
     channel: Channel
     client: int | None = None
     """Set once a client is admitted."""
-    is_greeted: bool = False
+    has_sent_hello: bool = False
     is_expiry_reported: bool = False
     link_count: int = 0
     outstanding: dict[int, _Outstanding] = dataclasses.field(default_factory=dict)
@@ -137,8 +137,8 @@ class Gateway:
             self._emit(local.CertificateInUse(peer.client, peer.expires_at))
         if isinstance(message, wire.Heartbeat):
             return
-        if not peer.is_greeted:
-            self._greet_peer(peer, message)
+        if not peer.has_sent_hello:
+            self._handle_hello(peer, message)
         elif peer.client is None:
             if isinstance(message, operator_messages.OperatorRequest):
                 self._emit(local.FromOperator(peer.connection_id, peer.identity.name, message))
@@ -200,10 +200,10 @@ class Gateway:
         self._roster = roster
         self._client_indices = {client.name: index for index, client in enumerate(roster.clients)}
         for peer in list(self._peers.values()):
-            if peer.identity.role == "client" and peer.is_greeted:
+            if peer.identity.role == "client" and peer.has_sent_hello:
                 self._admit_client(peer)
 
-    def _greet_peer(self, peer: Peer, message: object) -> None:
+    def _handle_hello(self, peer: Peer, message: object) -> None:
         if message != wire.Hello(wire.PROTOCOL_VERSION):
             self._refuse_peer(
                 peer, f"expected protocol version {wire.PROTOCOL_VERSION}; install the same gpsl"
@@ -211,7 +211,7 @@ class Gateway:
         elif peer.identity.role == "replica":
             self._refuse_peer(peer, "a replica's certificate is not valid on the client port")
         else:
-            peer.is_greeted = True
+            peer.has_sent_hello = True
             if peer.identity.role == "client":
                 self._admit_client(peer)
 
@@ -286,13 +286,17 @@ class Gateway:
         for client, positions, offsets in batch.assignments:
             if (peer := self._sessions.get(client)) is None:
                 continue
-            echo = wire.Echo(spec.attempt, spec.window, spec.weights_digest, memoryview(bytes(positions)))
-            peer.outstanding[spec.window] = _Outstanding(echo)
+            request_key = wire.RequestKey(
+                spec.attempt, spec.window, spec.weights_digest, memoryview(bytes(positions))
+            )
+            peer.outstanding[spec.window] = _Outstanding(request_key)
             forward_bytes = len(positions) // INDEX_DTYPE.itemsize * row_bytes
             self._allow_reply(peer, max(forward_bytes, attempt.gradient_bytes) + 2 * len(positions))
-            share = attempt.shares[client] if client < len(attempt.shares) else None
-            head_share = attempt.head_shares[client] if attempt.head_shares else None
-            request = wire.ForwardRequest(spec, batch.weights, share, head_share, positions, offsets)
+            allocation = attempt.allocations[client] if client < len(attempt.allocations) else None
+            head_allocation = attempt.head_allocations[client] if attempt.head_allocations else None
+            request = wire.ForwardRequest(
+                spec, batch.weights, allocation, head_allocation, positions, offsets
+            )
             peer.channel.send(*self._take_chain_updates(peer), request)
 
     def _send_backward_requests(self, batch: local.BackwardBatch) -> None:
@@ -306,13 +310,15 @@ class Gateway:
     def _handle_reply(
         self, peer: Peer, client: int, reply: wire.ForwardReply | wire.BackwardReply | wire.UnreadableSamples
     ) -> None:
-        echo = reply.echo
-        outstanding = peer.outstanding.get(echo.window)
-        if outstanding is None or outstanding.echo.attempt != echo.attempt:
+        request_key = reply.request_key
+        outstanding = peer.outstanding.get(request_key.window)
+        if outstanding is None or outstanding.request_key.attempt != request_key.attempt:
             return
-        if outstanding.echo != echo:
-            raise _InvalidReplyError(f"its reply for window {echo.window} echoes other positions or weights")
-        row_count = len(echo.positions) // INDEX_DTYPE.itemsize
+        if outstanding.request_key != request_key:
+            raise _InvalidReplyError(
+                f"its reply for window {request_key.window} echoes other positions or weights"
+            )
+        row_count = len(request_key.positions) // INDEX_DTYPE.itemsize
         layout = self._attempt.layout
         if isinstance(reply, wire.ForwardReply):
             _check_tensor(
@@ -323,16 +329,22 @@ class Gateway:
             )
             _check_tensor("labels", reply.labels, row_count * layout.label.row_bytes, layout.label.dtype)
             self._emit(
-                local.ForwardResult(client, echo.attempt, echo.window, reply.activations, reply.labels)
+                local.ForwardResult(
+                    client, request_key.attempt, request_key.window, reply.activations, reply.labels
+                )
             )
         elif isinstance(reply, wire.UnreadableSamples):
             if not reply.rows or max(reply.rows) >= row_count:
                 raise _InvalidReplyError(f"it reports unreadable rows outside the {row_count} requested")
-            self._emit(local.UnreadableResult(client, echo.attempt, echo.window, reply.rows, reply.detail))
+            self._emit(
+                local.UnreadableResult(
+                    client, request_key.attempt, request_key.window, reply.rows, reply.detail
+                )
+            )
         elif outstanding.is_backward:
             _check_tensor("weight gradients", reply.gradient, self._attempt.gradient_bytes, "float32")
-            del peer.outstanding[echo.window]
-            self._emit(local.BackwardResult(client, echo.attempt, echo.window, reply.gradient))
+            del peer.outstanding[request_key.window]
+            self._emit(local.BackwardResult(client, request_key.attempt, request_key.window, reply.gradient))
 
     def _allow_reply(self, peer: Peer, reply_bytes: int) -> None:
         if reply_bytes > peer.max_reply_bytes:

@@ -20,7 +20,7 @@ DepartureReason = Literal[
 TIMEOUT_REASONS = ("no_contact", "no_progress")
 
 
-class Share(msgspec.Struct, frozen=True, array_like=True):
+class Allocation(msgspec.Struct, frozen=True, array_like=True):
     """A client's committed part of one epoch. With the seed, it determines the client's sample order."""
 
     epoch: int
@@ -32,11 +32,11 @@ class Share(msgspec.Struct, frozen=True, array_like=True):
     """Indices in the sample list that the head must avoid: the previous epoch's tail, and unreadable ones."""
 
 
-class _Command(msgspec.Struct, tag=True, frozen=True):
-    pass
+class _Command(msgspec.Struct, frozen=True):
+    """Tags and field names are stored in the ledger, so they must outlive any renaming in the code."""
 
 
-class RegisterClients(_Command, frozen=True):
+class RegisterClients(_Command, frozen=True, tag="RegisterClients"):
     """Adds clients to the roster, or certificates to known clients. Lifts an operator's drop."""
 
     certificates: list[tuple[str, int]]
@@ -44,18 +44,18 @@ class RegisterClients(_Command, frozen=True):
     revokes_others: bool = False
 
 
-class RevokeClient(_Command, frozen=True):
+class RevokeClient(_Command, frozen=True, tag="RevokeClient"):
     client: int
 
 
-class StartRun(_Command, frozen=True):
+class StartRun(_Command, frozen=True, tag="StartRun"):
     run_id: bytes
     settings: RunSettings
     initial_weights_digest: bytes | None = None
     pause_step: int | None = None
 
 
-class InitializeRun(_Command, frozen=True):
+class InitializeRun(_Command, frozen=True, tag="InitializeRun"):
     """Fixes the initial weights and every automatic setting."""
 
     fingerprint: bytes
@@ -68,29 +68,29 @@ class InitializeRun(_Command, frozen=True):
     state_digest: bytes
 
 
-class OpenEpoch(_Command, frozen=True):
+class OpenEpoch(_Command, frozen=True, tag="OpenEpoch"):
     """Fixes an epoch's membership. With head slots, it takes effect when the boundary step commits."""
 
     epoch: int
-    shares: list[Share | None]
+    allocations: list[Allocation | None] = msgspec.field(name="shares")
     """Indexed by client; None for a client that is not a member."""
     head_slots: bytes
 
 
-class VoidOpening(_Command, frozen=True):
+class VoidOpening(_Command, frozen=True, tag="VoidOpening"):
     """Voids the pending `OpenEpoch`, because one of its head samples is unreadable."""
 
     client: int
     detail: str
 
 
-class DrawBlock(_Command, frozen=True):
+class DrawBlock(_Command, frozen=True, tag="DrawBlock"):
     epoch: int
     block: int
     slots: bytes
 
 
-class CommitWindow(_Command, frozen=True):
+class CommitWindow(_Command, frozen=True, tag="CommitWindow"):
     window: int
     attempt: int
     step_count: int
@@ -113,27 +113,27 @@ class Departure(msgspec.Struct, frozen=True):
     detail: str = ""
 
 
-class DepartClients(_Command, frozen=True):
+class DepartClients(_Command, frozen=True, tag="DepartClients"):
     """Skips the later slots of clients. Like the next two commands, it voids a pending `OpenEpoch`."""
 
     departures: list[Departure]
 
 
-class ReadmitClient(_Command, frozen=True):
+class ReadmitClient(_Command, frozen=True, tag="ReadmitClient"):
     client: int
     step: int
     offsets: bytes
     """The uint32 offsets of its skipped slots in the new remaining sequence."""
 
 
-class DropSamples(_Command, frozen=True):
+class DropSamples(_Command, frozen=True, tag="DropSamples"):
     client: int
     step: int
     positions: list[int]
     detail: str
 
 
-class PauseRun(_Command, frozen=True):
+class PauseRun(_Command, frozen=True, tag="PauseRun"):
     """Commits no window after the one that contains step `step`. None resumes the run."""
 
     step: int | None
@@ -141,7 +141,7 @@ class PauseRun(_Command, frozen=True):
     """The failure that paused the run, if it was not an operator."""
 
 
-class StopRun(_Command, frozen=True):
+class StopRun(_Command, frozen=True, tag="StopRun"):
     pass
 
 
@@ -151,7 +151,7 @@ class ClientMetrics(msgspec.Struct, frozen=True):
     metrics: dict[str, float]
 
 
-class RecordEvaluation(_Command, frozen=True):
+class RecordEvaluation(_Command, frozen=True, tag="RecordEvaluation"):
     step: int
     sample_count: int
     metrics: dict[str, float]

@@ -8,7 +8,7 @@ import numpy as np
 
 from gpsl.ledger import commands
 from gpsl.ledger.chain import decode_links, encode_link
-from gpsl.ledger.commands import Share
+from gpsl.ledger.commands import Allocation
 from gpsl.sampling.draws import SLOT_DTYPE, Array
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.sampling.schedule import EpochCounts, EpochSchedule, Selection, rank_occurrences
@@ -30,12 +30,12 @@ class Checkpoint(msgspec.Struct, frozen=True):
 
 class Epoch(msgspec.Struct):
     index: int
-    shares: list[Share | None]
+    allocations: list[Allocation | None] = msgspec.field(name="shares")
     schedule: EpochSchedule
     returned_clients: set[int] = set()
 
-    def get_share(self, client: int) -> Share | None:
-        return self.shares[client] if client < len(self.shares) else None
+    def get_allocation(self, client: int) -> Allocation | None:
+        return self.allocations[client] if client < len(self.allocations) else None
 
 
 class RunState(msgspec.Struct):
@@ -92,8 +92,10 @@ class RunState(msgspec.Struct):
 
     def is_present(self, client: int) -> bool:
         """A departed client is present again once the pending epoch counts on it."""
-        shares = self.opening.shares if self.opening else []
-        return client not in self.departures or (client < len(shares) and shares[client] is not None)
+        allocations = self.opening.allocations if self.opening else []
+        return client not in self.departures or (
+            client < len(allocations) and allocations[client] is not None
+        )
 
     def get_remaining_samples(self) -> int:
         return int(self.epoch.schedule.get_remaining_counts().sum()) if self.epoch else 0
@@ -159,7 +161,7 @@ class RunState(msgspec.Struct):
                             departure, dropped_samples=earlier.dropped_samples
                         )
                     self.departures[departure.client] = departure
-                    if self.epoch and self.epoch.get_share(departure.client):
+                    if self.epoch and self.epoch.get_allocation(departure.client):
                         self.epoch.schedule.is_active[departure.client] = False
             case commands.ReadmitClient():
                 assert self.epoch
@@ -207,14 +209,20 @@ class RunState(msgspec.Struct):
         if self.epoch and self.opening.epoch == self.settings.training.epochs:
             self.last_epoch_counts = counts = self.epoch.schedule.count_samples()
             counts.used = counts.total - counts.dropped  # The boundary step has used the tail.
-        shares = self.opening.shares
-        sample_counts: Array = np.array([share.sample_count if share else 0 for share in shares], np.int64)
-        head_counts = np.bincount(np.frombuffer(self.opening.head_slots, SLOT_DTYPE), minlength=len(shares))
-        self.epoch = Epoch(self.opening.epoch, shares, EpochSchedule.from_counts(sample_counts, head_counts))
+        allocations = self.opening.allocations
+        sample_counts: Array = np.array(
+            [allocation.sample_count if allocation else 0 for allocation in allocations], np.int64
+        )
+        head_counts = np.bincount(
+            np.frombuffer(self.opening.head_slots, SLOT_DTYPE), minlength=len(allocations)
+        )
+        self.epoch = Epoch(
+            self.opening.epoch, allocations, EpochSchedule.from_counts(sample_counts, head_counts)
+        )
         self.departures = {
             client: departure
             for client, departure in self.departures.items()
-            if not self.epoch.get_share(client)
+            if not self.epoch.get_allocation(client)
         }
         self.opening = None
 

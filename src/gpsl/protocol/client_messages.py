@@ -10,7 +10,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta
 
-from gpsl.ledger.commands import Share
+from gpsl.ledger.commands import Allocation
 from gpsl.ledger.layout import Layout
 from gpsl.settings import RunSettings
 from gpsl.transport.framing import Message
@@ -34,7 +34,7 @@ class WindowSpec(msgspec.Struct, frozen=True, array_like=True):
     weights_digest: bytes
 
 
-class Echo(msgspec.Struct, array_like=True):
+class RequestKey(msgspec.Struct, array_like=True):
     """Identifies the request that a reply answers."""
 
     attempt: int
@@ -74,19 +74,19 @@ class Inventory(Message):
 
 
 class ForwardReply(Message):
-    echo: Echo
+    request_key: RequestKey
     activations: memoryview
     labels: memoryview
 
 
 class BackwardReply(Message):
-    echo: Echo
+    request_key: RequestKey
     gradient: memoryview
     """The float32 gradients of the trainable parameters, summed over the window and concatenated."""
 
 
 class UnreadableSamples(Message):
-    echo: Echo
+    request_key: RequestKey
     rows: list[Count]
     """Indices into the request's positions."""
     detail: Detail
@@ -142,18 +142,18 @@ class ChainUpdate(Message):
 class InventoryRequest(Message):
     request_id: int
     epoch: int
-    previous_share: Share | None
+    previous_allocation: Allocation | None
     """None if the client is not a member of the previous epoch."""
     tail_positions: list[int]
-    """The positions in `previous_share` that are left over for the boundary step."""
+    """The positions in `previous_allocation` that are left over for the boundary step."""
 
 
 class ForwardRequest(Message):
     spec: WindowSpec
     weights: memoryview
-    share: Share | None
-    head_share: Share | None
-    """In a boundary step, the next epoch's share. The last `head_count` positions refer to it."""
+    allocation: Allocation | None
+    head_allocation: Allocation | None
+    """In a boundary step, the next epoch's allocation. The last `head_count` positions refer to it."""
     positions: memoryview
     """uint32 positions in the client's sample order."""
     offsets: memoryview
@@ -175,7 +175,7 @@ class ValidationRequest(Message):
 
 
 class ReturnOffer(Message):
-    share: Share
+    allocation: Allocation
 
 
 class Departed(Message):

@@ -4,7 +4,7 @@ from datetime import datetime
 
 import msgspec
 
-from gpsl.ledger.commands import Share
+from gpsl.ledger.commands import Allocation
 from gpsl.ledger.layout import Layout
 from gpsl.ledger.state import ClientEntry
 from gpsl.protocol import client_messages as wire
@@ -41,8 +41,8 @@ class ChainExtended(Message):
 class BeginAttempt(Message):
     layout: Layout
     gradient_bytes: int
-    shares: list[Share | None]
-    head_shares: list[Share | None] | None
+    allocations: list[Allocation | None]
+    head_allocations: list[Allocation | None] | None
 
 
 class ForwardBatch(Message):

@@ -76,7 +76,7 @@ class _ReplicaProcess:
         self._loop = asyncio.get_running_loop()
         self._ended: asyncio.Future[Child | None] = self._loop.create_future()
         self._clock_offset = time.time() - time.monotonic()
-        self._schedule_advance = DeferredCall(lambda: self._coordinator.advance()).schedule
+        self._schedule_processing = DeferredCall(lambda: self._coordinator.process_changes()).schedule
         self._chain: tuple[bytes, ChainFile] | None = None
         self._children: list[tuple[Child, Connection]] = []
         self._gateways: list[Connection] = []
@@ -97,7 +97,7 @@ class _ReplicaProcess:
         self._coordinator = Coordinator(int(self._bundle.identity.name), state, roster, self)
         for _, connection in self._children:
             connection.transport.resume_reading()
-        self._schedule_advance()
+        self._schedule_processing()
         gc.freeze()
         await self._run_timers()
         if exited := self._ended.result():
@@ -171,7 +171,7 @@ class _ReplicaProcess:
                 handler(message)
             except OSError as error:
                 raise GpslError(f"cannot use {self._config.state_directory}: {error}") from error
-            self._schedule_advance()
+            self._schedule_processing()
 
         self._stack.callback(child.kill)
         connection = Connection(
@@ -195,7 +195,7 @@ class _ReplicaProcess:
         while not self._ended.done():
             await asyncio.wait([self._ended], timeout=TICK_INTERVAL_S)
             coordinator.handle_tick()
-            self._schedule_advance()
+            self._schedule_processing()
             if collector:
                 collector.status = coordinator.get_status()
             is_due = (

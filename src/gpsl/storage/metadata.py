@@ -22,7 +22,7 @@ class Vote(msgspec.Struct, frozen=True):
     candidate_id: int | None = None
 
 
-class Checkpoint(msgspec.Struct):
+class LogSummary(msgspec.Struct):
     """A summary of the committed entries through `index`, so that a restart need not read them."""
 
     file_name: ClassVar[str] = "checkpoint"
@@ -32,10 +32,10 @@ class Checkpoint(msgspec.Struct):
     reference_counts: dict[bytes, int] = {}
 
 
-Metadata = TypeVar("Metadata", Vote, Checkpoint)
+Metadata = TypeVar("Metadata", Vote, LogSummary)
 
 
-def store_metadata(file_system: FileSystem, value: Vote | Checkpoint) -> None:
+def store_metadata(file_system: FileSystem, value: Vote | LogSummary) -> None:
     payload = bytes([METADATA_VERSION]) + msgspec.msgpack.encode(value)
     replace_file(file_system, value.file_name, encode_record(payload))
 
