@@ -260,7 +260,7 @@ def test_backward_pass_does_not_import_sympy(tmp_path):
 import pathlib, sys
 from {__name__} import *
 worker = start_worker(pathlib.Path(sys.argv[1]))
-work = create_work(commit_share(worker), range(2))
+work = create_work(commit_allocation(worker), range(2))
 finish_job(worker.run_backward(work, finish_job(worker.run_forward(work)).activations))
 sys.exit("sympy" in sys.modules)
 """
