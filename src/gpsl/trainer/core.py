@@ -4,25 +4,24 @@ Windows train in the order of their requests. A client-side update runs between 
 commit never waits for a whole window. `Restore` discards everything that is queued or running.
 """
 
-import math
+import statistics
 from collections import deque
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 import torch
 
-from gpsl.errors import TaskError
-from gpsl.ledger.layout import Layout, RowType
-from gpsl.model.direct_calls import run_backward, step_optimizer
+from gpsl.ledger.layout import RowType
 from gpsl.model.loading import compute_fingerprint, describe_exception, load_task
-from gpsl.model.randomness import derive_seed, seed_generators, seed_torch
+from gpsl.model.randomness import derive_seed, seed_torch
 from gpsl.model.state_codec import Snapshot
 from gpsl.model.task import Task
-from gpsl.model.tensors import decode_rows, encode_tensor, get_torch_dtype
+from gpsl.model.tensors import decode_rows
 from gpsl.protocol import trainer_messages as messages
 from gpsl.settings import PipelineSettings, RunSettings
 from gpsl.trainer.evaluator import Evaluator
 from gpsl.trainer.halves import SplitModel
+from gpsl.trainer.server_step import ServerTrainer
 from gpsl.trainer.sgemm import set_thread_count
 
 _STATE_COPIES_PER_PARAMETER = 2
@@ -45,7 +44,7 @@ class Trainer:
         self._settings: RunSettings
         self._model: SplitModel
         self._evaluator: Evaluator
-        self._layout: Layout
+        self._server_trainer: ServerTrainer
 
     @property
     def has_work(self) -> bool:
@@ -62,9 +61,11 @@ class Trainer:
                     self._initialize(request)
                 case messages.Restore():
                     self._begin_attempt(request.attempt)
-                    self._layout = request.layout
                     self._model.reset_optimizers(request.pipeline, request.total_steps)
                     self._model.load_state(request.state)
+                    self._server_trainer = ServerTrainer(
+                        self._model, self._settings.training, request.layout, self._device
+                    )
                 case messages.TrainWindow():
                     if request.attempt == self._attempt:
                         self._jobs.append(self._train_window(request))
@@ -125,40 +126,15 @@ class Trainer:
         self._send(messages.Initialized(request.attempt, *self._complete_snapshot(snapshot)))
 
     def _train_window(self, request: messages.TrainWindow) -> Iterator[None]:
-        training, layout, device = self._settings.training, self._layout, self._device
-        server, compute_loss = self._model.server, self._model.task.compute_loss
-        activation_batches = decode_rows(request.activations, layout.activation).split(training.batch_size)
-        label_batches = decode_rows(request.labels, layout.label).split(training.batch_size)
-        compute_dtype = get_torch_dtype(layout.compute_dtype)
-        gradients, losses = [], []
-        seed_generators(device, training.seed, "server window", request.window)
-        first_seed = derive_seed(training.seed, "server step") + request.completed_steps
-        for step, (activations, labels) in enumerate(zip(activation_batches, label_batches, strict=True)):
-            if step:
-                yield
-            assert len(activations) == len(labels) == training.batch_size, "every step has exactly B samples"
-            seed_torch(device, first_seed + step)
-            inputs = activations.to(device, compute_dtype).requires_grad_()
-            for parameter in server.parameters:
-                parameter.grad = None
-            # The clone allows an in-place first layer.
-            loss = compute_loss(server.model(inputs.clone()), labels.to(device))
-            if not isinstance(loss, torch.Tensor) or loss.numel() != 1:
-                raise TaskError("compute_loss must return a tensor with one value, the mean over the batch")
-            run_backward(loss)
-            gradients.append(torch.zeros_like(inputs) if inputs.grad is None else inputs.grad)
-            losses.append(loss.detach())
-            if step == len(label_batches) - 1:  # The clients need not wait for the last optimizer step.
-                mean_loss = _average_losses(losses, request.completed_steps)
-                gradient = torch.cat(gradients).to(get_torch_dtype(layout.activation_gradient.dtype))
-                self._send(messages.WindowTrained(request.attempt, request.window, encode_tensor(gradient)))
-            if server.optimizer:
-                step_optimizer(server.optimizer)
-            server.advance_scheduler(1)
+        def send_gradients(gradients: memoryview) -> None:
+            self._send(messages.WindowTrained(request.attempt, request.window, gradients))
 
+        losses = yield from self._server_trainer.train_window(
+            request.window, request.completed_steps, request.activations, request.labels, send_gradients
+        )
         snapshot = Snapshot()
-        server.save_state(snapshot)
-        self._trained[request.window] = _TrainedWindow(snapshot, len(losses), mean_loss)
+        self._model.server.save_state(snapshot)
+        self._trained[request.window] = _TrainedWindow(snapshot, len(losses), statistics.fmean(losses))
 
     def _finish_window(self, request: messages.ApplyGradient) -> None:
         trained = self._trained.pop(request.window)
@@ -175,11 +151,3 @@ class Trainer:
         """Add the client half. Return its weights and the encoded state."""
         self._model.client.save_state(snapshot)
         return memoryview(self._model.weights_codec.encode_weights()), memoryview(snapshot.encode_state())
-
-
-def _average_losses(losses: list[torch.Tensor], completed_steps: int) -> float:
-    mean_loss = torch.stack(losses).mean().item()
-    if not math.isfinite(mean_loss):
-        first_index = int(torch.stack(losses).isfinite().logical_not().flatten().byte().argmax())
-        raise TaskError(f"the loss is not finite at step {completed_steps + first_index + 1}")
-    return mean_loss
