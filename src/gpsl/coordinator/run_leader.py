@@ -6,28 +6,23 @@ change of membership or an operator's command discards the attempt and the round
 collected, and dropped together once the windows before them are done.
 """
 
-from typing import NamedTuple
+import enum
 
-import numpy as np
-
+from gpsl.coordinator.blocks import propose_blocks
 from gpsl.coordinator.environment import Environment, broadcast_command
+from gpsl.coordinator.epoch_opener import EpochOpener
 from gpsl.coordinator.evaluation import Evaluation, find_unevaluated_checkpoint
-from gpsl.coordinator.inventory import InventoryRound
 from gpsl.coordinator.membership import Membership
 from gpsl.coordinator.pipeline import Pipeline
 from gpsl.coordinator.proposer import Proposer, digest_blob
 from gpsl.coordinator.sessions import Sessions
 from gpsl.coordinator.timeouts import ClientTimers
-from gpsl.coordinator.tuning import TensorSizes, choose_pipeline_settings
 from gpsl.coordinator.window import Phase
-from gpsl.errors import ConfigurationError
 from gpsl.ledger import commands
-from gpsl.ledger.layout import Layout, is_finite
+from gpsl.ledger.layout import is_finite
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import gateway_messages as local
 from gpsl.protocol import trainer_messages as trainer
-from gpsl.sampling.draws import draw_block
-from gpsl.settings import PipelineSettings
 
 MIN_EVALUATION_INTERVAL_S = 60.0
 """Evaluations share the trainer with training, so checkpoints that come faster than this are passed over."""
@@ -35,11 +30,19 @@ FIRST_EVALUATION_DELAY_S = 5.0
 """Keeps an evaluation from delaying a new leader's first commit."""
 
 
-class _PendingInitialization(NamedTuple):
-    attempt: int
-    layout: Layout
-    settings: PipelineSettings
-    total_steps: int
+class LeaderPhase(enum.Enum):
+    IDLE = enum.auto()
+    """The run is paused or has ended."""
+    COMMITTING = enum.auto()
+    """Between two attempts, while proposals are uncommitted."""
+    INVENTORY = enum.auto()
+    """No step is left before the next epoch opens."""
+    INITIALIZING = enum.auto()
+    """The trainer builds the initial state."""
+    READY = enum.auto()
+    """An attempt can start."""
+    TRAINING = enum.auto()
+    """An attempt is open. The next epoch's inventory round may overlap its last windows."""
 
 
 class RunLeader:
@@ -47,9 +50,7 @@ class RunLeader:
         assert proposer.is_idle and proposer.committed.run and proposer.proposed.run
         self.sessions = Sessions(environment)
         self.pipeline: Pipeline | None = None
-        self.inventory: InventoryRound | None = None
         self.evaluation: Evaluation | None = None
-        self.pool_problem = ""
         self._proposer = proposer
         self._prepared = prepared
         self._environment = environment
@@ -57,11 +58,13 @@ class RunLeader:
         self._run = run = proposer.proposed.run
         self._next_evaluation_at = environment.get_time() + FIRST_EVALUATION_DELAY_S
         self._ids = proposer.ids
-        self._initializing: _PendingInitialization | None = None
         self._sample_errors: dict[tuple[int, int], str] = {}
         """The unreadable samples that this attempt has found, by client and position."""
         self.membership = Membership(
             run, proposer, self.sessions, self.discard_speculation, environment.get_time()
+        )
+        self.opener = EpochOpener(
+            proposer, prepared, environment, self.sessions, self.membership, self.fail_run
         )
         environment.open_chain(run.run_id)  # The gateways open it too, and cannot create it.
         fingerprint = run.initialization.fingerprint if run.initialization else prepared.fingerprint
@@ -70,10 +73,25 @@ class RunLeader:
             local.Leadership(proposer.term, run.run_id, run.settings, fingerprint, run.link_count),
         )
 
+    @property
+    def phase(self) -> LeaderPhase:
+        run = self._run
+        if self.pipeline:
+            return LeaderPhase.TRAINING
+        if run.is_finished or run.is_paused:
+            return LeaderPhase.IDLE
+        if not self._proposer.is_idle:
+            return LeaderPhase.COMMITTING
+        if self.opener.initialization:
+            return LeaderPhase.INITIALIZING
+        if run.opening or run.get_remaining_samples() >= run.settings.training.batch_size:
+            return LeaderPhase.READY
+        return LeaderPhase.INVENTORY
+
     def discard_speculation(self) -> None:
-        self.pipeline = self.inventory = self._initializing = None
+        self.pipeline = None
         self._sample_errors = {}
-        self.pool_problem = ""
+        self.opener.discard_round()
 
     def fail_run(self, error: str) -> None:
         """Pause the run with `error`. An operator can resume it after removing the cause."""
@@ -120,26 +138,11 @@ class RunLeader:
                 weights, state = digest_blob(reply.weights), digest_blob(reply.state)
                 self._proposer.propose(pipeline.finish_window(reply, weights[0], state[0]), [weights, state])
                 pipeline.retain_weights([*self._committed.weights_digests, *self._run.weights_digests])
-            case trainer.Initialized() if self._initializing and reply.attempt == self._initializing.attempt:
-                _, layout, settings, total_steps = self._initializing
-                self._initializing = None
-                weights, state = digest_blob(reply.weights), digest_blob(reply.state)
-                prepared = self._prepared
-                command = commands.InitializeRun(
-                    prepared.fingerprint,
-                    layout,
-                    settings,
-                    total_steps,
-                    prepared.gradient_bytes,
-                    weights[0],
-                    state[0],
-                )
-                self._proposer.propose(command, [weights, state])
+            case trainer.Initialized():
+                self.opener.handle_initialized(reply)
             case trainer.TrainerFailed():
-                if reply.attempt in (
-                    pipeline and pipeline.attempt,
-                    self._initializing and self._initializing.attempt,
-                ):
+                work = pipeline or self.opener.initialization
+                if work and reply.attempt == work.attempt:
                     self.fail_run(reply.detail)
             case _ if isinstance(reply, trainer.EvaluationReply) and self.evaluation:
                 if result := self.evaluation.handle_trainer_reply(reply):
@@ -152,19 +155,11 @@ class RunLeader:
             self.membership.timers = ClientTimers(now)
             self.membership.guard_reason = ""
             return
-        awaited_clients = None
-        if self.pipeline or self.inventory:
+        awaited_clients, inventory = None, self.opener.inventory
+        if self.pipeline or inventory:
             awaited_clients = self.pipeline.get_awaited_clients() if self.pipeline else set()
-            awaited_clients |= self.inventory.get_awaited_clients() if self.inventory else set()
-        departed_before = self.membership.check_timeouts(now, awaited_clients)
-        if self.inventory:
-            self.inventory.missing_clients.difference_update(departed_before)
-            if (
-                self.pool_problem
-                and now - self.inventory.started_at > self._run.settings.cluster.departure_timeout_s
-            ):
-                self.inventory = None  # Count again: clients may have more samples by now.
-                self.membership.boundary_failures.clear()
+            awaited_clients |= inventory.get_awaited_clients() if inventory else set()
+        self.opener.handle_tick(now, self.membership.check_timeouts(now, awaited_clients))
 
     def process_changes(self) -> None:
         """Act on everything that has happened since the last call."""
@@ -174,119 +169,23 @@ class RunLeader:
                 self.membership.drop_samples(self._sample_errors)
             elif self.pipeline.is_complete:
                 self.pipeline = None
-        if (
-            not self.pipeline
-            and self._proposer.is_idle
-            and not (self._run.is_finished or self._run.is_paused)
-        ):
-            self._begin_next_phase()
+        phase, initialization = self.phase, self._run.initialization
+        if phase in (LeaderPhase.READY, LeaderPhase.INVENTORY):
+            if initialization and initialization.fingerprint != self._prepared.fingerprint:
+                self.fail_run(
+                    "the leader's Task builds a different client model than the one this run started with"
+                )
+            elif phase is LeaderPhase.READY:
+                self.pipeline = Pipeline(next(self._ids), self._committed, self._environment, self.sessions)
+                self.pipeline.send_ready_requests()
+            else:
+                self.opener.begin_round(None)
+                self.opener.complete_round()
         if self.pipeline and not self.pipeline.is_boundary:
-            self._draw_blocks(self.pipeline.needs_slots)
-            if (
-                self.inventory is None
-                and self.pipeline.remaining_samples < self._run.settings.training.batch_size
-            ):
-                self._begin_inventory()
+            propose_blocks(self._proposer, self.pipeline.needs_slots)
+            if self.pipeline.remaining_samples < self._run.settings.training.batch_size:
+                self.opener.begin_round(self.pipeline)
         self._advance_evaluation()
-
-    def _begin_next_phase(self) -> None:
-        run = self._run
-        if run.initialization and run.initialization.fingerprint != self._prepared.fingerprint:
-            self.fail_run(
-                "the leader's Task builds a different client model than the one this run started with"
-            )
-        elif run.opening or run.get_remaining_samples() >= run.settings.training.batch_size:
-            self.pipeline = Pipeline(next(self._ids), self._committed, self._environment, self.sessions)
-            self.pipeline.send_ready_requests()
-        elif self.inventory is None:
-            self._begin_inventory()
-        if (
-            self.inventory
-            and not self.pipeline
-            and not self._initializing
-            and not self.inventory.get_awaited_clients()
-        ):
-            self._open_epoch(self.inventory)
-
-    def _draw_blocks(self, needs_slots: bool) -> None:
-        """Keep the slots of all windows in flight drawn, and draw one more block if they were too few."""
-        run = self._run
-        assert run.epoch and run.initialization and self._committed.epoch
-        sequence, training, settings = (
-            run.epoch.schedule.sequence,
-            run.settings.training,
-            run.initialization.pipeline,
-        )
-        target = (settings.pipeline_depth + 2) * settings.window_steps * training.batch_size
-        needs_block = (
-            needs_slots and sequence.block_count == self._committed.epoch.schedule.sequence.block_count
-        )
-        while (needs_block or len(sequence.drawn) < target) and not sequence.is_fully_drawn:
-            slots = draw_block(sequence.undrawn_counts, training.seed, run.epoch.index, sequence.block_count)
-            self._proposer.propose(commands.DrawBlock(run.epoch.index, sequence.block_count, slots.tobytes()))
-            needs_block = False
-
-    def _begin_inventory(self) -> None:
-        run, tail = self._committed, None
-        if run.epoch:
-            cursor = self.pipeline.cursor if self.pipeline else None
-            tail_count = self.pipeline.remaining_samples if self.pipeline else run.get_remaining_samples()
-            if tail_count == 0 and run.epoch.index == run.settings.training.epochs - 1:
-                return
-            if (tail := run.epoch.schedule.select_samples(tail_count, cursor)) is None:
-                self._draw_blocks(needs_slots=True)
-                return
-        candidates, now = self.membership.get_candidates(), self._environment.get_time()
-        self.inventory = InventoryRound(next(self._ids), run, tail, candidates, self.sessions, now)
-
-    def _open_epoch(self, inventory: InventoryRound) -> None:
-        run = self._run
-        layout = run.initialization.layout if run.initialization else inventory.get_majority_layout()
-        mismatched = {
-            client: entry
-            for client, entry in inventory.inventories.items()
-            if entry.layout not in (None, layout)
-        }
-        for client, entry in mismatched.items():
-            self.membership.report_problem(
-                client, f"its {entry.sample_count} samples have {entry.layout}, expected {layout}"
-            )
-            if client in run.departures:
-                del inventory.inventories[client]
-        departing = mismatched.keys() - run.departures.keys()
-        self.pool_problem = inventory.check_pool(departing)
-        if departing and not self.pool_problem:
-            self.membership.depart_clients(dict.fromkeys(departing, "wrong_layout"))
-            return
-        if self.pool_problem:
-            return
-        if layout is None:
-            self.fail_run("no client has a readable sample; see the clients' logs")
-        elif run.initialization is None:
-            self._initialize_run(inventory, layout)
-        else:
-            self.inventory = None
-            self._proposer.propose(inventory.build_opening(len(self._proposer.proposed.clients)))
-
-    def _initialize_run(self, inventory: InventoryRound, layout: Layout) -> None:
-        training, prepared = self._run.settings.training, self._prepared
-        sample_counts = np.array([entry.sample_count for _, entry in sorted(inventory.inventories.items())])
-        total_steps = -(-training.epochs * int(sample_counts.sum()) // training.batch_size)
-        total_steps = min(total_steps, training.max_steps or total_steps)
-        row_bytes = layout.activation.row_bytes + layout.label.row_bytes
-        sizes = TensorSizes(row_bytes, prepared.weights_bytes, prepared.gradient_bytes, prepared.state_bytes)
-        try:
-            settings = choose_pipeline_settings(
-                training, total_steps, sample_counts, sizes, prepared.is_scale_invariant
-            )
-        except ConfigurationError as error:
-            self.fail_run(str(error))
-            return
-        digest = self._run.initial_weights_digest
-        initial_weights = memoryview(self._environment.read_blob(digest)) if digest else None
-        attempt = next(self._ids)
-        self._initializing = _PendingInitialization(attempt, layout, settings, total_steps)
-        self._environment.send_to_trainer(trainer.Initialize(attempt, settings, total_steps, initial_weights))
 
     def _advance_evaluation(self) -> None:
         run, now = self._committed, self._environment.get_time()
@@ -309,8 +208,8 @@ class RunLeader:
         self.membership.offer_return(client)
         if self.pipeline:
             self.pipeline.handle_session_opened(client)
-        if self.inventory:
-            self.inventory.handle_session_opened(client)
+        if self.opener.inventory:
+            self.opener.inventory.handle_session_opened(client)
         if self.evaluation:
             self.evaluation.request_rows(client)
 
@@ -333,10 +232,11 @@ class RunLeader:
     def _handle_client_event(self, client: int, event: wire.ClientEvent) -> None:
         match event:
             case wire.Inventory():
-                if self.inventory and self.inventory.add_inventory(client, event):
+                if self.opener.inventory and self.opener.inventory.add_inventory(client, event):
                     self.membership.timers.record_progress(client)
             case wire.Leave():
-                has_inventory = self.inventory is not None and client in self.inventory.inventories
+                inventory = self.opener.inventory
+                has_inventory = inventory is not None and client in inventory.inventories
                 self.membership.handle_leave(client, event, has_inventory)
             case wire.ReturnRequest():
                 self.membership.readmit_client(client)

@@ -51,8 +51,8 @@ def build_leader_status(
     waiting_since = now
     if leader.pipeline and (window := leader.pipeline.get_blocking_window()):
         awaited_clients, waiting_since = window.missing_clients, window.phase_started_at
-    elif leader.inventory and not leader.pipeline:
-        awaited_clients, waiting_since = leader.inventory.get_awaited_clients(), leader.inventory.started_at
+    elif (inventory := leader.opener.inventory) and not leader.pipeline:
+        awaited_clients, waiting_since = inventory.get_awaited_clients(), inventory.started_at
     names = [client.name for client in state.clients]
     return api.LeaderStatus(
         connected_clients=len(leader.sessions),
@@ -61,7 +61,7 @@ def build_leader_status(
             api.AwaitedClient(names[client], now - waiting_since)
             for client in sorted(awaited_clients)[:MAX_LISTED_CLIENTS]
         ],
-        blocked_reason=leader.membership.guard_reason or leader.pool_problem,
+        blocked_reason=leader.membership.guard_reason or leader.opener.pool_problem,
         timed_out_clients=[names[client] for client in leader.membership.guarded_clients],
         client_problems={names[client]: detail for client, detail in leader.membership.problems.items()},
         is_evaluating=has_validation and find_unevaluated_checkpoint(state.run) is not None,

@@ -1,0 +1,144 @@
+"""Opens the next epoch: runs an inventory round, and before the first epoch initializes the run."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from gpsl.coordinator.blocks import propose_blocks
+from gpsl.coordinator.environment import Environment
+from gpsl.coordinator.inventory import InventoryRound
+from gpsl.coordinator.membership import Membership
+from gpsl.coordinator.pipeline import Pipeline
+from gpsl.coordinator.proposer import Proposer, digest_blob
+from gpsl.coordinator.sessions import Sessions
+from gpsl.coordinator.tuning import TensorSizes, choose_pipeline_settings
+from gpsl.errors import ConfigurationError
+from gpsl.ledger import commands
+from gpsl.ledger.layout import Layout
+from gpsl.protocol import trainer_messages as trainer
+from gpsl.settings import PipelineSettings
+
+
+class PendingInitialization(NamedTuple):
+    attempt: int
+    layout: Layout
+    settings: PipelineSettings
+    total_steps: int
+
+
+class EpochOpener:
+    def __init__(
+        self,
+        proposer: Proposer,
+        prepared: trainer.Prepared,
+        environment: Environment,
+        sessions: Sessions,
+        membership: Membership,
+        fail_run: Callable[[str], None],
+    ) -> None:
+        assert proposer.committed.run and proposer.proposed.run
+        self.inventory: InventoryRound | None = None
+        self.initialization: PendingInitialization | None = None
+        self.pool_problem = ""
+        self._proposer = proposer
+        self._prepared = prepared
+        self._environment = environment
+        self._sessions = sessions
+        self._membership = membership
+        self._fail_run = fail_run
+        self._committed = proposer.committed.run
+        self._run = proposer.proposed.run
+
+    def discard_round(self) -> None:
+        self.inventory = self.initialization = None
+        self.pool_problem = ""
+
+    def begin_round(self, pipeline: Pipeline | None) -> None:
+        """Start an inventory round unless one is open. `pipeline` holds the epoch's last windows, if any."""
+        if self.inventory:
+            return
+        run, tail = self._committed, None
+        if run.epoch:
+            cursor = pipeline.cursor if pipeline else None
+            tail_count = pipeline.remaining_samples if pipeline else run.get_remaining_samples()
+            if tail_count == 0 and run.epoch.index == run.settings.training.epochs - 1:
+                return
+            if (tail := run.epoch.schedule.select_samples(tail_count, cursor)) is None:
+                propose_blocks(self._proposer, needs_slots=True)
+                return
+        candidates, now = self._membership.get_candidates(), self._environment.get_time()
+        self.inventory = InventoryRound(next(self._proposer.ids), run, tail, candidates, self._sessions, now)
+
+    def complete_round(self) -> None:
+        """Once every awaited client has answered, open the epoch, or set `pool_problem`."""
+        run, inventory = self._run, self.inventory
+        if inventory is None or inventory.get_awaited_clients():
+            return
+        layout = run.initialization.layout if run.initialization else inventory.get_majority_layout()
+        mismatched = {
+            client: entry
+            for client, entry in inventory.inventories.items()
+            if entry.layout not in (None, layout)
+        }
+        for client, entry in mismatched.items():
+            self._membership.report_problem(
+                client, f"its {entry.sample_count} samples have {entry.layout}, expected {layout}"
+            )
+            if client in run.departures:
+                del inventory.inventories[client]
+        departing = mismatched.keys() - run.departures.keys()
+        self.pool_problem = inventory.check_pool(departing)
+        if departing and not self.pool_problem:
+            self._membership.depart_clients(dict.fromkeys(departing, "wrong_layout"))
+            return
+        if self.pool_problem:
+            return
+        if layout is None:
+            self._fail_run("no client has a readable sample; see the clients' logs")
+        elif run.initialization is None:
+            self._request_initialization(inventory, layout)
+        else:
+            self.inventory = None
+            self._proposer.propose(inventory.build_opening(len(self._proposer.proposed.clients)))
+
+    def handle_tick(self, now: float, timed_out_clients: list[int]) -> None:
+        """Stop waiting for `timed_out_clients`, which had departed before."""
+        if self.inventory is None:
+            return
+        self.inventory.missing_clients.difference_update(timed_out_clients)
+        timeout_s = self._run.settings.cluster.departure_timeout_s
+        if self.pool_problem and now - self.inventory.started_at > timeout_s:
+            self.inventory = None  # Count again: clients may have more samples by now.
+            self._membership.boundary_failures.clear()
+
+    def handle_initialized(self, reply: trainer.Initialized) -> None:
+        if self.initialization is None or reply.attempt != self.initialization.attempt:
+            return
+        _, layout, settings, total_steps = self.initialization
+        self.initialization = None
+        weights, state, prepared = digest_blob(reply.weights), digest_blob(reply.state), self._prepared
+        command = commands.InitializeRun(
+            prepared.fingerprint, layout, settings, total_steps, prepared.gradient_bytes, weights[0], state[0]
+        )
+        self._proposer.propose(command, [weights, state])
+
+    def _request_initialization(self, inventory: InventoryRound, layout: Layout) -> None:
+        training, prepared = self._run.settings.training, self._prepared
+        sample_counts = np.array([entry.sample_count for _, entry in sorted(inventory.inventories.items())])
+        total_steps = -(-training.epochs * int(sample_counts.sum()) // training.batch_size)
+        total_steps = min(total_steps, training.max_steps or total_steps)
+        row_bytes = layout.activation.row_bytes + layout.label.row_bytes
+        sizes = TensorSizes(row_bytes, prepared.weights_bytes, prepared.gradient_bytes, prepared.state_bytes)
+        try:
+            settings = choose_pipeline_settings(
+                training, total_steps, sample_counts, sizes, prepared.is_scale_invariant
+            )
+        except ConfigurationError as error:
+            self._fail_run(str(error))
+            return
+        digest = self._run.initial_weights_digest
+        initial_weights = memoryview(self._environment.read_blob(digest)) if digest else None
+        attempt = next(self._proposer.ids)
+        self.initialization = PendingInitialization(attempt, layout, settings, total_steps)
+        self._environment.send_to_trainer(trainer.Initialize(attempt, settings, total_steps, initial_weights))
