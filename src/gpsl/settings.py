@@ -61,8 +61,25 @@ class RunSettings(Table, frozen=True):
     task: dict[str, Any] = {}
 
 
+class WindowSchedule(Table, frozen=True):
+    """How the windows are planned from one commit on. The trainer may replace it with each commit."""
+
+    window_steps: PositiveInt
+    pipeline_depth: PositiveInt
+    trains_client: bool = True
+    """If False, the windows have no backward phase and leave the client-side weights unchanged."""
+    reason: str = ""
+
+    def __str__(self) -> str:
+        kind = "" if self.trains_client else ", without a backward phase"
+        return f"{self.window_steps} x {self.pipeline_depth}{kind}{self.reason and f' ({self.reason})'}"
+
+
 class PipelineSettings(Table, frozen=True):
-    """The pipeline settings of a run with every automatic value resolved. Fixed at initialization."""
+    """The pipeline settings of a run with every automatic value resolved. Fixed at initialization.
+
+    `window_steps` and `pipeline_depth` apply until the trainer returns a `WindowSchedule`.
+    """
 
     window_steps: int = 1
     pipeline_depth: int = 1
@@ -75,14 +92,15 @@ class PipelineSettings(Table, frozen=True):
     def max_staleness_steps(self) -> int:
         return self.window_steps * self.pipeline_depth
 
-    def get_window_steps(self, completed_steps: int) -> int:
-        """Return the length of a window that starts after `completed_steps`, unless its epoch ends first."""
+    def get_window_steps(self, completed_steps: int, planned_steps: int | None = None) -> int:
+        """Return the length that the ramp leaves of a window that starts after `completed_steps`."""
+        window_steps = planned_steps or self.window_steps
         if self.window_ramp_steps == 0:
-            return self.window_steps
-        return min(self.window_steps, 1 + completed_steps // self.window_ramp_steps)
+            return window_steps
+        return min(window_steps, 1 + completed_steps // self.window_ramp_steps)
 
     def get_weights_version(self, window: int) -> int:
-        """Return the version of the client-side weights for `window`: the count of windows they include."""
+        """Return how many windows the client-side weights for `window` include, if the depth is constant."""
         return max(0, window + 1 - self.pipeline_depth)
 
 

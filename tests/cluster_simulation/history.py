@@ -49,10 +49,12 @@ class ClientReplies:
             case wire.BackwardReply():
                 self._gradient_senders[reply.request_key.attempt, reply.request_key.window].add(client)
 
-    def get_window_samples(self, attempt, window):
+    def get_window_samples(self, attempt, window, trains_client):
         """Return the samples of a committed window in slot order."""
         samples = [sample for _, sample in sorted(self._rows[attempt, window].items())]
-        missing_clients = {sample.client for sample in samples} - self._gradient_senders[attempt, window]
+        senders = self._gradient_senders[attempt, window]
+        require(trains_client or not senders, f"window {window} has no backward phase, but got gradients")
+        missing_clients = {sample.client for sample in samples} - senders if trains_client else set()
         require(
             not missing_clients, f"P1: window {window} commits without the gradients of {missing_clients}"
         )
@@ -99,20 +101,23 @@ class History:
         return next(reversed(self.runs.values()), None)
 
     def observe_connection(self, client, endpoint):
-        run_id = link_count = joined_run_id = None
+        run_id = link_count = joined_run_id = weights = None
 
         def check_gateway_message(message):
-            nonlocal run_id, link_count
+            nonlocal run_id, link_count, weights
             match message:
                 case wire.Announcement():
-                    run_id, link_count = message.run_id, None
+                    run_id, link_count, weights = message.run_id, None, None
                 case wire.ChainUpdate():
                     require(link_count in (None, message.first_index), f"P3: client {client} gets a gap")
                     for index, link in enumerate(decode_links(message.links), message.first_index):
                         self._check_link(run_id, index, link)
                         link_count = index + 1
                 case wire.ForwardRequest():
-                    self._check_weights(run_id, message.spec.weights_version, message.weights)
+                    require(message.weights != weights, f"client {client} gets unchanged weights again")
+                    self._coverage["requests without weights"] += not message.weights
+                    weights = message.weights or weights
+                    self._check_weights(run_id, message.spec.weights_version, weights)
                     self._replies[run_id].record_request(client, message)
                 case wire.Departed():
                     self._check_departure_confirmation(run_id, client, message)

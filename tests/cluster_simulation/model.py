@@ -5,8 +5,10 @@ state is the client-side weight followed by the server-side weight. A label iden
 """
 
 import struct
+from random import Random
 
 from gpsl.ledger.layout import Layout, RowType
+from gpsl.settings import WindowSchedule
 
 LAYOUT = Layout(RowType("float32", (1,)), RowType("float32", (1,)), "float32")
 WRONG_LAYOUT = Layout(RowType("float32", (2,)), LAYOUT.label, "float32")
@@ -61,8 +63,16 @@ def compute_gradient(client_weight, labels, activation_gradients):
     return sum(1 + _hash_values(6, client_weight, *row) % _GRADIENT_MODULUS for row in rows)
 
 
-def step_client(client_weight, mean_gradient, step_count):
-    return _hash_values(7, client_weight, mean_gradient, step_count)
+def step_client(client_weight, mean_gradient, step_count, weights_version):
+    return _hash_values(7, client_weight, mean_gradient, step_count, weights_version)
+
+
+def choose_schedule(seed, client_weight, server_weight):
+    """Return a random schedule after a third of the windows, in the runs with an odd seed."""
+    random = Random(_hash_values(9, client_weight, server_weight))
+    if seed % 2 and random.random() < 1 / 3:
+        return WindowSchedule(random.randint(1, 4), random.randint(1, 6), random.random() < 0.6, "random")
+    return None
 
 
 def compute_metric(server_weight, activations, labels):

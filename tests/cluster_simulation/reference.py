@@ -9,6 +9,7 @@ import numpy as np
 
 from gpsl.sampling import build_sample_order, draw_block, draw_head_slots
 from gpsl.sampling.draws import draw_return_offsets
+from gpsl.settings import WindowSchedule
 from tests.cluster_simulation import model
 
 
@@ -88,17 +89,29 @@ class ReferenceModel:
         self.states = [initial_state or model.build_initial_state(training.seed)]
         """Indexed by weights version."""
         self._training = training
+        self._schedule = WindowSchedule(training.window_steps, training.pipeline_depth)
+        self._plan = []
+        """The schedule and the weights version of each window."""
+        self._extend_plan()
+
+    @property
+    def trains_client(self):
+        """Whether the next window has a backward phase."""
+        return self._plan[len(self.states) - 1][0].trains_client
 
     def get_window_steps(self, remaining_count):
         training = self._training
-        step_count = min(training.window_steps, remaining_count // training.batch_size)
+        step_count = min(
+            self._plan[len(self.states) - 1][0].window_steps, remaining_count // training.batch_size
+        )
         if training.window_ramp_steps:
             step_count = min(step_count, 1 + self.step_count // training.window_ramp_steps)
         return min(step_count, training.max_steps - self.step_count) if training.max_steps else step_count
 
     def train_window(self, samples):
         window, batch_size = len(self.states) - 1, self._training.batch_size
-        forward_weight, _ = self.states[max(0, window + 1 - self._training.pipeline_depth)]
+        _, version = self._plan[window]
+        forward_weight, _ = self.states[version]
         client_weight, server_weight = self.states[-1]
         step_count, gradient = len(samples) // batch_size, 0
         for start in range(0, len(samples), batch_size):
@@ -107,5 +120,14 @@ class ReferenceModel:
             server_weight, gradients = model.step_server(server_weight, self.step_count, activations, labels)
             gradient += model.compute_gradient(forward_weight, labels, gradients)
             self.step_count += 1
-        mean_gradient = float(np.float32(gradient / step_count))
-        self.states.append((model.step_client(client_weight, mean_gradient, step_count), server_weight))
+        if self.trains_client:
+            mean_gradient = float(np.float32(gradient / step_count))
+            client_weight = model.step_client(client_weight, mean_gradient, step_count, version)
+        self.states.append((client_weight, server_weight))
+        self._extend_plan()
+
+    def _extend_plan(self):
+        self._schedule = model.choose_schedule(self._training.seed, *self.states[-1]) or self._schedule
+        version = len(self.states) - 1
+        while len(self._plan) < version + self._schedule.pipeline_depth:
+            self._plan.append((self._schedule, version))

@@ -185,7 +185,11 @@ class RunChecker:
         require(command.window == len(self.link_entries) - 1, f"P3: window {command.window} is out of order")
         require(not self.is_finished, f"window {command.window} commits after the end of the run")
         require(self._pause_step is None or step < self._pause_step, f"step {step + 1} commits in a pause")
-        samples = self._replies.get_window_samples(command.attempt, command.window)
+        samples = self._replies.get_window_samples(
+            command.attempt, command.window, self.reference.trains_client
+        )
+        self._coverage["schedule changes"] += command.schedule is not None
+        self._coverage["windows without a backward phase"] += not self.reference.trains_client
         require(
             len(samples) == command.step_count * batch_size,
             f"P1: clients sent {len(samples)} samples for the {command.step_count} steps after step {step}",

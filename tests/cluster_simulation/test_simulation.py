@@ -30,13 +30,16 @@ EXPECTED_EVENTS = [
     "late joins",
     "openings voided by a membership change",
     "replica restarts",
+    "requests without weights",
     "returns at an epoch",
     "returns with reinserted slots",
     "runs compared with iterate_batches",
+    "schedule changes",
     "second runs",
     "starts from a snapshot",
     "status replies with the drop guard",
     "status replies with too small a pool",
+    "windows without a backward phase",
 ]
 
 

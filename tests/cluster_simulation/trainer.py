@@ -29,7 +29,8 @@ class HashTrainer:
                 self._attempt = None
                 state = model.encode_values(*model.build_initial_state(self._training.seed))
                 state = request.initial_weights or state
-                self._send(messages.Initialized(request.attempt, state[:4], state))
+                schedule = model.choose_schedule(self._training.seed, *model.decode_values(state))
+                self._send(messages.Initialized(request.attempt, state[:4], state, schedule))
             case messages.Restore():
                 self._attempt = request.attempt
                 self._client_weight, self._server_weight = model.decode_values(request.state)
@@ -64,17 +65,22 @@ class HashTrainer:
                 self._server_weight, step, activations[rows], labels[rows]
             )
             gradients += step_gradients
-        self._trained_windows.append((request.window, self._server_weight, len(starts)))
+        self._trained_windows.append((request, self._server_weight, len(starts)))
+        gradients = gradients if request.trains_client else []
         self._send(messages.WindowTrained(request.attempt, request.window, model.encode_values(*gradients)))
 
     def _finish_window(self, request):
-        window, server_weight, step_count = self._trained_windows.popleft()
-        if window != request.window:
+        trained, server_weight, step_count = self._trained_windows.popleft()
+        if (window := trained.window) != request.window:
             raise SafetyViolation(f"window {request.window} is updated before window {window}")
-        (gradient,) = model.decode_values(request.gradient)
-        self._client_weight = model.step_client(self._client_weight, gradient, step_count)
+        if trained.trains_client:
+            (gradient,) = model.decode_values(request.gradient)
+            self._client_weight = model.step_client(
+                self._client_weight, gradient, step_count, trained.weights_version
+            )
         state = model.encode_values(self._client_weight, server_weight)
-        self._send(messages.WindowFinished(request.attempt, window, 0.0, state[:4], state))
+        schedule = model.choose_schedule(self._training.seed, self._client_weight, server_weight)
+        self._send(messages.WindowFinished(request.attempt, window, 0.0, state[:4], state, schedule))
 
     def _finish_evaluation(self, request):
         clients = [

@@ -1,5 +1,6 @@
 """The gateway's handshake, and its bound on the backlog of a client that does not read."""
 
+import random
 from datetime import UTC, datetime
 
 import msgspec
@@ -75,7 +76,7 @@ def connect_client(gateway, join, name="0", protocol_version=wire.PROTOCOL_VERSI
 
 def send_weights(gateway, window, byte_count):
     rows = memoryview(bytes(4))
-    spec = wire.WindowSpec(1, window, window, 0, bytes(32))
+    spec = wire.WindowSpec(1, window, window, 0, random.randbytes(32))
     assignments = [(client, rows, rows) for client in (0, 1)]
     gateway.handle_command(local.ForwardBatch(spec, memoryview(bytes(byte_count)), assignments))
 

@@ -2,6 +2,7 @@
 
 import itertools
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -18,7 +19,7 @@ from gpsl.ledger.commands import Allocation
 from gpsl.ledger.run_state import RunState
 from gpsl.protocol import trainer_messages as trainer
 from gpsl.sampling.draws import SLOT_DTYPE
-from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings
+from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings, WindowSchedule
 from tests.cluster_simulation.model import FINGERPRINT, LAYOUT
 
 CLIENTS = (0, 1)
@@ -61,10 +62,11 @@ class Leader:
         return list(self.pipeline.windows)
 
     def answer_forward(self, window, clients=CLIENTS):
+        rows = memoryview(bytes(ROW) * self.pipeline.windows[window].step_count)
         for client in clients:
-            self.pipeline.windows[window].add_reply(Phase.FORWARD, client, ROW, ROW)
+            self.pipeline.windows[window].add_reply(Phase.FORWARD, client, rows, rows)
 
-    def finish_window(self, window):
+    def finish_window(self, window, schedule=None):
         """Return the window's commit, which is not yet applied."""
         self.answer_forward(window)
         self.pipeline.send_ready_requests()
@@ -72,7 +74,7 @@ class Leader:
         for client in CLIENTS:
             self.pipeline.windows[window].add_reply(Phase.BACKWARD, client, ROW)
         self.pipeline.send_ready_requests()
-        reply = trainer.WindowFinished(1, window, 0.0, memoryview(self.weights), ROW)
+        reply = trainer.WindowFinished(1, window, 0.0, memoryview(self.weights), ROW, schedule)
         return self.pipeline.finish_window(reply, DIGEST, DIGEST)
 
 
@@ -94,11 +96,44 @@ def test_stuck_client_limits_the_open_windows_to_the_depth(depth):
 
 
 @pytest.fixture
-def paced_leader():
-    """Four unanswered requests, or two windows, carry exactly the limit."""
-    leader = Leader(depth=8, weights_bytes=MAX_UNANSWERED_WEIGHTS_BYTES // 4)
+def paced_leader(monkeypatch):
+    """Four unanswered requests, or two windows, count for exactly the limit."""
+    monkeypatch.setattr("gpsl.coordinator.pipeline.MIN_REQUEST_BYTES", MAX_UNANSWERED_WEIGHTS_BYTES // 4)
+    leader = Leader(depth=8)
     assert leader.advance_pipeline() == [0, 1, 2]
     return leader
+
+
+def test_only_changed_weights_count_for_pacing():
+    leader = Leader(depth=3, weights_bytes=MAX_UNANSWERED_WEIGHTS_BYTES)
+    assert leader.advance_pipeline() == [0]
+    leader.answer_forward(0)
+    assert leader.advance_pipeline() == [0, 1, 2]
+
+
+def test_schedule_change_applies_to_the_windows_that_are_not_planned():
+    leader = Leader(depth=3)
+    schedules = {0: WindowSchedule(2, 1), 3: WindowSchedule(3, 4, trains_client=False)}
+    retained_counts = []
+    for window in range(4):
+        leader.advance_pipeline()
+        commit = leader.finish_window(window, schedules.get(window))
+        leader.run.apply_command(commit, b"")
+        assert commit.step_count == [1, 1, 1, 2][window]
+        retained_counts.append(len(leader.run.weights_digests))
+    assert retained_counts == [2, 3, 1, 1]
+    assert leader.advance_pipeline() == [4, 5, 6, 7]
+    windows = leader.pipeline.windows.values()
+    assert {(w.step_count, w.spec.weights_version, w.spec.trains_client) for w in windows} == {(3, 4, False)}
+
+
+def test_snapshot_without_planned_windows_continues_the_fixed_pipeline():
+    leader = Leader(depth=3)
+    for window in range(5):
+        leader.advance_pipeline()
+        leader.run.apply_command(leader.finish_window(window), b"")
+        fields = msgspec.structs.asdict(leader.run) | {"schedule": None, "planned_windows": []}
+        assert RunState(**fields).planned_windows == leader.run.planned_windows
 
 
 def test_replies_after_the_first_commit_open_a_paced_window_without_delay(paced_leader):

@@ -16,7 +16,7 @@ class ChainCheck:
         self.record_count = 0
         self._findings = findings
         self._history = history
-        self._depth = history.initialization.pipeline.pipeline_depth if history.initialization else None
+        self._planned_versions = history.schedule.weights_versions if history.schedule else []
         self._links = bytes(history.chain)
         """The ledger's chain, extended by what clients saw after the ledger was copied."""
         self._weights_digests = [link.weights_digest for link in decode_links(self._links)]
@@ -37,13 +37,15 @@ class ChainCheck:
     def check_weights(self, name: str, records: list[SampleRecord]) -> None:
         """Check all `records`: an obsolete attempt must not see uncommitted weights either."""
         self.record_count += len(records)
-        digests, depth = self._weights_digests, self._depth
+        digests, planned = self._weights_digests, self._planned_versions
         for record in records:
             version = record.weights_version
             if version >= record.link_count or (version >= len(digests) and self._history.is_finished):
                 problem = "before its commit"
-            elif depth and version != max(0, record.window + 1 - depth):
-                problem = f"instead of version {max(0, record.window + 1 - depth)}"
+            elif record.window < len(planned) and version != planned[record.window]:
+                problem = f"instead of version {planned[record.window]}"
+            elif record.window >= len(planned) > 0 and version <= len(self._history.commits):
+                problem = "before the window was planned"
             elif 0 <= version < len(digests) and record.weights_digest != digests[version]:
                 problem = "with other weights than the committed ones"
             else:

@@ -15,6 +15,7 @@ import numpy as np
 
 from gpsl.audit.epoch_replay import CLIENT_DTYPE, Array, EpochReplay
 from gpsl.audit.result import Drop, Findings
+from gpsl.audit.schedule_replay import ScheduleReplay
 from gpsl.consensus.interface import Entry
 from gpsl.deciles import assign_size_deciles
 from gpsl.errors import GpslError
@@ -83,6 +84,11 @@ class History:
     @property
     def step_count(self) -> int:
         return self.commits[-1].completed_steps if self.commits else 0
+
+    @functools.cached_property
+    def schedule(self) -> ScheduleReplay | None:
+        windows = (commit.window for commit in self.commits)
+        return ScheduleReplay(self.initialization, windows) if self.initialization else None
 
     @functools.cached_property
     def client_sizes(self) -> Array:

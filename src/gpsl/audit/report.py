@@ -8,7 +8,12 @@ from xml.etree.ElementTree import Element, tostring
 from gpsl.audit.history import History
 from gpsl.audit.markup import create_details, create_element, create_note, create_table
 from gpsl.audit.report_sampling import create_sampling_section
-from gpsl.audit.report_training import create_evaluation_section, create_progress_section, find_failovers
+from gpsl.audit.report_training import (
+    create_evaluation_section,
+    create_progress_section,
+    create_schedule_section,
+    find_failovers,
+)
 from gpsl.audit.result import AuditResult, Drop, Status
 
 _CONTENT_POLICY = "default-src 'none'; style-src 'unsafe-inline'"
@@ -18,6 +23,7 @@ def render_report(result: AuditResult, history: History) -> str:
     sections = {
         "Promises": _create_verdicts(result),
         "Training": create_progress_section(history),
+        "Schedule": create_schedule_section(history),
         "Sampling": create_sampling_section(result),
         "Validation by clinic size": create_evaluation_section(history),
         "Epochs": _create_epoch_section(result),
@@ -57,8 +63,8 @@ def _create_header(result: AuditResult, history: History) -> Element:
         "samples dropped": result.dropped_samples,
         "failovers": len(find_failovers(history)),
     }
-    if history.initialization:
-        figures["steps of staleness"] = history.initialization.pipeline.max_staleness_steps
+    if history.schedule:
+        figures["steps of staleness"] = history.schedule.max_staleness_steps
     tiles = [
         create_element("div", create_element("b", f"{value:,}"), label) for label, value in figures.items()
     ]

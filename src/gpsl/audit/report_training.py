@@ -1,4 +1,4 @@
-"""The report's sections on training: loss, step rate, failovers and validation."""
+"""The report's sections on training: loss, step rate, failovers, schedule and validation."""
 
 import itertools
 import math
@@ -8,7 +8,7 @@ import numpy as np
 
 from gpsl.audit.charts import Axis, Chart
 from gpsl.audit.history import Commit, History
-from gpsl.audit.markup import create_element, create_note, create_table
+from gpsl.audit.markup import create_details, create_element, create_note, create_table
 from gpsl.deciles import DECILE_COUNT
 
 _LOSS_POINTS = 300
@@ -41,6 +41,21 @@ def create_progress_section(history: History) -> list[Element]:
             f"{longest_gap:.2f} s, by the leaders' clocks."
         )
     return [create_element("div", loss_chart.figure, rate_chart.figure, class_="columns"), create_note(text)]
+
+
+def create_schedule_section(history: History) -> list[Element]:
+    if (replay := history.schedule) is None:
+        return [create_note("The run is not initialized.")]
+    rows = [
+        (step, new.window_steps, new.pipeline_depth, "train" if new.trains_client else "fixed", new.reason)
+        for step, new in replay.changes
+    ]
+    headers = ["Planned after step", "Window steps", "Depth", "Client layers", "Reason"]
+    text = (
+        f"The client layers trained in {replay.client_training_fraction:.1%} of the steps, "
+        f"with a staleness of up to {replay.max_staleness_steps:,} steps."
+    )
+    return [create_note(text), create_details("Schedules", create_table(headers, rows, (3, 4)))]
 
 
 def create_evaluation_section(history: History) -> list[Element]:

@@ -106,7 +106,8 @@ def _count_samples(settings: "RunSettings", data_directories: list[Path]) -> lis
 def _format_summary(summary: dict[str, Any]) -> str:
     rows = {
         "Steps": "{committed_steps:,} in {train_seconds:.1f} s ({steps_per_second:,.1f} steps/s)",
-        "Staleness": "{max_staleness_steps:,} steps ({window_steps} x {pipeline_depth})",
+        "Staleness": "up to {max_staleness_steps:,} steps",
+        "Client layers": "trained in {client_training_fraction:.0%} of the steps",
         "Leader changes": "{leader_changes} (longest commit gap {max_commit_gap_seconds:.2f} s)",
         "Samples": "{dropped_samples:,} dropped, {borrowed_samples:,} borrowed from the next epoch",
     }

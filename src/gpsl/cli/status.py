@@ -146,8 +146,8 @@ def _format_run(run: "RunStatus") -> Iterator[str]:
         yield f"Error: {run.error}"
         if run.phase == "paused":
             yield "Remove the cause and run `gpsl run resume`, or end the run with `gpsl run stop`."
-    if pipeline := run.pipeline:
-        yield f"Pipeline: window_steps = {pipeline.window_steps}, pipeline_depth = {pipeline.pipeline_depth}"
+    if run.schedule:
+        yield f"Schedule, window_steps x pipeline_depth: {run.schedule}"
     if run.checkpoint_steps:
         yield f"Checkpoints: {len(run.checkpoint_steps):,}, the latest at step {run.checkpoint_steps[-1]:,}"
     if evaluation := run.evaluation:

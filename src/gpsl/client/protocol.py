@@ -16,6 +16,8 @@ import os
 from collections.abc import Callable, Generator, Iterator
 from typing import Any, NamedTuple, Protocol
 
+import msgspec
+
 from gpsl.client.sample_list import SampleListChangedError
 from gpsl.errors import ConfigurationError, DataError, GpslError
 from gpsl.ledger.chain import LINK_BYTES, ChainError, ChainStore, count_valid_links, read_link
@@ -35,11 +37,12 @@ class Priority(NamedTuple):
 
 _CONTROL_PRIORITY = Priority(-1, False)
 _VALIDATION_PRIORITY = Priority(math.inf, True)
+_EMPTY_WEIGHTS = memoryview(b""), hashlib.sha256().digest()
 
 
 @dataclasses.dataclass
 class WindowJob:
-    """A client's part of one window, from the forward request to the backward reply."""
+    """A client's part of one window, from the forward request to its last reply."""
 
     request: wire.ForwardRequest
     link_count: int
@@ -93,6 +96,8 @@ class ClientProtocol:
         self._chain_hash = b""
         self._attempt = 0
         self._work: dict[int, WindowJob] = {}
+        self._weights, self._weights_digest = _EMPTY_WEIGHTS
+        """Those of the session's last forward request. The gateway does not repeat them."""
         self._is_leaving = False
         self._has_failed = False
 
@@ -136,6 +141,7 @@ class ClientProtocol:
 
     def _join_leader(self, replica: int, announcement: wire.Announcement) -> None:
         self.leader, self._attempt = replica, 0
+        self._weights, self._weights_digest = _EMPTY_WEIGHTS
         self._work.clear()
         if self.announcement is None or self.announcement.run_id != announcement.run_id:
             self._worker = None
@@ -180,7 +186,7 @@ class ClientProtocol:
                     _CONTROL_PRIORITY, _defer_call(self._accept_return, worker, message), lambda: True
                 )
             case wire.ValidationRequest():
-                self._check_weights(worker, message.weights_version, message.weights)
+                self._check_weights(worker, message.weights_version, hashlib.sha256(message.weights).digest())
                 self._schedule(_VALIDATION_PRIORITY, self._run_validation(worker, message), lambda: True)
 
     def _extend_chain(self, chain: ChainStore, update: wire.ChainUpdate) -> None:
@@ -201,15 +207,18 @@ class ClientProtocol:
             self._link_count += len(links) // LINK_BYTES
             self._chain_hash = links[-32:]
 
-    def _check_weights(self, worker: Worker, version: int, weights: memoryview) -> bytes:
-        digest = hashlib.sha256(weights).digest()
+    def _check_weights(self, worker: Worker, version: int, digest: bytes) -> None:
         if version >= self._link_count or read_link(worker.chain, version).weights_digest != digest:
             raise ChainError(f"the weights of version {version} are not the committed ones")
-        return digest
 
     def _begin_forward(self, worker: Worker, request: wire.ForwardRequest) -> None:
         spec = request.spec
-        if self._check_weights(worker, spec.weights_version, request.weights) != spec.weights_digest:
+        if request.weights:
+            self._weights, self._weights_digest = request.weights, hashlib.sha256(request.weights).digest()
+        else:
+            request = msgspec.structs.replace(request, weights=self._weights)
+        self._check_weights(worker, spec.weights_version, self._weights_digest)
+        if self._weights_digest != spec.weights_digest:
             raise ChainError(f"the weights of window {spec.window} do not match their digest")
         if spec.attempt != self._attempt:
             self._attempt = spec.attempt
@@ -217,7 +226,7 @@ class ClientProtocol:
         self._work[spec.window] = job = WindowJob(request, self._link_count)
         self._schedule(
             Priority(spec.window, True),
-            worker.run_forward(job),
+            worker.run_forward(job) if spec.trains_client else self._finish_job(job, worker.run_forward(job)),
             lambda: self._work.get(spec.window) is job and not job.is_backward,
         )
 
@@ -226,15 +235,18 @@ class ClientProtocol:
         if job is None or request.attempt != self._attempt or job.is_backward:
             return
         job.is_backward = True
-
-        def run_and_release() -> Generator[None, None, wire.ClientMessage]:
-            reply = yield from worker.run_backward(job, request.activation_gradients)
-            del self._work[request.window]
-            return reply
-
         self._schedule(
-            Priority(request.window, False), run_and_release(), lambda: self._work.get(request.window) is job
+            Priority(request.window, False),
+            self._finish_job(job, worker.run_backward(job, request.activation_gradients)),
+            lambda: self._work.get(request.window) is job,
         )
+
+    def _finish_job(
+        self, job: WindowJob, computation: Generator[None, None, wire.ClientMessage]
+    ) -> Generator[None, None, wire.ClientMessage]:
+        reply = yield from computation
+        del self._work[job.request.spec.window]
+        return reply
 
     def _run_validation(
         self, worker: Worker, request: wire.ValidationRequest

@@ -136,7 +136,8 @@ class ClientWorker:
                     self._check_finite(chunk, activations, encode_tensor(labels))
                     activation_parts.append(activations)
                     label_parts.append(encode_tensor(labels))
-                    self._engine.input_cache.put_inputs(request.spec.attempt, chunk.key, inputs)
+                    if request.spec.trains_client:
+                        self._engine.input_cache.put_inputs(request.spec.attempt, chunk.key, inputs)
         except _UnreadableChunkError as error:
             return self._report_unreadable(job, chunks[len(activation_parts) :], error)
         label_bytes = _join_parts(label_parts)

@@ -8,10 +8,9 @@ from gpsl.sampling.draws import draw_block
 def propose_blocks(proposer: Proposer, needs_slots: bool) -> None:
     """Keep the slots of all windows in flight drawn. With `needs_slots`, the committed ones were too few."""
     run, committed = proposer.proposed.run, proposer.committed.run
-    assert run and run.epoch and run.initialization and committed and committed.epoch
+    assert run and run.epoch and committed and committed.epoch
     sequence, training = run.epoch.schedule.sequence, run.settings.training
-    settings = run.initialization.pipeline
-    target = (settings.pipeline_depth + 2) * settings.window_steps * training.batch_size
+    target = run.get_lookahead_steps() * training.batch_size
     needs_block = needs_slots and sequence.block_count == committed.epoch.schedule.sequence.block_count
     while (needs_block or len(sequence.drawn) < target) and not sequence.is_fully_drawn:
         slots = draw_block(sequence.undrawn_counts, training.seed, run.epoch.index, sequence.block_count)

@@ -119,7 +119,14 @@ class EpochOpener:
         self.initialization = None
         weights, state, prepared = digest_blob(reply.weights), digest_blob(reply.state), self._prepared
         command = commands.InitializeRun(
-            prepared.fingerprint, layout, settings, total_steps, prepared.gradient_bytes, weights[0], state[0]
+            prepared.fingerprint,
+            layout,
+            settings,
+            total_steps,
+            prepared.gradient_bytes,
+            weights[0],
+            state[0],
+            reply.schedule,
         )
         self._proposer.propose(command, [weights, state])
 

@@ -1,9 +1,9 @@
 """One attempt: the speculative windows between two changes of the committed membership or epoch.
 
 Rules:
-- Window w opens when its slots and version w + 1 - depth of the client-side weights have committed.
+- A window opens when the committed state has planned it and holds its slots.
 - Windows train in order, once all their activations are in, and update in order, once all their weight
-  gradients are in. Who answers first never matters.
+  gradients are in. Who answers first never matters. A window without a backward phase needs no gradients.
 - A reply counts only for the attempt that requested it.
 - A boundary step is an attempt of its own.
 - An unreadable sample invalidates its window and the later ones. The earlier windows still commit.
@@ -24,6 +24,8 @@ from gpsl.protocol.client_messages import WindowSpec
 from gpsl.sampling.schedule import Selection
 
 MAX_UNANSWERED_WEIGHTS_BYTES = 16 * 2**20
+MIN_REQUEST_BYTES = 2**12
+"""What a request without weights counts for: the gateways' and the clients' work on it."""
 MAX_PACING_DELAY_S = 0.25
 """After a failover or a long stall, every window is due at once. Sent together, their weights overflow the
 leader's link and delay the first commit and the heartbeats. So the next window waits, for this long at most,
@@ -60,6 +62,7 @@ class Pipeline:
         self._weights = {
             digest: memoryview(environment.read_blob(digest)) for digest in set(run.weights_digests)
         }
+        self._last_weights_digest = b""
         self._new_sessions: set[int] = set()
 
         initialization = run.initialization
@@ -77,7 +80,7 @@ class Pipeline:
 
     @property
     def is_complete(self) -> bool:
-        return not self.windows and self._get_next_step_count() == 0
+        return not self.windows and self._get_max_step_count() == 0
 
     @property
     def is_invalidated(self) -> bool:
@@ -128,6 +131,7 @@ class Pipeline:
             state_digest,
             reply.mean_loss,
             window.requested_at,
+            reply.schedule,
         )
 
     def retain_weights(self, digests: Iterable[bytes]) -> None:
@@ -143,7 +147,12 @@ class Pipeline:
         while window := self._get_ready_window(self._next_to_train, Phase.FORWARD, Phase.TRAINING):
             self._environment.send_to_trainer(
                 trainer.TrainWindow(
-                    self.attempt, self._next_to_train, window.spec.completed_steps, *window.assemble_batches()
+                    self.attempt,
+                    self._next_to_train,
+                    window.spec.completed_steps,
+                    *window.assemble_batches(),
+                    window.spec.weights_version,
+                    window.spec.trains_client,
                 )
             )
             self._next_to_train += 1
@@ -170,31 +179,38 @@ class Pipeline:
             window if len(sizes) < MIN_TRAINER_QUEUE_LENGTH or sum(sizes) < MAX_TRAINER_QUEUE_BYTES else None
         )
 
-    def _get_next_step_count(self) -> int:
-        """Return the length of the next window, or 0 if this attempt has none."""
+    def _get_max_step_count(self) -> int:
+        """Return the most steps that the next window can have, or 0 if this attempt has none."""
         run, training = self._run, self._run.settings.training
         if run.pause_step is not None and self._opened_steps >= run.pause_step:
             return 0
         if self.is_boundary:
             return int(self._opened_steps == self._first_step)
-        step_count = min(
-            self._settings.get_window_steps(self._opened_steps), self.remaining_samples // training.batch_size
-        )
+        step_count = self.remaining_samples // training.batch_size
         return min(step_count, training.max_steps - self._opened_steps) if training.max_steps else step_count
 
     def _open_window(self) -> bool:
-        version = self._settings.get_weights_version(self._next_to_open)
-        if version > self._run.window_count or (step_count := self._get_next_step_count()) == 0:
+        plan = self._run.get_planned_window(self._next_to_open)
+        if plan is None or (max_step_count := self._get_max_step_count()) == 0 or self._is_paced():
             return False
-        if self._is_paced():
-            return False
+        step_count = min(
+            max_step_count, self._settings.get_window_steps(self._opened_steps, plan.window_steps)
+        )
         selection = self._select_samples(step_count)
         self.needs_slots = selection is None
         if selection is None:
             return False
-        digest = self._run.get_weights_digest(version)
-        spec = WindowSpec(self.attempt, self._next_to_open, self._opened_steps, version, digest)
+        digest = self._run.get_weights_digest(plan.weights_version)
+        spec = WindowSpec(
+            self.attempt,
+            self._next_to_open,
+            self._opened_steps,
+            plan.weights_version,
+            digest,
+            plan.trains_client,
+        )
         window = Window(spec, self._weights[digest], selection, step_count, self._environment.get_time())
+        window.has_new_weights, self._last_weights_digest = digest != self._last_weights_digest, digest
         self.windows[spec.window] = window
         self._next_to_open += 1
         self._opened_steps += step_count
@@ -203,7 +219,10 @@ class Pipeline:
 
     def _is_paced(self) -> bool:
         windows = [window for window in self.windows.values() if window.phase is Phase.FORWARD]
-        unanswered_bytes = sum(len(window.missing_clients) * len(window.weights) for window in windows)
+        unanswered_bytes = sum(
+            len(window.missing_clients) * max(MIN_REQUEST_BYTES, len(window.weights) * window.has_new_weights)
+            for window in windows
+        )
         return (
             unanswered_bytes > MAX_UNANSWERED_WEIGHTS_BYTES
             and self._environment.get_time() < windows[-1].requested_at + MAX_PACING_DELAY_S
@@ -223,7 +242,9 @@ class Pipeline:
     def _repeat_requests(self, clients: set[int]) -> None:
         """A new session may be a restarted client, so it gets each unfinished window's forward request."""
         for window in self.windows.values():
-            if window.phase in (Phase.FORWARD, Phase.TRAINING):
+            if not window.spec.trains_client:
+                self._send_forward(window, clients & window.missing_clients)
+            elif window.phase in (Phase.FORWARD, Phase.TRAINING):
                 self._send_forward(window, [client for client in clients if client in window])
             elif missing_clients := clients & window.missing_clients:
                 self._send_forward(window, missing_clients)

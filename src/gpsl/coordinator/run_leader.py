@@ -106,6 +106,8 @@ class RunLeader:
                 window = self.pipeline and self.pipeline.get_window(event.attempt, event.window)
                 if window and window.add_reply(Phase.FORWARD, event.client, event.activations, event.labels):
                     timers.record_progress(event.client)
+                    if not window.spec.trains_client:
+                        self.membership.problems.pop(event.client, None)
             case local.BackwardResult():
                 window = self.pipeline and self.pipeline.get_window(event.attempt, event.window)
                 if window and window.add_reply(Phase.BACKWARD, event.client, event.gradient):

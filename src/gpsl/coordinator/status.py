@@ -29,6 +29,7 @@ def build_run_status(state: ClusterState, run: RunState) -> api.RunStatus:
         epoch=run.epoch.index if run.epoch else None,
         mean_loss=run.mean_loss,
         pipeline=run.initialization.pipeline if run.initialization else None,
+        schedule=run.schedule,
         dropped_samples=run.get_dropped_samples(),
         departures=[
             api.DepartureStatus(state.clients[client].name, d.reason, d.step, d.dropped_samples, d.detail)

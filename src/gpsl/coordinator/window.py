@@ -33,6 +33,8 @@ class Window:
     ) -> None:
         self.spec = spec
         self.weights = weights
+        self.has_new_weights = True
+        """Whether they differ from the previous window's. A session gets unchanged weights once."""
         self.step_count = step_count
         self.requested_at = requested_at
         self.samples_digest = digest_samples(selection)
@@ -86,14 +88,19 @@ class Window:
         return activations, labels
 
     def begin_backward(self, activation_gradients: memoryview, now: float) -> None:
-        rows = np.frombuffer(activation_gradients, np.uint8).reshape(len(self._offsets), -1)
-        self._gradients = _view_bytes(rows.take(self._offsets, axis=0))
-        self.missing_clients = set(self._spans)
+        """A window that does not train the client layers passes through this phase without a request."""
+        if self.spec.trains_client:
+            rows = np.frombuffer(activation_gradients, np.uint8).reshape(len(self._offsets), -1)
+            self._gradients = _view_bytes(rows.take(self._offsets, axis=0))
+            self.missing_clients = set(self._spans)
         self.phase, self.phase_started_at = Phase.BACKWARD, now
 
     def average_gradients(self) -> memoryview:
         """Return the mean over steps of the clients' gradients, summed in client order."""
         assert self.phase is Phase.BACKWARD and not self.missing_clients, "an update needs every gradient"
+        if not self.spec.trains_client:
+            self.phase = Phase.UPDATING
+            return memoryview(b"")
         gradients = [np.frombuffer(gradient, np.float32) for (gradient,) in self._take_replies()]
         total = np.zeros(len(gradients[0]), np.float64)
         for gradient in gradients:

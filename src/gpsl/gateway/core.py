@@ -4,6 +4,7 @@ Rules:
 - Identity and role come from the certificate, and a client's certificate must be in the roster.
 - A session exists only while this replica leads, for a client whose chain is a prefix of the leader's.
 - A client gets the links up to a weights version before it gets those weights.
+- A session gets the weights of consecutive forward requests once.
 - Only a reply that echoes an outstanding request, with the right sizes and finite values, is passed on.
   An obsolete reply is ignored. An invalid one is reported, and ends the connection.
 """
@@ -44,6 +45,7 @@ class Channel(Protocol):
 @dataclasses.dataclass(slots=True)
 class _Outstanding:
     request_key: wire.RequestKey
+    trains_client: bool
     is_backward: bool = False
 
 
@@ -60,6 +62,8 @@ class Peer:
     has_sent_hello: bool = False
     is_expiry_reported: bool = False
     link_count: int = 0
+    weights_digest: bytes = b""
+    """That of the session's last forward request."""
     outstanding: dict[int, _Outstanding] = dataclasses.field(default_factory=dict)
     max_reply_bytes: int = 0
     received_bytes: int = 0
@@ -257,6 +261,7 @@ class Gateway:
                 self._abort_peer(previous)
             self._sessions[client] = peer
             peer.outstanding.clear()
+            peer.weights_digest = b""
             peer.link_count = max(join.link_count - 1, 0)  # The client compares its last link too.
             peer.channel.send(*self._take_chain_updates(peer))
             self._emit(local.SessionOpened(client))
@@ -289,14 +294,14 @@ class Gateway:
             request_key = wire.RequestKey(
                 spec.attempt, spec.window, spec.weights_digest, memoryview(bytes(positions))
             )
-            peer.outstanding[spec.window] = _Outstanding(request_key)
+            peer.outstanding[spec.window] = _Outstanding(request_key, spec.trains_client)
             forward_bytes = len(positions) // INDEX_DTYPE.itemsize * row_bytes
             self._allow_reply(peer, max(forward_bytes, attempt.gradient_bytes) + 2 * len(positions))
             allocation = attempt.allocations[client] if client < len(attempt.allocations) else None
             head_allocation = attempt.head_allocations[client] if attempt.head_allocations else None
-            request = wire.ForwardRequest(
-                spec, batch.weights, allocation, head_allocation, positions, offsets
-            )
+            weights = batch.weights[:0] if peer.weights_digest == spec.weights_digest else batch.weights
+            peer.weights_digest = spec.weights_digest
+            request = wire.ForwardRequest(spec, weights, allocation, head_allocation, positions, offsets)
             peer.channel.send(*self._take_chain_updates(peer), request)
 
     def _send_backward_requests(self, batch: local.BackwardBatch) -> None:
@@ -328,6 +333,8 @@ class Gateway:
                 layout.activation.dtype,
             )
             _check_tensor("labels", reply.labels, row_count * layout.label.row_bytes, layout.label.dtype)
+            if not outstanding.trains_client:
+                del peer.outstanding[request_key.window]
             self._emit(
                 local.ForwardResult(
                     client, request_key.attempt, request_key.window, reply.activations, reply.labels

@@ -9,10 +9,12 @@ import msgspec
 
 from gpsl.errors import GpslError
 from gpsl.ledger.layout import Layout
-from gpsl.settings import PipelineSettings, RunSettings
+from gpsl.settings import PipelineSettings, RunSettings, WindowSchedule
 
-LEDGER_FORMAT_VERSION = 2
-"""Version 1 lacks `PipelineSettings.client_optimizer_steps`, whose default has its meaning."""
+LEDGER_FORMAT_VERSION = 3
+"""Older versions lack fields, whose defaults have their meaning: version 1
+`PipelineSettings.client_optimizer_steps`, and version 2 the `schedule` of `InitializeRun` and `CommitWindow`.
+"""
 
 DepartureReason = Literal[
     "announced", "operator", "revoked", "no_contact", "no_progress", "sample_list_changed", "wrong_layout"
@@ -66,6 +68,15 @@ class InitializeRun(_Command, frozen=True, tag="InitializeRun"):
     gradient_bytes: int
     weights_digest: bytes
     state_digest: bytes
+    schedule: WindowSchedule | None = None
+
+    def get_schedule(self) -> WindowSchedule:
+        """Return the trainer's first schedule, or else that of `pipeline`."""
+        is_frozen = self.gradient_bytes == 0
+        reason = "the client model has no trainable parameters" if is_frozen else ""
+        return self.schedule or WindowSchedule(
+            self.pipeline.window_steps, self.pipeline.pipeline_depth, not is_frozen, reason
+        )
 
 
 class OpenEpoch(_Command, frozen=True, tag="OpenEpoch"):
@@ -101,6 +112,8 @@ class CommitWindow(_Command, frozen=True, tag="CommitWindow"):
     mean_loss: float
     requested_at: float
     """The Unix time of the window's first forward request in this attempt."""
+    schedule: WindowSchedule | None = None
+    """Replaces the schedule for the windows that are not planned yet. None leaves it unchanged."""
 
 
 class Departure(msgspec.Struct, frozen=True):

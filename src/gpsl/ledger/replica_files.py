@@ -2,6 +2,7 @@
 
 `snapshot` is one checksummed record: a version byte and the `ClusterState` in MessagePack.
 Its formats 1 and 2 differ as the ledger's do, and both lack `RunState.last_epoch_counts`.
+Formats 1 to 3 lack `RunState.schedule` and `RunState.planned_windows`.
 """
 
 import logging
@@ -16,7 +17,7 @@ from gpsl.storage.records import encode_record, iterate_records
 
 logger = logging.getLogger(__name__)
 
-SNAPSHOT_FORMAT_VERSION = 3
+SNAPSHOT_FORMAT_VERSION = 4
 
 
 class ReplicaFiles:

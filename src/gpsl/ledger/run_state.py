@@ -1,4 +1,9 @@
-"""The replicated state of one training run. Applying a command is deterministic and draws nothing."""
+"""The replicated state of one training run. Applying a command is deterministic and draws nothing.
+
+Windows are planned at initialization and after each commit: while fewer than `pipeline_depth` are planned,
+one is appended with the current schedule and the newest weights. A planned window never changes, so its
+length, weights and kind do not depend on which attempts were discarded.
+"""
 
 import hashlib
 from typing import NamedTuple
@@ -12,7 +17,7 @@ from gpsl.ledger.commands import Allocation
 from gpsl.sampling.draws import SLOT_DTYPE, Array
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.sampling.schedule import EpochCounts, EpochSchedule, Selection, rank_occurrences
-from gpsl.settings import RunSettings
+from gpsl.settings import RunSettings, WindowSchedule
 
 
 class Effects(NamedTuple):
@@ -26,6 +31,13 @@ class Checkpoint(msgspec.Struct, frozen=True):
     step: int
     weights_version: int
     state_digest: bytes
+
+
+class PlannedWindow(msgspec.Struct, frozen=True, array_like=True):
+    window_steps: int
+    """The ramp, the end of an epoch, `max_steps` and a boundary step shorten it."""
+    weights_version: int
+    trains_client: bool
 
 
 class Epoch(msgspec.Struct):
@@ -57,7 +69,7 @@ class RunState(msgspec.Struct):
     window_count: int = 0
     link_count: int = 0
     weights_digests: list[bytes] = []
-    """The last `pipeline_depth` versions of the client-side weights, oldest first."""
+    """The versions of the client-side weights, from that of the first planned window to the newest."""
     state_digest: bytes = b""
     checkpoints: list[Checkpoint] = []
     mean_loss: float | None = None
@@ -65,6 +77,18 @@ class RunState(msgspec.Struct):
     evaluation: commands.RecordEvaluation | None = None
     last_epoch_counts: EpochCounts | None = None
     """Set once `epoch` is the one after the last, which only lends samples to the last step."""
+    schedule: WindowSchedule | None = None
+    planned_windows: list[PlannedWindow] = []
+    """The windows from index `window_count` on."""
+
+    def __post_init__(self) -> None:
+        if self.initialization and not self.schedule:  # A snapshot of format 1 to 3.
+            self.schedule = schedule = self.initialization.get_schedule()
+            windows = range(self.window_count, self.window_count + schedule.pipeline_depth)
+            self.planned_windows = [
+                PlannedWindow(schedule.window_steps, version, schedule.trains_client)
+                for version in map(self.initialization.pipeline.get_weights_version, windows)
+            ]
 
     @property
     def is_finished(self) -> bool:
@@ -108,6 +132,15 @@ class RunState(msgspec.Struct):
         """Return the counts of the epoch in progress, or of a finished run's last epoch."""
         return self.last_epoch_counts or (self.epoch.schedule.count_samples() if self.epoch else None)
 
+    def get_planned_window(self, window: int) -> PlannedWindow | None:
+        offset = window - self.window_count
+        return self.planned_windows[offset] if offset < len(self.planned_windows) else None
+
+    def get_lookahead_steps(self) -> int:
+        """Return the steps of the planned windows and of the two that are planned next."""
+        assert self.schedule
+        return sum(window.window_steps for window in self.planned_windows) + 2 * self.schedule.window_steps
+
     def get_weights_digest(self, version: int) -> bytes:
         assert 0 <= self.window_count - version < len(self.weights_digests), f"version {version} is not held"
         return self.weights_digests[version - self.window_count - 1]
@@ -127,6 +160,7 @@ class RunState(msgspec.Struct):
                 assert self.initialization is None
                 self.initialization = command
                 self.weights_digests, self.state_digest = [command.weights_digest], command.state_digest
+                self._plan_windows(command.get_schedule())
                 released = (self.initial_weights_digest,) if self.initial_weights_digest else ()
                 return Effects(released, self._extend_chain(0, payload))
             case commands.CommitWindow():
@@ -177,7 +211,7 @@ class RunState(msgspec.Struct):
                 assert isinstance(command, commands.VoidOpening)
 
     def _commit_window(self, command: commands.CommitWindow, payload: bytes) -> Effects:
-        assert self.epoch and self.initialization and command.window == self.window_count
+        assert self.epoch and self.schedule and command.window == self.window_count
         sample_count = command.step_count * self.settings.training.batch_size
         if self.opening:
             selection: Selection | None = self.select_boundary_samples()
@@ -197,11 +231,18 @@ class RunState(msgspec.Struct):
         self.mean_loss = command.mean_loss
         self.state_digest = command.state_digest
         self.weights_digests.append(command.weights_digest)
-        if len(self.weights_digests) > self.initialization.pipeline.pipeline_depth:
+        del self.planned_windows[0]
+        self._plan_windows(command.schedule or self.schedule)
+        while len(self.weights_digests) > self.window_count + 1 - self.planned_windows[0].weights_version:
             released.append(self.weights_digests.pop(0))
         if is_checkpoint:
             self.checkpoints.append(self.latest_checkpoint)
         return Effects(tuple(released), self._extend_chain(command.attempt, payload))
+
+    def _plan_windows(self, schedule: WindowSchedule) -> None:
+        self.schedule = schedule
+        window = PlannedWindow(schedule.window_steps, self.window_count, schedule.trains_client)
+        self.planned_windows += [window] * (schedule.pipeline_depth - len(self.planned_windows))
 
     def _begin_pending_epoch(self) -> None:
         assert self.opening

@@ -32,6 +32,8 @@ class WindowSpec(msgspec.Struct, frozen=True, array_like=True):
     """The number of steps before this window."""
     weights_version: int
     weights_digest: bytes
+    trains_client: bool = True
+    """If False, the forward reply ends the client's part of the window."""
 
 
 class RequestKey(msgspec.Struct, array_like=True):
@@ -151,6 +153,7 @@ class InventoryRequest(Message):
 class ForwardRequest(Message):
     spec: WindowSpec
     weights: memoryview
+    """Empty if they are those of the session's previous forward request."""
     allocation: Allocation | None
     head_allocation: Allocation | None
     """In a boundary step, the next epoch's allocation. The last `head_count` positions refer to it."""

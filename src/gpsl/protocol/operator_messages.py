@@ -12,7 +12,7 @@ from gpsl.consensus.interface import Entry
 from gpsl.ledger.commands import DepartureReason, RecordEvaluation
 from gpsl.ledger.state import PastRun
 from gpsl.protocol.client_messages import Heartbeat, Hello, Refusal
-from gpsl.settings import PipelineSettings, RunSettings
+from gpsl.settings import PipelineSettings, RunSettings, WindowSchedule
 from gpsl.transport.framing import Message
 
 RunPhase = Literal["starting", "training", "paused", "finished", "stopped"]
@@ -45,6 +45,7 @@ class RunStatus(msgspec.Struct):
     checkpoint_steps: list[int]
     evaluation: RecordEvaluation | None
     """The latest evaluation, without its per-client metrics."""
+    schedule: WindowSchedule | None = None
 
 
 class AwaitedClient(msgspec.Struct):

@@ -4,7 +4,7 @@ import msgspec
 
 from gpsl.ledger.commands import RecordEvaluation
 from gpsl.ledger.layout import Layout
-from gpsl.settings import PipelineSettings, RunSettings
+from gpsl.settings import PipelineSettings, RunSettings, WindowSchedule
 from gpsl.transport.framing import Message
 
 
@@ -44,10 +44,14 @@ class TrainWindow(Message):
     completed_steps: int
     activations: memoryview
     labels: memoryview
+    weights_version: int = 0
+    """The count of windows that the client-side weights behind `activations` include."""
+    trains_client: bool = True
+    """If False, `WindowTrained` and `ApplyGradient` carry no gradients."""
 
 
 class ApplyGradient(Message):
-    """Run a window's client-side step with the float32 mean of its steps' gradients."""
+    """Finish a window: run its client-side step, if any, with the float32 mean of its steps' gradients."""
 
     attempt: int
     window: int
@@ -88,6 +92,8 @@ class Initialized(Message):
     attempt: int
     weights: memoryview
     state: memoryview
+    schedule: WindowSchedule | None = None
+    """None selects the one in the pipeline settings."""
 
 
 class WindowTrained(Message):
@@ -102,6 +108,8 @@ class WindowFinished(Message):
     mean_loss: float
     weights: memoryview
     state: memoryview
+    schedule: WindowSchedule | None = None
+    """None leaves it unchanged. It must follow from `state` and committed values alone."""
 
 
 class TrainerFailed(Message):

@@ -7,6 +7,7 @@ from typing import Any
 
 import msgspec
 
+from gpsl.audit.schedule_replay import ScheduleReplay
 from gpsl.consensus.interface import Entry
 from gpsl.ledger import commands
 from gpsl.protocol.operator_messages import RunStatus
@@ -28,6 +29,7 @@ def summarize_ledger(
     events: list[dict[str, Any]] = []
     borrowed_by_epoch: dict[int, int] = {}
     evaluation: dict[str, Any] | None = None
+    initialization: commands.InitializeRun | None = None
     epochs = 0
     for entry in entries:
         if not entry.payload:
@@ -36,6 +38,8 @@ def summarize_ledger(
         match command := record.command:
             case commands.StartRun():
                 epochs = command.settings.training.epochs
+            case commands.InitializeRun():
+                initialization = command
             case commands.RegisterClients():
                 names.update(dict.fromkeys(name for name, _ in command.certificates))
             case commands.CommitWindow():
@@ -60,7 +64,8 @@ def summarize_ledger(
     if finished_at:
         windows[-1] = windows[-1][0], finished_at, windows[-1][2]
     roster = list(names)
-    assert run.pipeline and run.epoch is not None
+    assert initialization and run.epoch is not None
+    replay = ScheduleReplay(initialization, (window for _, _, window in windows))
     return {
         "format_version": SUMMARY_FORMAT_VERSION,
         "run_id": run.run_id,
@@ -68,8 +73,10 @@ def summarize_ledger(
         **_measure_times(
             [window for window in windows if window[1] >= launched_at] or windows, entries, launched_at
         ),
-        "max_staleness_steps": run.pipeline.max_staleness_steps,
-        **msgspec.structs.asdict(run.pipeline),
+        "max_staleness_steps": replay.max_staleness_steps,
+        "client_training_fraction": replay.client_training_fraction,
+        **msgspec.structs.asdict(initialization.pipeline),
+        "schedules": [{"step": step, **msgspec.structs.asdict(new)} for step, new in replay.changes],
         "dropped_samples": run.dropped_samples,
         "borrowed_samples": borrowed_by_epoch.get(epochs, 0) if run.epoch >= epochs else 0,
         "borrowed_samples_by_epoch": [borrowed_by_epoch.get(epoch + 1, 0) for epoch in range(run.epoch)],

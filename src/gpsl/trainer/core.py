@@ -18,7 +18,7 @@ from gpsl.model.state_codec import Snapshot
 from gpsl.model.task import Task
 from gpsl.model.tensors import decode_rows
 from gpsl.protocol import trainer_messages as messages
-from gpsl.settings import PipelineSettings, RunSettings
+from gpsl.settings import PipelineSettings, RunSettings, WindowSchedule
 from gpsl.trainer.evaluator import Evaluator
 from gpsl.trainer.halves import SplitModel
 from gpsl.trainer.server_step import ServerTrainer
@@ -32,6 +32,8 @@ class _TrainedWindow(NamedTuple):
     snapshot: Snapshot
     step_count: int
     mean_loss: float
+    weights_version: int
+    trains_client: bool
 
 
 class Trainer:
@@ -123,29 +125,50 @@ class Trainer:
         model.reset_optimizers(request.pipeline, request.total_steps)
         snapshot = Snapshot()
         model.server.save_state(snapshot)
-        self._send(messages.Initialized(request.attempt, *self._complete_snapshot(snapshot)))
+        schedule = self._choose_schedule(None)
+        self._send(messages.Initialized(request.attempt, *self._complete_snapshot(snapshot), schedule))
 
     def _train_window(self, request: messages.TrainWindow) -> Iterator[None]:
         def send_gradients(gradients: memoryview) -> None:
             self._send(messages.WindowTrained(request.attempt, request.window, gradients))
 
         losses = yield from self._server_trainer.train_window(
-            request.window, request.completed_steps, request.activations, request.labels, send_gradients
+            request.window,
+            request.completed_steps,
+            request.activations,
+            request.labels,
+            send_gradients if request.trains_client else None,
         )
         snapshot = Snapshot()
         self._model.server.save_state(snapshot)
-        self._trained[request.window] = _TrainedWindow(snapshot, len(losses), statistics.fmean(losses))
+        self._trained[request.window] = _TrainedWindow(
+            snapshot, len(losses), statistics.fmean(losses), request.weights_version, request.trains_client
+        )
+        if not request.trains_client:
+            send_gradients(memoryview(b""))
 
     def _finish_window(self, request: messages.ApplyGradient) -> None:
         trained = self._trained.pop(request.window)
-        seed_torch(self._device, derive_seed(self._settings.training.seed, "client update", request.window))
-        self._model.step_client_optimizer(
-            decode_rows(request.gradient, RowType("float32", ())), trained.step_count
-        )
+        if trained.trains_client:
+            seed_torch(
+                self._device, derive_seed(self._settings.training.seed, "client update", request.window)
+            )
+            self._model.step_client_optimizer(
+                decode_rows(request.gradient, RowType("float32", ())), trained.step_count
+            )
+        else:
+            self._model.client.advance_scheduler(trained.step_count)
+        schedule = self._choose_schedule(trained)
         weights, state = self._complete_snapshot(trained.snapshot)
         self._send(
-            messages.WindowFinished(request.attempt, request.window, trained.mean_loss, weights, state)
+            messages.WindowFinished(
+                request.attempt, request.window, trained.mean_loss, weights, state, schedule
+            )
         )
+
+    def _choose_schedule(self, trained: _TrainedWindow | None) -> WindowSchedule | None:
+        """Return the schedule after the window `trained`, or the first one. None leaves it unchanged."""
+        return None
 
     def _complete_snapshot(self, snapshot: Snapshot) -> tuple[memoryview, memoryview]:
         """Add the client half. Return its weights and the encoded state."""

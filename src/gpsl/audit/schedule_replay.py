@@ -1,0 +1,50 @@
+"""Replays the window schedule of a run: the weights version and the kind of every planned window."""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from gpsl.ledger.commands import CommitWindow, InitializeRun
+from gpsl.settings import WindowSchedule
+
+
+class ScheduleChange(NamedTuple):
+    step: int
+    """The committed steps at the change. The windows that were already planned keep their schedule."""
+    schedule: WindowSchedule
+
+
+class ScheduleReplay:
+    def __init__(self, initialization: InitializeRun, windows: Iterable[CommitWindow]) -> None:
+        self.changes = [ScheduleChange(0, initialization.get_schedule())]
+        self.weights_versions: list[int] = []
+        """Indexed by window, for the committed and the planned ones."""
+        self.max_staleness_steps = 0
+        """The most steps of client-side training from a window's weights version to that window's end."""
+        self._trains_client: list[bool] = []
+        self._trained_steps = [0]
+        """The steps in which the client layers trained, indexed by weights version."""
+        self._step_count = 0
+        self._plan_windows()
+        for window in windows:
+            self._commit_window(window)
+
+    @property
+    def client_training_fraction(self) -> float:
+        """The share of the committed steps in which the client layers trained."""
+        return self._trained_steps[-1] / max(1, self._step_count)
+
+    def _commit_window(self, window: CommitWindow) -> None:
+        trained_steps = self._trained_steps[-1] + window.step_count * self._trains_client[window.window]
+        staleness = trained_steps - self._trained_steps[self.weights_versions[window.window]]
+        self.max_staleness_steps = max(self.max_staleness_steps, staleness)
+        self._trained_steps.append(trained_steps)
+        self._step_count += window.step_count
+        if window.schedule and window.schedule != self.changes[-1].schedule:
+            self.changes.append(ScheduleChange(self._step_count, window.schedule))
+        self._plan_windows()
+
+    def _plan_windows(self) -> None:
+        version, schedule = len(self._trained_steps) - 1, self.changes[-1].schedule
+        new_count = version + schedule.pipeline_depth - len(self.weights_versions)
+        self.weights_versions += [version] * new_count
+        self._trains_client += [schedule.trains_client] * new_count
