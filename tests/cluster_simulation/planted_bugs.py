@@ -97,7 +97,9 @@ def ignore_timeouts_of_reentering_clients(monkeypatch):
 
 def drop_samples_at_first_report(monkeypatch):
     """An unreadable sample also discards the windows before it."""
-    monkeypatch.setattr(Pipeline, "is_void", property(lambda self: self._first_invalid_window < sys.maxsize))
+    monkeypatch.setattr(
+        Pipeline, "is_invalidated", property(lambda self: self._first_invalid_window < sys.maxsize)
+    )
 
 
 def keep_sample_errors_of_earlier_attempts(monkeypatch):
