@@ -14,7 +14,8 @@ import numpy as np
 import torch
 from xray_task import Cut
 
-from gpsl.coordinator.tuning import TensorSizes, choose_pipeline_settings
+from gpsl.coordinator.memory import TensorSizes
+from gpsl.coordinator.tuning import choose_pipeline_settings
 from gpsl.deployment.cluster_file import load_cluster_file
 from gpsl.errors import ConfigurationError, GpslError
 from gpsl.model.loading import load_task

@@ -10,7 +10,8 @@ import torch
 
 from experiments.automatic_settings.problems import BATCH_SIZE, build_problem
 from experiments.automatic_settings.training import SpikeClipper, iterate_window_lengths, train_split_model
-from gpsl.coordinator.tuning import TensorSizes, choose_pipeline_settings
+from gpsl.coordinator.memory import TensorSizes
+from gpsl.coordinator.tuning import choose_pipeline_settings
 from gpsl.settings import PipelineSettings, TrainingSettings
 from gpsl.trainer.halves import SplitModel
 

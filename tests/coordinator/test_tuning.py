@@ -1,12 +1,8 @@
 import numpy as np
 import pytest
 
-from gpsl.coordinator.tuning import (
-    MAX_WINDOW_ACTIVATION_BYTES,
-    TensorSizes,
-    choose_pipeline_settings,
-    estimate_in_flight_bytes,
-)
+from gpsl.coordinator.memory import MAX_WINDOW_ACTIVATION_BYTES, TensorSizes, estimate_in_flight_bytes
+from gpsl.coordinator.tuning import choose_pipeline_settings
 from gpsl.errors import ConfigurationError
 from gpsl.settings import PipelineSettings, TrainingSettings
 

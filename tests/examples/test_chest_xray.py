@@ -8,7 +8,7 @@ import safetensors.torch
 import torch
 
 import gpsl
-from gpsl.coordinator.tuning import TensorSizes
+from gpsl.coordinator.memory import TensorSizes
 from gpsl.deployment.cluster_file import load_cluster_file, read_client_names
 from gpsl.errors import GpslError
 from gpsl.model.loading import build_client_model, build_server_model, load_task

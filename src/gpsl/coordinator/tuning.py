@@ -1,4 +1,4 @@
-"""Resolves the automatic pipeline settings and enforces the memory limits on the windows in flight.
+"""Resolves the automatic pipeline settings within the memory limits.
 
 The result depends only on the settings, the step count, the sample counts, the tensor sizes and the
 client-side optimizer, never on timing. The constants were measured in journal/automatic-settings.md.
@@ -11,11 +11,10 @@ from collections.abc import Callable
 import msgspec
 import numpy as np
 
+from gpsl.coordinator.memory import TensorSizes as TensorSizes
+from gpsl.coordinator.memory import describe_memory_excess
 from gpsl.errors import ConfigurationError
 from gpsl.settings import PipelineSettings, TrainingSettings
-
-MAX_WINDOW_ACTIVATION_BYTES = 2**30
-"""One window's activations travel to the trainer in one frame."""
 
 MIN_OVERLAPPING_DEPTH = 2
 """Under a memory limit, depth beyond this yields to window length: every window sends the client weights."""
@@ -75,17 +74,6 @@ EXPLICIT_POLICY = Policy(
 """Completes an explicit `window_steps` or `pipeline_depth`, for any optimizer."""
 
 
-class TensorSizes(msgspec.Struct, frozen=True):
-    """Sizes in bytes, measured from the Task at initialization."""
-
-    sample_bytes: int
-    """One activation row and its label on the wire."""
-    client_weight_bytes: int
-    client_gradient_bytes: int
-    state_bytes: int
-    """One snapshot of the model and optimizer state."""
-
-
 def choose_pipeline_settings(
     training: TrainingSettings,
     total_steps: int,
@@ -100,9 +88,9 @@ def choose_pipeline_settings(
     """
 
     def is_within_limits(window_steps: int, depth: int) -> bool:
-        return _describe_excess(window_steps, depth, training, sample_counts, sizes) is None
+        return describe_memory_excess(window_steps, depth, training, sample_counts, sizes) is None
 
-    excess = _describe_excess(
+    excess = describe_memory_excess(
         training.window_steps or 1, training.pipeline_depth or 1, training, sample_counts, sizes
     )
     if excess is not None:
@@ -133,24 +121,6 @@ def choose_pipeline_settings(
     return PipelineSettings(window_steps, depth, ramp_steps, lr_power, policy.client_optimizer_steps)
 
 
-def estimate_in_flight_bytes(
-    window_steps: int, pipeline_depth: int, batch_size: int, sample_counts: np.ndarray, sizes: TensorSizes
-) -> int:
-    """Return the expected bytes that the leader holds with `pipeline_depth` full windows in flight.
-
-    Each window holds its activations and their gradients, one state snapshot, one version of the
-    client-side weights, and one weight gradient per participant.
-    """
-    slot_count = window_steps * batch_size
-    window_bytes = (
-        2 * slot_count * sizes.sample_bytes
-        + sizes.state_bytes
-        + sizes.client_weight_bytes
-        + _estimate_participant_count(slot_count, sample_counts) * sizes.client_gradient_bytes
-    )
-    return pipeline_depth * window_bytes
-
-
 def _choose_staleness(total_steps: int, epoch_steps: float, policy: Policy) -> int:
     limit = min(policy.max_staleness_steps, policy.max_staleness_epochs * epoch_steps)
     return max(1, int(min(limit, total_steps // policy.steps_per_staleness_step)))
@@ -173,49 +143,6 @@ def _choose_lr_power(window_steps: int, depth: int, policy: Policy) -> float:
     return round(math.log(gain * window_steps, window_steps) / 2, 2)
 
 
-def _estimate_participant_count(slot_count: int, sample_counts: np.ndarray) -> int:
-    """Return an upper bound on the expected number of clients with a slot among `slot_count` slots."""
-    counts = sample_counts[sample_counts > 0].astype(np.float64)
-    pool_size = counts.sum()
-    if slot_count >= pool_size:
-        return len(counts)
-    # Without replacement, every draw misses a client with probability at least 1 - count / last_pool_size.
-    miss_probabilities = np.maximum(0.0, 1 - counts / (pool_size - slot_count + 1)) ** slot_count
-    return min(slot_count, math.ceil((1 - miss_probabilities).sum()))
-
-
 def _find_largest(limit: int, predicate: Callable[[int], bool]) -> int:
     """Return the largest value up to `limit` that satisfies the monotone `predicate`, and at least 1."""
     return 1 + bisect.bisect_left(range(2, limit + 1), True, key=lambda value: not predicate(value))
-
-
-def _describe_excess(
-    window_steps: int, depth: int, training: TrainingSettings, sample_counts: np.ndarray, sizes: TensorSizes
-) -> str | None:
-    """Return an error message if these values exceed a memory limit, otherwise None."""
-    batch_size = training.batch_size
-    activation_bytes = window_steps * batch_size * sizes.sample_bytes
-    reductions = ["training.window_steps"] if window_steps > 1 else ["training.batch_size"]
-    precision_advice = (
-        ', or set training.activation_dtype = "bfloat16"' if training.activation_dtype == "float32" else ""
-    )
-    if activation_bytes > MAX_WINDOW_ACTIVATION_BYTES:
-        return (
-            f"one window's activations take {activation_bytes:,} bytes (window_steps {window_steps} x "
-            f"batch_size {batch_size} x {sizes.sample_bytes:,} bytes per sample), above the frame limit of "
-            f"{MAX_WINDOW_ACTIVATION_BYTES:,} bytes; reduce {reductions[0]}{precision_advice}"
-        )
-    required_bytes = estimate_in_flight_bytes(window_steps, depth, batch_size, sample_counts, sizes)
-    if required_bytes <= training.max_in_flight_bytes:
-        return None
-    if depth > 1:
-        reductions.append("training.pipeline_depth")
-    participant_count = _estimate_participant_count(window_steps * batch_size, sample_counts)
-    return (
-        f"window_steps = {window_steps} and pipeline_depth = {depth} need {required_bytes:,} bytes in "
-        f"flight, above training.max_in_flight_bytes = {training.max_in_flight_bytes:,}. Each window holds "
-        f"2 x {activation_bytes:,} bytes of activations and their gradients, {sizes.state_bytes:,} of state, "
-        f"{sizes.client_weight_bytes:,} of client-side weights and {participant_count:,} client gradients of "
-        f"{sizes.client_gradient_bytes:,}. Raise training.max_in_flight_bytes, reduce "
-        f"{' or '.join(reductions)}{precision_advice}"
-    )

@@ -1,0 +1,83 @@
+"""What the windows in flight hold on the leader, and the limits on it."""
+
+import math
+
+import msgspec
+import numpy as np
+
+from gpsl.settings import TrainingSettings
+
+MAX_WINDOW_ACTIVATION_BYTES = 2**30
+"""One window's activations travel to the trainer in one frame."""
+
+
+class TensorSizes(msgspec.Struct, frozen=True):
+    """Sizes in bytes, measured from the Task at initialization."""
+
+    sample_bytes: int
+    """One activation row and its label on the wire."""
+    client_weight_bytes: int
+    client_gradient_bytes: int
+    state_bytes: int
+    """One snapshot of the model and optimizer state."""
+
+
+def estimate_in_flight_bytes(
+    window_steps: int, pipeline_depth: int, batch_size: int, sample_counts: np.ndarray, sizes: TensorSizes
+) -> int:
+    """Return the expected bytes that the leader holds with `pipeline_depth` full windows in flight.
+
+    Each window holds its activations and their gradients, one state snapshot, one version of the
+    client-side weights, and one weight gradient per participant.
+    """
+    slot_count = window_steps * batch_size
+    window_bytes = (
+        2 * slot_count * sizes.sample_bytes
+        + sizes.state_bytes
+        + sizes.client_weight_bytes
+        + _estimate_participant_count(slot_count, sample_counts) * sizes.client_gradient_bytes
+    )
+    return pipeline_depth * window_bytes
+
+
+def describe_memory_excess(
+    window_steps: int, depth: int, training: TrainingSettings, sample_counts: np.ndarray, sizes: TensorSizes
+) -> str | None:
+    """Return an error message if these values exceed a memory limit, otherwise None."""
+    batch_size = training.batch_size
+    activation_bytes = window_steps * batch_size * sizes.sample_bytes
+    reductions = ["training.window_steps"] if window_steps > 1 else ["training.batch_size"]
+    precision_advice = (
+        ', or set training.activation_dtype = "bfloat16"' if training.activation_dtype == "float32" else ""
+    )
+    if activation_bytes > MAX_WINDOW_ACTIVATION_BYTES:
+        return (
+            f"one window's activations take {activation_bytes:,} bytes (window_steps {window_steps} x "
+            f"batch_size {batch_size} x {sizes.sample_bytes:,} bytes per sample), above the frame limit of "
+            f"{MAX_WINDOW_ACTIVATION_BYTES:,} bytes; reduce {reductions[0]}{precision_advice}"
+        )
+    required_bytes = estimate_in_flight_bytes(window_steps, depth, batch_size, sample_counts, sizes)
+    if required_bytes <= training.max_in_flight_bytes:
+        return None
+    if depth > 1:
+        reductions.append("training.pipeline_depth")
+    participant_count = _estimate_participant_count(window_steps * batch_size, sample_counts)
+    return (
+        f"window_steps = {window_steps} and pipeline_depth = {depth} need {required_bytes:,} bytes in "
+        f"flight, above training.max_in_flight_bytes = {training.max_in_flight_bytes:,}. Each window holds "
+        f"2 x {activation_bytes:,} bytes of activations and their gradients, {sizes.state_bytes:,} of state, "
+        f"{sizes.client_weight_bytes:,} of client-side weights and {participant_count:,} client gradients of "
+        f"{sizes.client_gradient_bytes:,}. Raise training.max_in_flight_bytes, reduce "
+        f"{' or '.join(reductions)}{precision_advice}"
+    )
+
+
+def _estimate_participant_count(slot_count: int, sample_counts: np.ndarray) -> int:
+    """Return an upper bound on the expected number of clients with a slot among `slot_count` slots."""
+    counts = sample_counts[sample_counts > 0].astype(np.float64)
+    pool_size = counts.sum()
+    if slot_count >= pool_size:
+        return len(counts)
+    # Without replacement, every draw misses a client with probability at least 1 - count / last_pool_size.
+    miss_probabilities = np.maximum(0.0, 1 - counts / (pool_size - slot_count + 1)) ** slot_count
+    return min(slot_count, math.ceil((1 - miss_probabilities).sum()))
