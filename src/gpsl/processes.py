@@ -18,6 +18,7 @@ import ssl
 import subprocess
 import sys
 import tempfile
+import time
 import typing
 from collections.abc import Coroutine, Sequence
 from pathlib import Path
@@ -104,6 +105,17 @@ def reap_process_group(child: Child) -> None:
     with contextlib.suppress(ChildProcessError):
         while True:
             os.waitpid(-child.process.pid, 0)
+
+
+def read_cpu_time(process_id: int) -> float:
+    """Return the CPU seconds that all threads of a process have used, or 0 if the system does not tell."""
+    clock_id = ctypes.c_int()
+    if sys.platform == "linux" and not ctypes.CDLL(None).clock_getcpuclockid(
+        process_id, ctypes.byref(clock_id)
+    ):
+        with contextlib.suppress(OSError):  # The process has just exited.
+            return time.clock_gettime(clock_id.value)
+    return 0.0
 
 
 def count_usable_cores() -> int:

@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from gpsl.consensus.interface import Committed
+from gpsl.consensus.interface import Committed, ConsensusStatus
 from gpsl.storage.blobs import BLOB_DIRECTORY, BlobError, load_blob
 
 
@@ -24,7 +24,11 @@ class HistoryChecker:
         if isinstance(output, Committed):
             for entry in output.entries:
                 self._check_entry(process, entry)
-        elif output.role == "leader" and output.term not in self._ready_terms:
+        elif (
+            isinstance(output, ConsensusStatus)
+            and output.role == "leader"
+            and output.term not in self._ready_terms
+        ):
             self._ready_terms.add(output.term)
             self._check_ready_leader(process, output.term)
 

@@ -39,10 +39,35 @@ class Propose(Message):
     released_blobs: list[bytes]
 
 
-class SetReadiness(Message):
-    """A replica whose application could not serve at once campaigns later, so that a ready one wins."""
+class ReportHealth(Message):
+    """Sent at least every second, and answered with `HealthAcknowledgement`."""
 
     is_ready: bool
+    """A replica whose application could not serve at once campaigns later, so that a ready one wins."""
+    problem: str = ""
+    """Why the application cannot work. The leader then transfers its leadership to a ready replica."""
+
+
+class TransferLeadership(Message):
+    """Ignored unless this replica leads `term`."""
+
+    term: int
+    successor_id: int
+    reason: str
+
+
+class ConfirmLeadership(Message):
+    """Raft's ReadIndex. Answered with `LeadershipConfirmed`, unless this replica stops leading first."""
+
+    read_id: int
+    """Positive and increasing."""
+
+
+class SendToPeer(Message):
+    """Deliver a small payload to another replica's application as `FromPeer`. It may be lost or repeated."""
+
+    peer_id: int
+    payload: bytes
 
 
 class OverrideRecovery(Message):
@@ -81,5 +106,30 @@ class ConsensusStatus(Message):
     """Why this replica cannot participate, and what the operator can do; empty if it can."""
 
 
-ApplicationMessage = Subscribe | Propose | SetReadiness | OverrideRecovery | VerifyEntry | VerifyBlob
-ConsensusOutput = Committed | ConsensusStatus
+class HealthAcknowledgement(Message):
+    pass
+
+
+class LeadershipConfirmed(Message):
+    """Every entry that any replica had committed before this `ConfirmLeadership` has been delivered."""
+
+    read_id: int
+
+
+class FromPeer(Message):
+    peer_id: int
+    payload: bytes
+
+
+ApplicationMessage = (
+    Subscribe
+    | Propose
+    | ReportHealth
+    | TransferLeadership
+    | ConfirmLeadership
+    | SendToPeer
+    | OverrideRecovery
+    | VerifyEntry
+    | VerifyBlob
+)
+ConsensusOutput = Committed | ConsensusStatus | HealthAcknowledgement | LeadershipConfirmed | FromPeer

@@ -1,7 +1,9 @@
-"""The leader of one term: pipelined replication, the commit rule, check-quorum and rejoin entries."""
+"""The leader of one term: pipelined replication, the commit rule, check-quorum, rejoin entries,
+ReadIndex and leadership transfer. Times are in election timeouts."""
 
 from collections import deque
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from gpsl.consensus.environment import Clock, Network, PeriodicTimer
 from gpsl.consensus.interface import Entry
@@ -11,7 +13,37 @@ from gpsl.consensus.transfer import Outbox
 from gpsl.storage.files import Buffer
 
 CHECK_QUORUM_TIMEOUT = 1.5
-DISK_STALL_TIMEOUT = 25.0
+TRANSFER_TIMEOUT = 2.5
+SLOW_WRITE_DELAY = 0.25
+"""A local write is slow if it ends this long after the followers alone have committed its entry."""
+SLOW_DISK_TIMEOUT = 15.0
+"""Limits the time with a slow write minus the time without one."""
+
+
+class Transfer(NamedTuple):
+    successor_id: int | None
+    reason: str
+    deadline: float
+
+
+class DiskLagMonitor:
+    """Compares the leader's disk with the followers', so disks that are all slow cause no election."""
+
+    def __init__(self, log: ReplicatedLog, clock: Clock) -> None:
+        self._log = log
+        self._clock = clock
+        self._awaited_index = 0
+        self._commit_time = self._check_time = clock.now
+        self._slow_time = 0.0
+
+    def poll_slowness(self) -> bool:
+        now = self._clock.now
+        if self._log.durable_index >= self._awaited_index:
+            self._awaited_index, self._commit_time = self._log.commit_index, now
+        elapsed_time, self._check_time = now - self._check_time, now
+        is_slow = now > self._commit_time + SLOW_WRITE_DELAY
+        self._slow_time = max(0.0, self._slow_time + (elapsed_time if is_slow else -elapsed_time))
+        return self._slow_time > SLOW_DISK_TIMEOUT
 
 
 class Progress:
@@ -27,6 +59,8 @@ class Progress:
         self.voter_contact_time = now
         self.rejoin: tuple[int, int] | None = None
         self.is_catching_up = False
+        self.is_ready = False
+        self.read_id = 0
         self._is_disk_writable = True
         self.restart_stream(log.last_index)
 
@@ -47,6 +81,7 @@ class Progress:
 
     def handle_reply(self, reply: AppendReply) -> None:
         self._is_disk_writable = reply.is_disk_writable
+        self.is_ready = reply.is_application_ready and reply.is_disk_writable and reply.recovery_nonce is None
         if reply.stream_id != self.stream_id:
             return
         self._is_probing = False
@@ -96,7 +131,11 @@ class Leader:
         self._heartbeat_timer = PeriodicTimer(clock, Clock.HEARTBEAT_INTERVAL)
         self._follower_quorum = (len(outboxes) + 1) // 2
         self.followers = {peer: Progress(term, log, outbox, clock.now) for peer, outbox in outboxes.items()}
-        self._durable_index, self._disk_progress_time = log.durable_index, clock.now
+        self.transfer: Transfer | None = None
+        """Once set, proposals are ignored, so that the successor's log can catch up."""
+        self._disk_monitor = DiskLagMonitor(log, clock)
+        self._reads: deque[tuple[int, int]] = deque()
+        """Pairs of read id and the commit index at its request."""
         self.first_index = self.append_entry(b"")
 
     def append_entry(
@@ -125,6 +164,7 @@ class Leader:
         progress.contact_time = self._clock.now
         if reply.recovery_nonce is None:
             progress.voter_contact_time = self._clock.now
+            progress.read_id = max(progress.read_id, reply.read_id)
         else:
             self.handle_restart(peer_id, reply.recovery_nonce)
         progress.handle_reply(reply)
@@ -134,19 +174,36 @@ class Leader:
         if rejection.stream_id == progress.stream_id:
             progress.restart_stream(min(rejection.retry_index, self._log.last_index))
 
-    def find_reason_to_resign(self) -> str | None:
+    def find_reason_to_resign(self, application_problem: str) -> str | None:
         """Call this on every tick."""
-        now, log = self._clock.now, self._log
-        contact_times = [progress.voter_contact_time for progress in self.followers.values()]
-        if sum(time >= now - CHECK_QUORUM_TIMEOUT for time in contact_times) < self._follower_quorum:
+        if len(self._list_responsive_followers()) < self._follower_quorum:
             return "no majority has replied within the check-quorum timeout"
-        if log.durable_index != self._durable_index or log.durable_index >= log.commit_index:
-            self._durable_index, self._disk_progress_time = log.durable_index, now
-        elif now > self._disk_progress_time + DISK_STALL_TIMEOUT:
-            return (
-                f"the followers have committed entry {log.durable_index + 1}, but the local write is stalled"
-            )
-        return None
+        if self._disk_monitor.poll_slowness():
+            self.begin_transfer(self._choose_successor(), "its disk is much slower than the followers' disks")
+        elif application_problem and (successor_id := self._choose_successor()) is not None:
+            self.begin_transfer(successor_id, application_problem)
+        if self.transfer is None:
+            return None
+        successor_id, reason, deadline = self.transfer
+        is_current = successor_id is None or self.followers[successor_id].match_index == self._log.last_index
+        return reason if is_current or self._clock.now > deadline else None
+
+    def begin_transfer(self, successor_id: int | None, reason: str) -> None:
+        self.transfer = self.transfer or Transfer(successor_id, reason, self._clock.now + TRANSFER_TIMEOUT)
+
+    def begin_read(self, read_id: int) -> None:
+        self._reads.append((read_id, max(self._log.commit_index, self.first_index)))
+        self._broadcast_heartbeat()
+
+    def take_confirmed_read(self, delivered_index: int) -> int | None:
+        """Return the latest read that a majority has confirmed and whose entries are delivered."""
+        read_id = None
+        while self._reads and self._reads[0][1] <= delivered_index:
+            echo_count = sum(progress.read_id >= self._reads[0][0] for progress in self.followers.values())
+            if echo_count < self._follower_quorum:
+                break
+            read_id, _ = self._reads.popleft()
+        return read_id
 
     def get_retention_index(self) -> int:
         """Return the index after which responsive followers that are catching up need released blobs."""
@@ -159,10 +216,8 @@ class Leader:
 
     def send_heartbeats(self) -> None:
         if self._heartbeat_timer.poll_expiry():
-            commit_index = self._log.commit_index
-            for peer_id, progress in self.followers.items():
-                rejoin = progress.rejoin if progress.rejoin and progress.rejoin[1] <= commit_index else None
-                self._network.send_control(peer_id, Heartbeat(self.term, commit_index, rejoin))
+            self._broadcast_heartbeat()
+            for progress in self.followers.values():
                 progress.send_probe()
 
     def replicate_entries(self) -> None:
@@ -174,6 +229,20 @@ class Leader:
             self._commit_index(indices[-1 - self._follower_quorum])
         for progress in self.followers.values():
             progress.send_entries()
+
+    def _broadcast_heartbeat(self) -> None:
+        commit_index, read_id = self._log.commit_index, self._reads[-1][0] if self._reads else 0
+        for peer_id, progress in self.followers.items():
+            rejoin = progress.rejoin if progress.rejoin and progress.rejoin[1] <= commit_index else None
+            self._network.send_control(peer_id, Heartbeat(self.term, commit_index, rejoin, read_id))
+
+    def _list_responsive_followers(self) -> list[int]:
+        min_time = self._clock.now - CHECK_QUORUM_TIMEOUT
+        return [peer for peer, progress in self.followers.items() if progress.voter_contact_time >= min_time]
+
+    def _choose_successor(self) -> int | None:
+        ready_ids = [peer for peer in self._list_responsive_followers() if self.followers[peer].is_ready]
+        return max(ready_ids, key=lambda peer: self.followers[peer].match_index, default=None)
 
     def _commit_index(self, quorum_index: int) -> None:
         # Only an entry of this term commits by counting replicas (Figure 8 of the Raft paper).

@@ -33,10 +33,15 @@ class Heartbeat(TermMessage):
     commit_index: int
     rejoin: tuple[int, int] | None
     """The receiver's recovery nonce, and the index of a committed entry created after the leader saw it."""
+    read_id: int = 0
+    """Of the latest `ConfirmLeadership`. Replies echo it."""
 
 
 class Resignation(TermMessage):
     """The leader stepped down, so its followers need not wait for the election timeout."""
+
+    successor_id: int | None = None
+    """The replica that campaigns first."""
 
 
 class Append(TermMessage):
@@ -55,6 +60,8 @@ class AppendReply(TermMessage):
     recovery_nonce: int | None
     has_all_blobs: bool
     is_disk_writable: bool
+    is_application_ready: bool
+    read_id: int
 
 
 class AppendRejection(TermMessage):
@@ -108,6 +115,10 @@ class BlobChunk(Message):
     data: memoryview
 
 
+class ApplicationPayload(Message):
+    payload: bytes
+
+
 PeerMessage = (
     VoteRequest
     | VoteReply
@@ -123,4 +134,5 @@ PeerMessage = (
     | BlobRequest
     | BlobUnavailable
     | BlobChunk
+    | ApplicationPayload
 )

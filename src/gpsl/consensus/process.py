@@ -1,6 +1,9 @@
 """The consensus process: runs a `Replica` on real sockets, files, threads and time."""
 
 import asyncio
+import logging
+import os
+import signal
 import socket
 import time
 from collections.abc import Callable, Iterator
@@ -20,13 +23,17 @@ from gpsl.consensus.log_segments import LOG_DIRECTORY
 from gpsl.consensus.network import FlowControlledConnection, PeerNetwork
 from gpsl.consensus.replica import Replica
 from gpsl.consensus.stored_state import StoredState, load_stored_state
+from gpsl.processes import read_cpu_time
 from gpsl.storage.blobs import BLOB_DIRECTORY
 from gpsl.storage.files import LocalFileSystem, StorageError, lock_directory
 from gpsl.transport.connection import attach_local_socket
 from gpsl.transport.framing import FrameError
 from gpsl.transport.tls import Credentials
 
+logger = logging.getLogger(__name__)
+
 TICKS_PER_ELECTION_TIMEOUT = 40
+WATCH_INTERVAL_S = 0.25
 DISK_THREAD_COUNT = 16
 
 Job = Callable[[], None]
@@ -123,6 +130,7 @@ class _ReplicaDriver:
             await self._network.start(self._config.listen_address)
             await attach_local_socket(application_socket, self._application)
             self._tick(time.monotonic())
+            self._watch_parent(os.getppid())
             await self._finished
         finally:
             self._finish(None)
@@ -152,6 +160,13 @@ class _ReplicaDriver:
             elapsed_timeouts = (now - previous_time) / self._election_timeout_s
             self._run_event(self._network.tick, elapsed_timeouts)
             self._run_event(self._replica.tick, elapsed_timeouts)
+
+    def _watch_parent(self, process_id: int) -> None:
+        if not self._finished.done():
+            self._loop.call_later(WATCH_INTERVAL_S, self._watch_parent, process_id)
+            if self._replica.watch_application(read_cpu_time(process_id), WATCH_INTERVAL_S):
+                logger.error("killing the hung coordinator process, so that the replica can be restarted")
+                os.kill(process_id, signal.SIGKILL)
 
     def _run_event(self, handler: Callable[..., None], *arguments: Any) -> None:
         self._call_handler(handler, *arguments)

@@ -4,7 +4,7 @@
 - A replica starts an election only after a majority grants its pre-vote. A replica that has recently heard
   from a leader refuses pre-votes (leader stickiness).
 - A leader steps down when it has not heard from a majority (check-quorum), cannot write to its disk or has
-  lost a blob.
+  lost a blob. It transfers its leadership when its disk is slow or its application has a problem.
 - A follower acknowledges only durable entries. The leader counts the acknowledgement only if the follower
   has recovered (see `recovery`) and holds every referenced blob.
 """
@@ -40,6 +40,7 @@ STICKINESS_TIMEOUT = 0.8
 CAMPAIGN_STAGGER = 0.1
 CAMPAIGN_RETRY_RANGE = (0.25, 0.6)
 UNREADY_CAMPAIGN_DELAY = 1.0
+SUCCESSOR_HEAD_START = 1.0
 
 
 class Raft:
@@ -69,6 +70,7 @@ class Raft:
         self.leader_id: int | None = None
         self.has_diverged = False
         self.is_application_ready = True
+        self.application_problem = ""
         # A follower acknowledges entries without waiting for its vote file, so the log's term can be higher.
         self.term = max(vote.term, log.get_last_position()[0])
         self._voted_id: int | None = None
@@ -81,6 +83,7 @@ class Raft:
         self._campaign_deadline = 0.0
         self._match_index = 0
         self._stream_id = 0
+        self._read_id = 0
         self._last_reply: AppendReply | None = None
         self.start_recovery()
 
@@ -98,7 +101,7 @@ class Raft:
 
     def tick(self) -> None:
         if self.leader is not None:
-            if reason := self.leader.find_reason_to_resign():
+            if reason := self.leader.find_reason_to_resign(self.application_problem):
                 self._resign(reason)
             else:
                 self.leader.send_heartbeats()
@@ -130,7 +133,7 @@ class Raft:
             case VoteReply() if message.is_granted and message.term == self.term:
                 self._count_vote(peer_id, message.is_pre_vote)
             case Resignation() if message.term == self.term:
-                self.suspect_leader(peer_id)
+                self.suspect_leader(peer_id, message.successor_id)
             case RecoveryRequest():
                 self._handle_recovery_request(peer_id, message)
             case RecoveryReply() if self.recovery is not None:
@@ -139,10 +142,10 @@ class Raft:
                 self._match_index = self._stream_id = 0
                 self.recovery.handle_entries(message)
 
-    def suspect_leader(self, peer_id: int) -> None:
+    def suspect_leader(self, peer_id: int, successor_id: int | None = None) -> None:
         """Campaign soon if `peer_id` is the leader. If it is healthy, the others refuse the pre-vote."""
         if peer_id == self.leader_id:
-            self._campaign_deadline = self._clock.now + self._get_stagger(peer_id)
+            self._campaign_deadline = self._clock.now + self._get_campaign_delay(peer_id, successor_id)
             self.leader_id = None
 
     def process_changes(self) -> None:
@@ -173,7 +176,7 @@ class Raft:
         self._voted_id = None if self.recovery is None else self.replica_id
         self._votes = set()
         self._pre_votes = set()
-        self._match_index = self._stream_id = 0
+        self._match_index = self._stream_id = self._read_id = 0
         self.has_diverged = False
 
     def _is_vote_durable(self) -> bool:
@@ -205,6 +208,11 @@ class Raft:
         """Followers campaign in the order of their ids after the leader's, which avoids split votes."""
         rank = (self.replica_id - leader_id - 1) % self._replica_count
         return CAMPAIGN_STAGGER * (rank + self._random.uniform(0.1, 0.4))
+
+    def _get_campaign_delay(self, leader_id: int, successor_id: int | None) -> float:
+        if successor_id == self.replica_id:
+            return CAMPAIGN_STAGGER / 2  # The others must receive the resignation before the pre-vote.
+        return self._get_stagger(leader_id) + (0 if successor_id is None else SUCCESSOR_HEAD_START)
 
     def _get_retry_deadline(self) -> float:
         return self._clock.now + self._random.uniform(*CAMPAIGN_RETRY_RANGE)
@@ -266,9 +274,14 @@ class Raft:
 
     def _resign(self, reason: str) -> None:
         logger.warning("replica %d stops leading term %d: %s", self.replica_id, self.term, reason)
+        transfer = self.leader.transfer if self.leader else None
         self._stop_leading()
+        if transfer:
+            self._campaign_deadline += 2 * SUCCESSOR_HEAD_START
         for peer_id in self._outboxes:
-            self._network.send_control(peer_id, Resignation(self.term))
+            self._network.send_control(
+                peer_id, Resignation(self.term, transfer.successor_id if transfer else None)
+            )
 
     def _stop_leading(self) -> None:
         if self.leader is not None:
@@ -291,6 +304,7 @@ class Raft:
         self._log.commit_through(min(heartbeat.commit_index, self._match_index))
         if self.recovery is not None and heartbeat.rejoin is not None and heartbeat.rejoin[0] == self._nonce:
             self.recovery.rejoin_index = self.recovery.rejoin_index or heartbeat.rejoin[1]
+        self._read_id = max(self._read_id, heartbeat.read_id)
         self._last_reply = None
 
     def _handle_append(self, leader_id: int, append: Append) -> None:
@@ -323,6 +337,8 @@ class Raft:
             None if self.recovery is None else self._nonce,
             not self._log.blobs.missing,
             self._disk.is_writable(),
+            self.is_application_ready,
+            self._read_id,
         )
         if reply != self._last_reply:
             self._last_reply = reply

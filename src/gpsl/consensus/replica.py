@@ -14,22 +14,37 @@ from gpsl.consensus.interface import (
     MAX_PAYLOAD_BYTES,
     ApplicationMessage,
     Committed,
+    ConfirmLeadership,
     ConsensusStatus,
+    FromPeer,
+    HealthAcknowledgement,
+    LeadershipConfirmed,
     OverrideRecovery,
     Propose,
-    SetReadiness,
+    ReportHealth,
+    SendToPeer,
     Subscribe,
+    TransferLeadership,
     VerifyBlob,
     VerifyEntry,
 )
 from gpsl.consensus.log import ReplicatedLog
-from gpsl.consensus.messages import BlobChunk, BlobRequest, BlobUnavailable, LogReply, LogRequest, PeerMessage
+from gpsl.consensus.messages import (
+    ApplicationPayload,
+    BlobChunk,
+    BlobRequest,
+    BlobUnavailable,
+    LogReply,
+    LogRequest,
+    PeerMessage,
+)
 from gpsl.consensus.raft import Raft
 from gpsl.consensus.stored_state import StoredState
 from gpsl.consensus.transfer import BlobReceiver, Outbox
 from gpsl.errors import GpslError
 from gpsl.storage.files import FileSystem
 from gpsl.storage.metadata import store_metadata
+from gpsl.transport.silence import ProcessWatchdog
 
 logger = logging.getLogger(__name__)
 
@@ -78,6 +93,8 @@ class Replica:
         self._is_repair_requested = False
         self._delivered_index: int | None = None
         self._status: ConsensusStatus | None = None
+        self._health = ReportHealth(is_ready=True)
+        self._watchdog = ProcessWatchdog("coordinator")
 
     def tick(self, elapsed_timeouts: float) -> None:
         """Advance time by a fraction of the election timeout, at least once per heartbeat interval."""
@@ -90,6 +107,16 @@ class Replica:
         if self._scrub_timer.poll_expiry():
             self.log.scrub_batch()
 
+    def watch_application(self, cpu_time: float, elapsed_s: float) -> bool:
+        """Return whether to kill the application's process. Call this several times a second.
+
+        That restarts this replica too, which then needs its peers for recovery, so they must be connected.
+        """
+        if self._watchdog.message_count:
+            self._watchdog.update_timers(cpu_time, elapsed_s)
+            self._update_health()
+        return self._watchdog.is_hung and all(map(self._network.can_send_data, self._peer_ids))
+
     def handle_peer_message(self, peer_id: int, message: PeerMessage) -> None:
         if isinstance(message, BlobChunk):
             if self._disk.is_writable():
@@ -98,6 +125,9 @@ class Replica:
             self._outboxes[peer_id].handle_blob_request(message)
         elif isinstance(message, BlobUnavailable):
             self._receiver.handle_unavailable(peer_id, message)
+        elif isinstance(message, ApplicationPayload):
+            if self._delivered_index is not None and self._application.can_send_output():
+                self._application.send_output(FromPeer(peer_id, message.payload))
         else:
             self.raft.handle_message(peer_id, message)
             if isinstance(message, LogRequest) and not self._outboxes[peer_id].items:
@@ -111,16 +141,26 @@ class Replica:
         self.raft.suspect_leader(peer_id)
 
     def handle_application_message(self, message: ApplicationMessage) -> None:
+        leader = self.raft.leader
         match message:
             case Propose() if (size := len(message.payload)) > MAX_PAYLOAD_BYTES:
                 raise GpslError(f"a log entry of {size} bytes exceeds the limit of {MAX_PAYLOAD_BYTES} bytes")
-            case Propose() if self.raft.leader is not None and message.term == self.raft.term:
-                self.raft.leader.append_entry(message.payload, message.added_blobs, message.released_blobs)
+            case Propose() if leader is not None and message.term == leader.term and leader.transfer is None:
+                leader.append_entry(message.payload, message.added_blobs, message.released_blobs)
+            case TransferLeadership() if leader is not None and message.term == leader.term:
+                leader.begin_transfer(message.successor_id, message.reason)
+            case ConfirmLeadership() if leader is not None:
+                leader.begin_read(message.read_id)
+            case SendToPeer():
+                self._network.send_control(message.peer_id, ApplicationPayload(message.payload))
             case Subscribe():
                 self._delivered_index = message.applied_index
                 self._status = None
-            case SetReadiness():
-                self.raft.is_application_ready = message.is_ready
+            case ReportHealth():
+                self._watchdog.message_count += 1
+                self._health = message
+                self._update_health()
+                self._application.send_output(HealthAcknowledgement())
             case VerifyEntry():
                 self.log.verify_batch(message.index)
             case VerifyBlob():
@@ -145,6 +185,10 @@ class Replica:
         if self._delivered_index is not None and (status := self.get_status()) != self._status:
             self._status = status
             self._application.send_output(status)
+        if (leader := self.raft.leader) and (
+            read_id := leader.take_confirmed_read(self._delivered_index or 0)
+        ):
+            self._application.send_output(LeadershipConfirmed(read_id))
 
     def get_status(self) -> ConsensusStatus:
         raft, problem = self.raft, self._describe_problem()
@@ -157,6 +201,13 @@ class Replica:
         return ConsensusStatus(
             "candidate" if raft.is_candidate() else "follower", raft.term, raft.leader_id, problem
         )
+
+    def _update_health(self) -> None:
+        silence_problem = self._watchdog.describe_problem()
+        if silence_problem and silence_problem != self.raft.application_problem:
+            logger.error("%s", silence_problem)
+        self.raft.application_problem = silence_problem or self._health.problem
+        self.raft.is_application_ready = self._health.is_ready and not self.raft.application_problem
 
     def _describe_problem(self) -> str:
         if not self._disk.is_writable():

@@ -68,6 +68,8 @@ class Coordinator:
                 self._apply_entry(entry)
             self._answer_step_requests()
             return
+        if not isinstance(output, consensus.ConsensusStatus):
+            return
         if (
             msgspec.structs.replace(output, leader_id=self.consensus_status.leader_id)
             != self.consensus_status
@@ -84,7 +86,7 @@ class Coordinator:
     def handle_trainer_reply(self, reply: trainer.TrainerReply) -> None:
         if isinstance(reply, trainer.Prepared):
             self._prepared = reply if reply.run_id == self._preparing_run_id else None
-            self._environment.send_to_consensus(consensus.SetReadiness(self._prepared is not None))
+            self._environment.send_to_consensus(consensus.ReportHealth(self._prepared is not None))
         elif isinstance(reply, trainer.TrainerFailed) and reply.attempt is None:
             logger.error("the trainer cannot load the Task: %s", reply.detail)
             self._prepare_error = reply.detail
@@ -101,6 +103,9 @@ class Coordinator:
                 self._run_leader.handle_session_event(gateway, event)
 
     def handle_tick(self) -> None:
+        self._environment.send_to_consensus(
+            consensus.ReportHealth(not self.state.run or bool(self._prepared))
+        )
         if self._run_leader:
             self._run_leader.handle_tick()
 
@@ -114,7 +119,7 @@ class Coordinator:
             )
         if run and run.run_id != self._preparing_run_id:
             self._preparing_run_id, self._prepared, self._prepare_error = run.run_id, None, ""
-            self._environment.send_to_consensus(consensus.SetReadiness(False))
+            self._environment.send_to_consensus(consensus.ReportHealth(False))
             self._environment.send_to_trainer(trainer.Prepare(run.run_id, run.settings))
         if run and proposer and proposer.is_idle and self._run_leader is None:
             if self._prepared:
