@@ -93,6 +93,17 @@ def test_automatic_settings_depend_on_the_client_optimizer(cluster, optimizer, e
     assert cluster.wait_for_pause().run.pipeline.pipeline_depth == expected_depth
 
 
+def test_frozen_client_layers_prefetch_the_epoch_and_equal_plain_pytorch(cluster):
+    config = {"variant": "frozen_client", "sample_counts": SAMPLE_COUNTS}
+    result = cluster.train(config, window_steps=2, pipeline_depth=None)
+    schedule = result.list_commands(commands.InitializeRun)[0].get_schedule()
+    assert not schedule.trains_client
+    assert 2 * schedule.pipeline_depth >= sum(SAMPLE_COUNTS) // BATCH_SIZE
+    task = build_task(config)
+    batches = load_batches(task, iterate_batches(SAMPLE_COUNTS, BATCH_SIZE))
+    assert_weights_close(result.weights, train_unsplit(task, batches))
+
+
 @pytest.mark.parametrize("activation_dtype", ["float16", "bfloat16"])
 def test_16_bit_activations_approximate_float32(cluster, activation_dtype):
     expected = cluster.train(max_steps=15)

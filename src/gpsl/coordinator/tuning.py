@@ -19,6 +19,10 @@ from gpsl.settings import PipelineSettings, TrainingSettings
 MIN_OVERLAPPING_DEPTH = 2
 """Under a memory limit, depth beyond this yields to window length: every window sends the client weights."""
 
+MAX_FROZEN_WINDOW_STEPS = 256
+MIN_FROZEN_DEPTH = 8
+"""Client layers without trainable parameters are never stale, so only memory limits their depth."""
+
 
 class Policy(msgspec.Struct, frozen=True, kw_only=True):
     """The constants from which the automatic values are derived."""
@@ -95,6 +99,17 @@ def choose_pipeline_settings(
     )
     if excess is not None:
         raise ConfigurationError(excess)
+
+    if sizes.client_gradient_bytes == 0 and training.pipeline_depth is None:
+        epoch_steps = min(total_steps, int(sample_counts.sum()) // training.batch_size)
+        window_steps = training.window_steps or _find_largest(
+            min(MAX_FROZEN_WINDOW_STEPS, epoch_steps // MIN_FROZEN_DEPTH),
+            lambda window_steps: is_within_limits(window_steps, MIN_FROZEN_DEPTH),
+        )
+        depth = _find_largest(
+            -(-epoch_steps // window_steps), lambda depth: is_within_limits(window_steps, depth)
+        )
+        return PipelineSettings(window_steps, depth, training.window_ramp_steps or 0)
 
     if training.window_steps or training.pipeline_depth:
         policy = EXPLICIT_POLICY
