@@ -122,7 +122,7 @@ def test_join_of_another_run_or_term_opens_no_session(gateway, events, changes):
     channel = connect_client(gateway, build_join(**changes))
     gateway.handle_command(BEGIN_ATTEMPT)
     send_weights(gateway, 0, 4)
-    assert [type(message) for message in channel.messages] == [wire.Heartbeat, wire.Announcement]
+    assert [type(message) for message in channel.messages] == [wire.Admission, wire.Announcement]
     assert (channel.state, events) == ("open", [CERTIFICATE_IN_USE])
 
 

@@ -121,13 +121,13 @@ def test_tensor_in_both_halves_is_refused(name):
 
 
 @pytest.mark.parametrize("variant", ["mlp", "tuple_inputs", "named_tuple_inputs", "dict_inputs"])
-def test_dataset_may_augment_with_the_global_generators_only(variant):
+def test_dataset_that_creates_an_unseeded_generator_for_each_sample_is_refused(variant):
     engine = ClientEngine(RunSettings(TrainingSettings(task=TASK_NAME), task={"variant": variant}), CPU)
-    build_item, generator = VARIANTS[variant].build_item, np.random.default_rng(0)
+    build_item = VARIANTS[variant].build_item
     assert SampleLoader(ClientDataset(0, 8, build_item, True, ()), engine).layout
 
     def build_augmented_item(features, label):
-        return build_item(features + generator.normal(), label)
+        return build_item(features + np.random.default_rng().normal(), label)
 
     with pytest.raises(TaskError, match="different inputs from the same random state"):
         SampleLoader(ClientDataset(0, 8, build_augmented_item, False, ()), engine)

@@ -103,6 +103,7 @@ def _load_check_settings(bundle: "Bundle", config: Path | None, task: str | None
 
 def _check_client(bundle: "Bundle", settings: "RunSettings", data_dir: Path | None, device: str) -> None:
     from gpsl.client.check import DatasetScan, check_connections
+    from gpsl.client.dataset_source import DatasetSource
     from gpsl.client.engine import ClientEngine
     from gpsl.model.loading import convert_task_errors, select_device
     from gpsl.model.task import ClientContext
@@ -116,9 +117,14 @@ def _check_client(bundle: "Bundle", settings: "RunSettings", data_dir: Path | No
         problems.append(f"no TLS connection to {failure_count} of {len(results)} replicas")
 
     engine = ClientEngine(settings, select_device(device))
-    client = ClientContext(bundle.identity.name, 0, data_dir)
+    client_index = next((result.client_index for result in results if result.client_index is not None), None)
+    if client_index is None:
+        print_lines(
+            "note: no replica has admitted the client, so a random split may differ from that of a run"
+        )
+    datasets = DatasetSource(engine, ClientContext(bundle.identity.name, 0, data_dir), client_index or 0)
     with convert_task_errors("load_dataset"):
-        training = DatasetScan.from_dataset(engine.task.load_dataset(client), engine)
+        training = DatasetScan.from_dataset(datasets.load_training_dataset(0), engine)
     if layout := training.loader.layout:
         print_lines(
             f"Each sample sends {layout}: {layout.activation.row_bytes:,} bytes of activations "
@@ -128,7 +134,7 @@ def _check_client(bundle: "Bundle", settings: "RunSettings", data_dir: Path | No
         print_lines("note: the dataset has no sample ids, so its order must not change during an epoch")
     problems += _scan_samples("training", training)
     with convert_task_errors("load_validation_dataset"):
-        dataset = engine.task.load_validation_dataset(client)
+        dataset = datasets.load_validation_dataset()
         validation = None if dataset is None else DatasetScan.from_dataset(dataset, engine)
     if validation:
         problems += _scan_samples("validation", validation)

@@ -25,6 +25,7 @@ class ConnectionResult(NamedTuple):
     is_authenticated: bool
     """Whether both sides accepted the other's certificate. Registration is a separate step."""
     detail: str
+    client_index: int | None = None
 
 
 @dataclass
@@ -94,4 +95,5 @@ async def _check_connection(
             False,
             f"it closed the connection; is this certificate expired or foreign? {outcome or ''}".strip(),
         )
-    return ConnectionResult(True, "connected and registered")
+    client_index = outcome.client_index if isinstance(outcome, wire.Admission) else None
+    return ConnectionResult(True, "connected and registered", client_index)

@@ -1,18 +1,21 @@
 """The client half's forward and backward passes. Clients in one process share one engine.
 
 The engine keeps no autograd graph between requests: a backward pass repeats the forward pass with the same
-weights, inputs and random state.
+weights, inputs and random state, and verifies by a checksum that it reproduced the activations.
 """
 
+import zlib
 from typing import Any
 
 import torch
 from torch.utils._pytree import tree_map_only
 
-from gpsl.errors import TaskError
+from gpsl.client.model_check import build_mutation_error, check_repeatability, check_sample_independence
+from gpsl.errors import DataError, TaskError
 from gpsl.ledger.layout import Layout, RowType
-from gpsl.model.direct_calls import compute_gradients
+from gpsl.model.gradients import compute_gradient
 from gpsl.model.loading import build_client_model, compute_fingerprint, get_trainable_parameters, load_task
+from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import seed_generators
 from gpsl.model.tensors import WeightsCodec, decode_rows, encode_tensor, get_row_type, get_torch_dtype
 from gpsl.settings import RunSettings
@@ -57,29 +60,53 @@ class InputCache:
         return inputs
 
 
+class PassMismatchError(TaskError, DataError):
+    """Two passes over one chunk differ, so a gradient would belong to other activations."""
+
+
+class _PassChecksums:
+    """The checksums of the latest attempt's activations whose backward pass has not finished."""
+
+    def __init__(self) -> None:
+        self._attempt = 0
+        self._checksums: dict[tuple[int, ChunkKey], int] = {}
+
+    def verify_activations(self, attempt: int, key: ChunkKey, activations: memoryview) -> None:
+        """Record the chunk's first pass, and compare each later one with it."""
+        if attempt > self._attempt:
+            self._attempt, self._checksums = attempt, {}
+        checksum = zlib.crc32(activations)
+        if self._checksums.setdefault((attempt, key), checksum) != checksum:
+            raise PassMismatchError(
+                f"two passes over the same samples of window {key[0]} gave different activations: a sample "
+                "changed between them, or the dataset or the client model keeps state or creates an "
+                "unseeded generator"
+            )
+
+    def discard_checksum(self, attempt: int, key: ChunkKey) -> None:
+        del self._checksums[attempt, key]
+
+
 class ClientEngine:
     def __init__(self, settings: RunSettings, device: torch.device) -> None:
         self.training = settings.training
         self.device = device
         torch.set_num_threads(self.training.client_threads)
         self.task = load_task(settings)
+        self.task_generators = PrivateGenerators(self.task)
         self.input_cache = InputCache()
+        self._checksums = _PassChecksums()
         self._model = build_client_model(self.task, self.training.seed, device)
         self._parameters = get_trainable_parameters(self._model)
         self._codec = WeightsCodec(self._model)
+        self._initial_weights = memoryview(self._codec.encode_weights())
+        self._model_generators = PrivateGenerators(self._model)
+        self.is_model_checked = False
         self._wire_dtype = get_torch_dtype(self.training.activation_dtype)
         self.fingerprint = compute_fingerprint(self.training.task, self._model)
 
     def measure_layout(self, inputs: Any, labels: torch.Tensor) -> Layout:
-        buffers = {name: buffer.clone() for name, buffer in self._model.named_buffers()}
-        with torch.no_grad():
-            outputs = self._model(self._copy_to_device(inputs))
-        for name, buffer in self._model.named_buffers():
-            if name not in buffers or encode_tensor(buffer) != encode_tensor(buffers[name]):
-                raise TaskError(
-                    f"the client model changes buffer {name!r} in its forward pass, but only its parameters "
-                    "are synchronized between clients; move that layer to the server model"
-                )
+        outputs = self._run_probe(inputs)
         if not isinstance(outputs, torch.Tensor) or not outputs.is_floating_point():
             raise TaskError("the client model must return one floating-point tensor")
         if outputs.shape[:1] != labels.shape[:1] or outputs.numel() == 0 or labels.numel() == 0:
@@ -92,9 +119,23 @@ class ClientEngine:
             RowType(self.training.activation_dtype, row_type.shape), get_row_type(labels), row_type.dtype
         )
 
-    def run_forward(self, weights: memoryview, inputs: Any, key: ChunkKey) -> memoryview:
-        with torch.no_grad():
-            return encode_tensor(self._run_model(weights, inputs, key).to(self._wire_dtype))
+    def check_model(self, inputs: Any, other_inputs: Any) -> None:
+        """Refuse a model that split training would change. The batches share the first of two samples."""
+        check_repeatability(self._model, self._run_probe, inputs)
+        check_sample_independence(self._run_probe, inputs, other_inputs)
+        self.is_model_checked = True
+
+    def run_forward(
+        self, weights: memoryview, inputs: Any, key: ChunkKey, attempt: int | None = None
+    ) -> memoryview:
+        """Return the activations. With `attempt`, that attempt's backward pass must reproduce them."""
+        # PyTorch chooses some kernels by `requires_grad`, so both passes run in the same mode.
+        with torch.set_grad_enabled(attempt is not None):
+            activations = self._encode_activations(self._run_model(weights, inputs, key))
+        self._check_weights(weights)
+        if attempt is not None:
+            self._checksums.verify_activations(attempt, key, activations)
+        return activations
 
     def run_validation(self, weights: memoryview, inputs: Any) -> memoryview:
         self._model.eval()
@@ -110,20 +151,38 @@ class ClientEngine:
         key: ChunkKey,
         activation_gradients: memoryview,
         layout: Layout,
+        attempt: int | None = None,
     ) -> torch.Tensor:
         """Return the concatenated float32 gradients of the trainable parameters."""
         if not self._parameters:
             return torch.empty(0)
         outputs = self._run_model(weights, inputs, key)
+        if attempt is not None:
+            self._checksums.verify_activations(attempt, key, self._encode_activations(outputs))
+            self._checksums.discard_checksum(attempt, key)
         output_gradients = decode_rows(activation_gradients, layout.activation_gradient).to(outputs)
-        gradients = compute_gradients(outputs, tuple(self._parameters), output_gradients)
-        return torch.cat([gradient.to_dense().reshape(-1) for gradient in gradients]).float()
+        return compute_gradient(outputs, output_gradients, self._parameters)
+
+    def _run_probe(self, inputs: Any) -> torch.Tensor:
+        with torch.no_grad():
+            outputs = self._run_model(self._initial_weights, inputs, (0, 0, 0))
+        self._check_weights(self._initial_weights)
+        return outputs
 
     def _run_model(self, weights: memoryview, inputs: Any, key: ChunkKey) -> torch.Tensor:
         self._codec.load_weights(weights)
-        seed_generators(self.device, self.training.seed, "client pass", *key)
+        keys = (self.training.seed, "client pass", *key)
+        seed_generators(self.device, *keys)
+        self._model_generators.seed_all(*keys)
         outputs: torch.Tensor = self._model(self._copy_to_device(inputs))
         return outputs
+
+    def _check_weights(self, weights: memoryview) -> None:
+        if name := self._codec.find_changed_tensor(weights):
+            raise build_mutation_error(name)
+
+    def _encode_activations(self, outputs: torch.Tensor) -> memoryview:
+        return encode_tensor(outputs if outputs.dtype == self._wire_dtype else outputs.to(self._wire_dtype))
 
     def _copy_to_device(self, inputs: Any) -> Any:
         """Copy even on the CPU: an in-place first layer must not change the inputs of the backward pass."""

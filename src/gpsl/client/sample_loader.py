@@ -15,6 +15,7 @@ from gpsl.client.engine import ClientEngine
 from gpsl.errors import DataError, TaskError
 from gpsl.ledger.layout import Layout
 from gpsl.model.loading import convert_task_errors, describe_exception
+from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import seed_generators
 from gpsl.model.tensors import encode_tensor
 from gpsl.sampling.draws import Array
@@ -38,6 +39,7 @@ class SampleLoader:
         self.chunk_size = engine.training.client_chunk_size or 1
         self._dataset = dataset
         self._engine = engine
+        self._generators = PrivateGenerators(dataset)
         row, error = self._probe_rows()
         if error and not isinstance(error, FloatingPointError):
             if self.row_count >= MIN_ROWS_FOR_OUTAGE:
@@ -45,17 +47,14 @@ class SampleLoader:
                     f"no sample of the dataset is readable: {describe_exception(error)}"
                 ) from error
         elif row is not None:
+            self._generators = PrivateGenerators(dataset)  # The first load may have created some.
             with convert_task_errors("the client model's forward pass"):
                 inputs, labels = self.load_rows(np.array([row, row]), "probe")
                 self.layout = engine.measure_layout(inputs, labels)
-                if _encode_tensors(inputs) != _encode_tensors(
-                    self.load_rows(np.array([row, row]), "probe")[0]
-                ):
-                    raise TaskError(
-                        "the dataset returns different inputs from the same random state, so a backward pass "
-                        "could not repeat its forward pass; use the global generators of PyTorch, NumPy "
-                        "or Python"
-                    )
+                if not engine.is_model_checked:
+                    self._check_model(row, inputs)
+            row_bytes = max(sum(map(len, _encode_tensors(inputs))) // 2, self.layout.activation.row_bytes)
+            self._check_repeatability(np.full(min(max(CHUNK_BYTES // row_bytes, 2), PROBE_ROW_COUNT), row))
             input_bytes = inputs[0].nbytes if isinstance(inputs, torch.Tensor) else 0
             automatic_size = CHUNK_BYTES // max(input_bytes, self.layout.activation.row_bytes)
             self.chunk_size = engine.training.client_chunk_size or min(max(automatic_size, 1), MAX_CHUNK_ROWS)
@@ -77,7 +76,9 @@ class SampleLoader:
         """Return collated inputs and labels. `keys` determine the random state of augmentations."""
         if rows.min() < 0:
             raise LookupError("the sample is no longer in the dataset")
-        seed_generators(self._engine.device, self._engine.training.seed, "dataset", *keys)
+        keys = (self._engine.training.seed, "dataset", *keys)
+        seed_generators(self._engine.device, *keys)
+        self._generators.seed_all(*keys)
         if hasattr(self._dataset, "load_batch"):
             batch = self._dataset.load_batch(rows)
         else:
@@ -117,6 +118,27 @@ class SampleLoader:
         except Exception as error:
             return error
         return None
+
+    def _check_model(self, row: int, inputs: Any) -> None:
+        """`inputs` holds `row` twice. If the next row is unreadable, `inputs` is compared with itself."""
+        other_inputs = inputs
+        with contextlib.suppress(Exception):
+            rows = np.array([row, (row + 1) % self.row_count])
+            other_inputs = check_finite(self.load_rows(rows, "probe"))[0]
+        self._engine.check_model(inputs, other_inputs)
+
+    def _check_repeatability(self, rows: Array) -> None:
+        """Load many rows twice, because an augmentation may apply with a low probability."""
+        with convert_task_errors("loading a batch"):
+            first, second = (
+                list(map(bytes, _encode_tensors(self.load_rows(rows, "probe")))) for _ in range(2)
+            )
+        if first != second:
+            raise TaskError(
+                "the dataset returns different inputs from the same random state, so a backward pass could "
+                "not repeat its forward pass; build its transforms and generators once, not for each sample, "
+                "and keep no other state between samples"
+            )
 
     def _probe_rows(self) -> tuple[int | None, Exception | None]:
         """Return the first readable one of a few evenly spaced rows, or else the last with its error."""

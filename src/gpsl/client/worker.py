@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 import numpy as np
 import torch
 
+from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.engine import ChunkKey, ClientEngine
 from gpsl.client.protocol import WindowJob
 from gpsl.client.records import CHAIN_FILE_NAME, MAX_RECORDED_LABEL_BYTES, RecordWriter, SampleRecord
@@ -21,7 +22,6 @@ from gpsl.ledger.chain import ChainFile
 from gpsl.ledger.commands import Allocation
 from gpsl.ledger.layout import is_finite
 from gpsl.model.loading import convert_task_errors
-from gpsl.model.randomness import encode_generator_states, seed_generators
 from gpsl.model.task import ClientContext
 from gpsl.model.tensors import encode_tensor, get_row_type
 from gpsl.protocol import client_messages as wire
@@ -78,7 +78,7 @@ class ClientWorker:
         self.chain.truncate_invalid_suffix(announcement.run_id)
         self._engine = engine
         self._client_index = announcement.client_index
-        self._context = context
+        self._datasets = DatasetSource(engine, context, announcement.client_index)
         self._lists_directory = state_directory / SAMPLE_LISTS_DIRECTORY_NAME
         self._records = RecordWriter(
             run_directory, context.client_id, engine.training.batch_size, syncs_records
@@ -123,6 +123,7 @@ class ClientWorker:
         self, job: WindowJob
     ) -> Generator[None, None, wire.ForwardReply | wire.UnreadableSamples]:
         request, chunks = job.request, self._split_request(job.request)
+        backward_attempt = request.spec.attempt if request.spec.trains_client else None
         activation_parts: list[memoryview] = []
         label_parts = []
         try:
@@ -132,7 +133,9 @@ class ClientWorker:
                         yield
                     inputs, labels = self._load_chunk(chunk)
                     with convert_task_errors("the client model's forward pass"):
-                        activations = self._engine.run_forward(request.weights, inputs, chunk.key)
+                        activations = self._engine.run_forward(
+                            request.weights, inputs, chunk.key, backward_attempt
+                        )
                     self._check_finite(chunk, activations, encode_tensor(labels))
                     activation_parts.append(activations)
                     label_parts.append(encode_tensor(labels))
@@ -162,7 +165,7 @@ class ClientWorker:
                     if inputs is None or not job.is_recorded:
                         inputs, labels = self._load_chunk(chunk)
                         label_parts.append(encode_tensor(labels))
-                    gradient = self._run_chunk_backward(request.weights, chunk, inputs, activation_gradients)
+                    gradient = self._run_chunk_backward(request, chunk, inputs, activation_gradients)
                     total = gradient if total is None else total.add_(gradient)
         except _UnreadableChunkError as error:
             return self._report_unreadable(job, chunks, error)
@@ -196,26 +199,13 @@ class ClientWorker:
 
     @functools.cached_property
     def _validation_loader(self) -> SampleLoader | None:
-        self._seed_dataset_construction(epoch=0)
         with convert_task_errors("load_validation_dataset"):
-            dataset = self._engine.task.load_validation_dataset(self._context)
+            dataset = self._datasets.load_validation_dataset()
             return None if dataset is None else SampleLoader(dataset, self._engine)
 
-    def _seed_dataset_construction(self, epoch: int) -> None:
-        seed_generators(self._engine.device, self._engine.training.seed, "load", epoch, self._client_index)
-
-    def _is_validation_set_random(self) -> bool:
-        self._seed_dataset_construction(epoch=0)
-        initial_states = encode_generator_states()
-        with contextlib.suppress(Exception):  # An evaluation reports the error, and training continues.
-            self._engine.task.load_validation_dataset(self._context)
-        return encode_generator_states() != initial_states
-
     def _load_epoch(self, epoch: int) -> _EpochData:
-        # A random validation set may be the rest of a `random_split`, which every epoch must then repeat.
-        self._seed_dataset_construction(0 if epoch and self._is_validation_set_random() else epoch)
         with convert_task_errors("load_dataset"):
-            dataset = self._engine.task.load_dataset(dataclasses.replace(self._context, epoch=epoch))
+            dataset = self._datasets.load_training_dataset(epoch)
             loader = SampleLoader(dataset, self._engine)
         with convert_task_errors("get_sample_ids"):
             samples = SampleList.from_dataset(loader.row_count, self._engine.task.get_sample_ids(dataset))
@@ -261,14 +251,16 @@ class ClientWorker:
         return chunks
 
     def _run_chunk_backward(
-        self, weights: memoryview, chunk: _Chunk, inputs: Any, activation_gradients: memoryview
+        self, request: wire.ForwardRequest, chunk: _Chunk, inputs: Any, activation_gradients: memoryview
     ) -> torch.Tensor:
         layout = chunk.data.loader.layout
         assert layout
         row_bytes = layout.activation_gradient.row_bytes
         rows = activation_gradients[chunk.first_row * row_bytes :][: len(chunk.indices) * row_bytes]
         with convert_task_errors("the client model's backward pass"):
-            return self._engine.run_backward(weights, inputs, chunk.key, rows, layout)
+            return self._engine.run_backward(
+                request.weights, inputs, chunk.key, rows, layout, request.spec.attempt
+            )
 
     def _load_chunk(self, chunk: _Chunk) -> tuple[Any, torch.Tensor]:
         loader = chunk.data.loader

@@ -227,7 +227,7 @@ class Gateway:
             self._refuse_peer(peer, f"the certificate of {peer.identity.name!r} is revoked or not registered")
         elif peer.client is None:
             peer.client = client
-            peer.channel.send(wire.Heartbeat())
+            peer.channel.send(wire.Admission(client))
             self._announce_leadership(peer)
 
     def _announce_leadership(self, peer: Peer) -> None:

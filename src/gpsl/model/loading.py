@@ -15,6 +15,7 @@ from gpsl.errors import ConfigurationError, GpslError, TaskError
 from gpsl.model.batch_norm import check_batch_independence
 from gpsl.model.randomness import seed_generators
 from gpsl.model.task import Task
+from gpsl.model.tensors import get_state_tensors
 from gpsl.settings import RunSettings, split_task_name
 
 _LIBRARY_DIRECTORIES = (str(Path(__file__).parents[1]), str(Path(torch.__file__).parent), "<")
@@ -73,6 +74,7 @@ def build_client_model(task: Task, seed: int, device: torch.device) -> torch.nn.
     with convert_task_errors("build_client_model"):
         model = _check_module(task.build_client_model(), "build_client_model").to(device).train()
     check_batch_independence(model)
+    _check_client_parameters(model)
     return model
 
 
@@ -100,7 +102,7 @@ def compute_fingerprint(task_name: str, client_model: torch.nn.Module) -> bytes:
         [(name, type(module).__name__) for name, module in client_model.named_modules()],
         [
             (name, str(tensor.dtype), tuple(tensor.shape))
-            for name, tensor in client_model.state_dict().items()
+            for name, tensor in get_state_tensors(client_model).items()
         ],
         [parameter.requires_grad for parameter in client_model.parameters()],
     )
@@ -130,7 +132,33 @@ def select_device(name: str) -> torch.device:
 def _check_module(model: object, method_name: str) -> torch.nn.Module:
     if not isinstance(model, torch.nn.Module):
         raise TaskError(f"{method_name} returned {type(model).__name__}, not a torch.nn.Module")
-    for key, value in model.state_dict().items():
-        if not isinstance(value, torch.Tensor):
-            raise TaskError(f"{method_name}: state_dict entry {key!r} is not a tensor")
+    for name, tensor in (*model.named_parameters(), *model.named_buffers()):
+        if torch.nn.parameter.is_lazy(tensor):
+            raise TaskError(
+                f"{method_name} returned a lazy module whose {name!r} has no shape yet; call the model once "
+                "on an example input before returning it"
+            )
     return model
+
+
+def _check_client_parameters(model: torch.nn.Module) -> None:
+    """Refuse what the exchange of the `state_dict` and of float32 gradients cannot represent."""
+    state_ids = set(map(id, model.state_dict(keep_vars=True).values()))
+    for name, parameter in model.named_parameters():
+        if parameter.requires_grad and parameter.is_complex():
+            raise TaskError(
+                f"the client-side parameter {name!r} is complex; store it as torch.view_as_real(values), and "
+                "call torch.view_as_complex in the forward pass"
+            )
+        if parameter.requires_grad and id(parameter) not in state_ids:
+            raise TaskError(
+                f"the client model's state_dict omits or converts the trainable parameter {name!r}, so the "
+                "clients could not receive it; convert tensors in export_state_dict instead"
+            )
+    for name, layer in model.named_modules():
+        if isinstance(layer, torch.nn.Embedding | torch.nn.EmbeddingBag) and layer.max_norm is not None:
+            raise TaskError(
+                f"the client-side embedding {name or '(root)'!r} has max_norm={layer.max_norm}, which "
+                "changes its weight in the forward pass; renormalize it in the optimizer's "
+                "register_step_post_hook"
+            )

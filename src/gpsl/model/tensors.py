@@ -1,5 +1,7 @@
 """Converts between tensors and the raw bytes on the wire."""
 
+import bisect
+import itertools
 from collections.abc import Sequence
 from typing import cast, get_args
 
@@ -45,25 +47,44 @@ def decode_rows(data: memoryview, row_type: RowType) -> torch.Tensor:
     )
 
 
+def get_state_tensors(model: torch.nn.Module) -> dict[str, torch.Tensor]:
+    """Return the `state_dict` without the extra state that is not a tensor."""
+    return {key: value for key, value in model.state_dict().items() if isinstance(value, torch.Tensor)}
+
+
 class WeightsCodec:
     """Moves a model's `state_dict` to and from one byte string: its tensors in order, each aligned."""
 
     def __init__(self, model: torch.nn.Module) -> None:
-        self._tensors = list(model.state_dict().values())
-        sizes = [-(-tensor.nbytes // _ALIGNMENT_BYTES) * _ALIGNMENT_BYTES for tensor in self._tensors]
-        staging = torch.zeros(sum(sizes), dtype=torch.uint8)
-        self._staging = staging.numpy()
-        self._views = [
-            chunk[: tensor.nbytes].view(tensor.dtype).view(tensor.shape)
-            for chunk, tensor in zip(staging.split(sizes) if sizes else (), self._tensors, strict=True)
+        # Unlike a detached alias, a parameter follows an assignment to its `data`.
+        state = model.state_dict(keep_vars=True)
+        self._tensors = {key: value for key, value in state.items() if isinstance(value, torch.Tensor)}
+        sizes = [-(-t.nbytes // _ALIGNMENT_BYTES) * _ALIGNMENT_BYTES for t in self._tensors.values()]
+        self._staging = bytearray(sum(sizes))
+        self._offsets = list(itertools.accumulate(sizes, initial=0))
+        staging = torch.from_numpy(np.frombuffer(self._staging, np.uint8))
+        self._pairs = [
+            (staging[offset : offset + tensor.nbytes].view(tensor.dtype).view(tensor.shape), tensor)
+            for offset, tensor in zip(self._offsets, self._tensors.values(), strict=False)
         ]
 
     def encode_weights(self) -> bytes:
-        for view, tensor in zip(self._views, self._tensors, strict=True):
-            view.copy_(tensor)
-        return self._staging.tobytes()
+        self._stage_tensors()
+        return bytes(self._staging)
 
     def load_weights(self, weights: bytes | memoryview) -> None:
-        self._staging[:] = np.frombuffer(weights, np.uint8)
-        for view, tensor in zip(self._views, self._tensors, strict=True):
-            tensor.copy_(view)
+        memoryview(self._staging)[:] = weights
+        for view, tensor in self._pairs:
+            tensor.data.copy_(view)
+
+    def find_changed_tensor(self, weights: bytes | memoryview) -> str | None:
+        """Return the key of the first tensor that no longer has its value in `weights`."""
+        self._stage_tensors()
+        if self._staging == weights:  # type: ignore[comparison-overlap]
+            return None
+        is_changed = np.frombuffer(self._staging, np.uint8) != np.frombuffer(weights, np.uint8)
+        return list(self._tensors)[bisect.bisect(self._offsets, int(is_changed.argmax())) - 1]
+
+    def _stage_tensors(self) -> None:
+        for view, tensor in self._pairs:
+            view.copy_(tensor.data)

@@ -120,6 +120,12 @@ class Problem(Message):
 # From the gateway.
 
 
+class Admission(Message):
+    """The answer to the `Hello` of a registered client."""
+
+    client_index: int
+
+
 class Announcement(Message):
     """This replica leads `term` and trains the given run."""
 
@@ -191,7 +197,14 @@ ClientEvent = Inventory | ValidationReply | Leave | ReturnRequest | Problem
 ClientMessage = Hello | Heartbeat | Join | ForwardReply | BackwardReply | UnreadableSamples | ClientEvent
 ControlRequest = InventoryRequest | ValidationRequest | ReturnOffer | Departed
 GatewayMessage = (
-    Heartbeat | Announcement | Refusal | ChainUpdate | ForwardRequest | BackwardRequest | ControlRequest
+    Heartbeat
+    | Admission
+    | Announcement
+    | Refusal
+    | ChainUpdate
+    | ForwardRequest
+    | BackwardRequest
+    | ControlRequest
 )
 
 

@@ -1,0 +1,58 @@
+"""Checks on a client's own samples that the client half computes what it would in the unsplit model."""
+
+from collections.abc import Callable
+from typing import Any
+
+import torch
+from torch.utils._pytree import tree_leaves
+
+from gpsl.errors import TaskError
+from gpsl.model.tensors import encode_tensor
+
+_MAX_RELATIVE_DIFFERENCE = 1e-3
+
+RunPass = Callable[[Any], torch.Tensor]
+"""Runs the client model on collated inputs, always from the same weights and random state."""
+
+
+def check_repeatability(model: torch.nn.Module, run_pass: RunPass, inputs: Any) -> None:
+    """Refuse a model that keeps state between passes. Only the first pass may fill a cache."""
+    first_outputs = run_pass(inputs)
+    buffers = {name: bytes(encode_tensor(buffer.to_dense())) for name, buffer in model.named_buffers()}
+    second_outputs = run_pass(inputs)
+    for name, buffer in model.named_buffers():
+        if bytes(encode_tensor(buffer.to_dense())) != buffers.get(name):
+            raise build_mutation_error(name)
+    if encode_tensor(first_outputs) != encode_tensor(second_outputs):
+        raise TaskError(
+            "the client model returns different outputs from the same inputs and random state, so it keeps "
+            "state in an attribute or creates an unseeded generator; move that layer to the server model"
+        )
+
+
+def check_sample_independence(run_pass: RunPass, inputs: Any, other_inputs: Any) -> None:
+    """Refuse a model whose first output row differs between two batches that share their first sample."""
+    leaves, other_leaves = tree_leaves(inputs), tree_leaves(other_inputs)
+    if len(leaves) != len(other_leaves) or not all(map(_share_first_row, leaves, other_leaves)):
+        return  # `load_batch` pads or mixes the samples itself.
+    row, other_row = (run_pass(batch)[0].detach().float() for batch in (inputs, other_inputs))
+    if (row - other_row).norm() > _MAX_RELATIVE_DIFFERENCE * row.norm():
+        raise TaskError(
+            "the client model's output for a sample depends on the other samples of the batch, but a "
+            "client's share of a batch is often one sample; move that layer to the server model"
+        )
+
+
+def build_mutation_error(name: str) -> TaskError:
+    return TaskError(
+        f"the client model changes {name!r} in its forward pass, but only gradients return from the clients; "
+        "move that layer to the server model, or apply a constraint in the optimizer's "
+        "register_step_post_hook"
+    )
+
+
+def _share_first_row(leaf: Any, other_leaf: Any) -> bool:
+    if not (isinstance(leaf, torch.Tensor) and isinstance(other_leaf, torch.Tensor)):
+        return False
+    is_batched = leaf.shape == other_leaf.shape and leaf.shape[:1] == (2,)
+    return is_batched and torch.equal(leaf.to_dense()[0], other_leaf.to_dense()[0])

@@ -1,0 +1,132 @@
+"""Finds and keys the random generators that a dataset, a model or a Task owns.
+
+MONAI and Albumentations draw from generators of their own, which the operating system seeds. Each generator
+is seeded in place from a key and its attribute path, so its draws are independent of the other generators'
+and equal in every process.
+"""
+
+import functools
+import gc
+import itertools
+import random
+import sys
+import types
+from collections import deque
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+import msgspec
+import numpy as np
+import torch
+
+from gpsl.model.randomness import derive_seed
+
+MAX_VISITED_ITEMS = 10_000
+"""Of one container. A longer one holds samples, not transforms."""
+
+_Generator = np.random.Generator | np.random.RandomState | random.Random | torch.Generator
+_LEAF_TYPES = (str, bytes, int, float, type(None), np.ndarray, torch.Tensor, random.SystemRandom)
+_WRAPPER_TYPES = (types.MethodType, types.BuiltinMethodType, property, staticmethod, classmethod)
+_GLOBAL_GENERATORS = (torch.default_generator, vars(np.random.mtrand)["_rand"], vars(random)["_inst"])
+_PACKAGES_WITHOUT_GENERATORS = sys.stdlib_module_names | {"gpsl", "numpy", "pandas", "scipy", "torch"}
+
+
+class PrivateGenerators:
+    """The generators that `owner` reaches through attributes, containers, closures and global variables."""
+
+    def __init__(self, owner: object) -> None:
+        self._generators = dict(_find_generators(owner))
+        self._initial_states = list(map(_get_state, self._generators.values()))
+
+    def seed_all(self, *keys: int | str) -> None:
+        for path, generator in self._generators.items():
+            _seed_generator(generator, derive_seed(*keys, path))
+
+    def reset_all(self) -> None:
+        """Return each generator to the state in which it was found."""
+        for generator, state in zip(self._generators.values(), self._initial_states, strict=True):
+            _set_state(generator, state)
+
+    def encode_states(self) -> bytes:
+        """Return a value that changes with every draw from a generator."""
+        states = list(map(_get_state, self._generators.values()))
+        return msgspec.json.encode(states, enc_hook=lambda array: array.tolist())
+
+
+def _find_generators(owner: object) -> Iterator[tuple[str, _Generator]]:
+    """Search breadth-first. A generator with several paths is yielded once, with the first."""
+    visited = {id(value): value for value in (owner, *_GLOBAL_GENERATORS)}
+    queue = deque([("", owner)])
+    while queue:
+        path, value = queue.popleft()
+        if isinstance(value, _Generator):
+            yield path, value
+            continue
+        for name, child in _list_children(value):
+            if not issubclass(type(child), _LEAF_TYPES) and id(child) not in visited:
+                visited[id(child)] = child
+                queue.append((f"{path}/{name}", child))
+
+
+def _list_children(value: Any) -> Iterable[tuple[int | str, object]]:
+    """Return what `value` refers to, without running its properties or its `__getattr__`."""
+    kind = type(value)
+    if issubclass(kind, dict):
+        items = itertools.islice(dict.items(value), MAX_VISITED_ITEMS)
+        return [(key if isinstance(key, str) else index, item) for index, (key, item) in enumerate(items)]
+    if kind in (list, tuple):
+        return enumerate(value[:MAX_VISITED_ITEMS])
+    if issubclass(kind, type):
+        return [] if _is_library(value.__module__) else [*vars(value).items(), *enumerate(value.__bases__)]
+    if kind is types.FunctionType:
+        return _list_function_children(value)
+    if issubclass(kind, types.ModuleType):
+        return []
+    if kind.__dictoffset__ and not issubclass(kind, (functools.partial, list, tuple, *_WRAPPER_TYPES)):
+        return [*object.__getattribute__(value, "__dict__").items(), ("__class__", kind)]
+    return enumerate(gc.get_referents(value)[:MAX_VISITED_ITEMS])  # Slots, cells and bound arguments.
+
+
+def _list_function_children(function: types.FunctionType) -> Iterator[tuple[int | str, object]]:
+    yield from enumerate((function.__closure__, function.__defaults__, function.__kwdefaults__))
+    if not _is_library(function.__globals__.get("__name__")):
+        names = list(_iterate_names(function.__code__))
+        for name in filter(function.__globals__.__contains__, names):
+            yield name, (value := function.__globals__[name])
+            if isinstance(value, types.ModuleType) and not _is_library(value.__name__):
+                yield from ((f"{name}.{key}", vars(value).get(key)) for key in names)
+
+
+def _iterate_names(code: types.CodeType) -> Iterator[str]:
+    yield from code.co_names
+    for constant in code.co_consts:
+        if isinstance(constant, types.CodeType):
+            yield from _iterate_names(constant)
+
+
+def _is_library(module_name: object) -> bool:
+    return str(module_name).partition(".")[0] in _PACKAGES_WITHOUT_GENERATORS
+
+
+def _seed_generator(generator: _Generator, seed: int) -> None:
+    if isinstance(generator, np.random.Generator):
+        _set_state(generator, type(generator.bit_generator)(seed).state)
+    elif isinstance(generator, torch.Generator):
+        generator.manual_seed(seed)
+    else:
+        generator.seed(seed)
+
+
+def _get_state(generator: _Generator) -> Any:
+    if isinstance(generator, np.random.Generator):
+        return generator.bit_generator.state
+    return generator.getstate() if isinstance(generator, random.Random) else generator.get_state()
+
+
+def _set_state(generator: _Generator, state: Any) -> None:
+    if isinstance(generator, np.random.Generator):
+        generator.bit_generator.state = state
+    elif isinstance(generator, random.Random):
+        generator.setstate(state)
+    else:
+        generator.set_state(state)
