@@ -27,3 +27,32 @@ for a 2,500 x 2,500, 12-bit phantom, on one core:
 
 The first image took 0.5 s longer, for the start of the child. The formats have no checksum, so damage that still
 decodes is not detected. The children now also resize, and run in parallel; see [image-dataset.md](image-dataset.md).
+
+## From GDCM to imagecodecs
+
+pydicom's plugins return a flat buffer, so a JPEG frame of 64 x 48 under a header of 48 x 64 loaded sheared, without
+an error. HTJ2K had no installed plugin, and 12-bit lossy JPEG needed a GPL one.
+
+| Option | Result |
+| --- | --- |
+| Parse each frame's header ourselves | Three parsers, and still no HTJ2K or 12-bit JPEG |
+| Add pylibjpeg-openjpeg | HTJ2K only |
+| One plugin over imagecodecs (BSD), which returns shaped arrays (chosen) | Every format, and 16-bit colour PNG, which Pillow reduces to 8 bits |
+
+Wrong guess: that GDCM detects more damage. With one random byte of the entropy-coded data replaced, GDCM and libjpeg-turbo
+each refused 2 of 150 lossless frames. libjpeg-turbo fills in a truncated frame silently, so the plugin requires its end
+marker. A 2,500 x 3,000 JPEG Lossless file takes 77 ms instead of 231.
+
+Of pydicom's 78 sample files, 50 loaded before and 51 load now. Two 12-bit JPEG files are new, and one differs because its
+padding is now black. `MR_small_padded.dcm` is now refused: its excess of exactly one row cannot be told from a Columns
+value that is too small by one.
+
+Pixels are not shifted down to BitsStored, only cleared above HighBit. The scaling cancels the shift, and a file whose
+HighBit is wrong keeps its precision. pydicom's lookup table functions index in the pixels' or the entries' type, which
+overflows for signed and 8-bit tables, so tables are applied with `numpy.take`.
+
+## Every image in a child
+
+Only large or compressed files went to a child, so `ImageFile.LOAD_TRUNCATED_IMAGES` in a Task applied to small files
+alone. Overriding Pillow's settings around each call would have left pydicom's, and the warning filters. Now every image
+takes one path. The cost is the round trip: a 320 x 390 JPEG takes 2.0 ms instead of 0.9.

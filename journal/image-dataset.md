@@ -62,6 +62,11 @@ Common policies map -1 to 0, map it to 1, or mask it. The first two invent a lab
 annotate a class at all, blank as 0 would teach the model that the finding is absent there. Both are masked.
 The mask is -1 and not NaN, because the coordinator refuses non-finite labels.
 
+CheXpert writes `No Finding` as 1 or blank, so that class had no negative. Taking blanks as negative in every column
+without a 0 would invent labels at a small clinic, where a rare class has no 0 by chance, and refusing such a column would
+stop that clinic. So the rule is tied to the name, `blank_label` states the meaning for the rest, and only a file with no
+negative at all is refused.
+
 The loss divides by all entries, not by the known ones. A sample's weight is then independent of its batch, and
 a fully masked batch gives 0 instead of 0/0.
 

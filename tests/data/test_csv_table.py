@@ -1,3 +1,7 @@
+import bz2
+import gzip
+import lzma
+
 import pytest
 
 from gpsl.data.csv_table import read_csv_rows
@@ -21,11 +25,24 @@ def read_rows(directory, contents):
         "sep=;\npath;pleural_effusion;;\na,é;1;;\n;;;\n\nb;;;\n",
         'Export "March, path\n\npleural_effusion , note, path\n 1 , "x\ny", "a,é"\n,, b \n',
         "path|pleural_effusion\na,é|1\npath|pleural_effusion\nb|\n",
+        'path,pleural_effusion\n"a,é",1\nb,\nTotal,1\n',
+        'view,path,pleural_effusion\ntotal,"a,é",1\nSubtotal,,1\nsum,b,\nGrand Total:\n',
+        pytest.param(f'path,pleural_effusion,report\n"a,é",1,{"x" * 200_000}\nb,,\n', id="large cell"),
         'file,path,pleural_effusion,note\nx,"a,é",1\ny,b,\n',
     ],
 )
 def test_variants_give_the_same_values(tmp_path, text):
     assert [values for _, values in read_rows(tmp_path, text)] == [["a,é", "1"], ["b", ""]]
+
+
+@pytest.mark.parametrize(("suffix", "module"), [("gz", gzip), ("bz2", bz2), ("xz", lzma)])
+def test_compressed_file_is_read_unless_truncated(tmp_path, suffix, module):
+    path, contents = tmp_path / f"table.csv.{suffix}", module.compress(b"path,pleural_effusion\na,1\n")
+    path.write_bytes(contents)
+    assert list(read_csv_rows(path, COLUMNS)) == [(2, ["a", "1"])]
+    path.write_bytes(contents[:-5])
+    with pytest.raises(ConfigurationError, match=r"cannot read .*ended before"):
+        list(read_csv_rows(path, COLUMNS))
 
 
 def test_line_numbers_count_titles_empty_rows_and_quoted_newlines(tmp_path):

@@ -54,7 +54,7 @@ def test_error_of_a_prefetched_image_is_not_kept(tmp_path):
 
 def test_missing_column_is_reported_for_the_header_although_a_row_names_a_class(tmp_path):
     with pytest.raises(ConfigurationError, match="column 'Edema' and 'Pleural Effusion'; line 1 has"):
-        load_dataset(tmp_path, "Image Index,Finding Labels\na.png,Edema\n")
+        load_dataset(tmp_path, "Image Index,Diagnosis\na.png,Edema\n")
 
 
 def test_header_without_rows_is_an_empty_dataset(tmp_path):
@@ -104,7 +104,7 @@ def test_missing_data_directory_names_the_option():
 
 def test_missing_extra_names_the_extra(monkeypatch):
     monkeypatch.setitem(sys.modules, "pydicom", None)
-    for name in ("image_dataset", "image_files", "decoder_process", "image_decoding"):
+    for name in ("image_dataset", "image_files", "decoder_process", "image_decoding", "dicom_decoding"):
         monkeypatch.delitem(sys.modules, f"gpsl.data.{name}")
     with pytest.raises(ConfigurationError, match=r"gpsl\[images\]"):
         gpsl.data.ImageDataset("images", ["Edema"])

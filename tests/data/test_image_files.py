@@ -1,10 +1,16 @@
+import struct
+
+import imagecodecs
 import numpy as np
 import pydicom
 import pytest
-from PIL import ExifTags, Image
+from PIL import ExifTags, Image, ImageOps, PngImagePlugin
+from pydicom import uid
+from pydicom.encaps import encapsulate
 from pydicom.uid import RLELossless, SecondaryCaptureImageStorage, generate_uid
 
 from gpsl.data import image_decoding
+from gpsl.data.image_decoding import decode_image, read_image_file
 from gpsl.data.image_files import UnreadableImageError, load_image
 
 HEIGHT, WIDTH = 48, 64
@@ -15,14 +21,37 @@ def quantize_image(bits, image=EXPECTED):
     return np.round(image * (2**bits - 1)).astype(np.uint8 if bits == 8 else np.uint16)
 
 
-def write_dicom(path, pixels, interpretation="MONOCHROME2", bits=8, compression=None, **attributes):
+def build_dicom(pixels, interpretation="MONOCHROME2", bits=8, compression=None, frame=None, **attributes):
     dataset = pydicom.Dataset()
     dataset.SOPClassUID, dataset.SOPInstanceUID = SecondaryCaptureImageStorage, generate_uid()
     dataset.set_pixel_data(pixels, interpretation, bits)
-    dataset.update(attributes)
-    if compression:
+    if frame:
+        dataset.add_new("PixelData", "OB", encapsulate([bytes(frame)]))
+        dataset.file_meta.TransferSyntaxUID = compression
+    elif compression:
         dataset.compress(compression)
-    dataset.save_as(path, enforce_file_format=True)
+    dataset.update(attributes)
+    return dataset
+
+
+def write_dicom(path, *arguments, **options):
+    build_dicom(*arguments, **options).save_as(path, enforce_file_format=True)
+
+
+ENCODERS = {
+    uid.JPEGLosslessSV1: lambda pixels: imagecodecs.jpeg8_encode(pixels, lossless=True, bitspersample=12),
+    uid.JPEGExtended12Bit: lambda pixels: imagecodecs.jpeg8_encode(pixels, 100, bitspersample=12),
+    uid.JPEGLSLossless: imagecodecs.jpegls_encode,
+    uid.JPEG2000Lossless: lambda pixels: imagecodecs.jpeg2k_encode(
+        pixels, codecformat="J2K", bitspersample=12
+    ),
+    uid.HTJ2KLossless: lambda pixels: imagecodecs.htj2k_encode(pixels, reversible=True),
+}
+
+
+def write_encoded_dicom(path, compression, **attributes):
+    frame = ENCODERS[compression](quantize_image(12))
+    write_dicom(path, quantize_image(12), bits=12, compression=compression, frame=frame, **attributes)
 
 
 def write_palette_dicom(path):
@@ -57,7 +86,31 @@ def write_rotated_jpeg(path):
     Image.fromarray(np.rot90(quantize_image(8))).save(path, "JPEG", quality=100, exif=exif)
 
 
+def write_jpeg_with_mistyped_tag(path):
+    entries = struct.pack("<HHII", 274, 3, 1, 6) + struct.pack("<HHI4s", 282, 2, 3, b"72")
+    exif = b"Exif\0\0II*\0" + struct.pack("<IH", 8, 2) + entries + bytes(4)
+    Image.fromarray(np.rot90(quantize_image(8))).save(path, "JPEG", quality=100, exif=exif)
+
+
+def write_png_with_large_metadata(path):
+    text = PngImagePlugin.PngInfo()
+    text.add_text("history", "x" * 2**22, zip=True)
+    Image.fromarray(quantize_image(8)).save(path, "PNG", pnginfo=text, icc_profile=bytes(2**22))
+
+
+def write_deep_png(path, channel_count):
+    path.write_bytes(imagecodecs.png_encode(np.dstack([quantize_image(12)] * channel_count)))
+
+
 WRITERS = {
+    "png-12-rgb": lambda path: write_deep_png(path, 3),
+    "png-12-grey-alpha": lambda path: write_deep_png(path, 2),
+    "png-large-metadata": write_png_with_large_metadata,
+    "png-corrupt-exif": lambda path: Image.fromarray(quantize_image(8)).save(
+        path, "PNG", exif=b"corrupt data"
+    ),
+    "jpeg-mistyped-tag": write_jpeg_with_mistyped_tag,
+    "dicom-jpeg-lossless": lambda path: write_encoded_dicom(path, uid.JPEGLosslessSV1),
     "png-8": write_png,
     "png-12": lambda path: write_png(path, 12),
     "png-16": lambda path: write_png(path, 16),
@@ -104,7 +157,16 @@ def test_strip_size_does_not_change_the_image(tmp_path, monkeypatch, name):
     WRITERS[name](tmp_path / "image")
     expected = load_image(tmp_path / "image", 11, 13)
     monkeypatch.setattr(image_decoding, "STRIP_PIXEL_COUNT", 5 * WIDTH)
-    np.testing.assert_array_equal(load_image(tmp_path / "image", 11, 13), expected)
+    np.testing.assert_array_equal(decode_image((tmp_path / "image").read_bytes(), 11, 13), expected)
+
+
+@pytest.mark.parametrize("orientation", range(1, 9))
+def test_orientation_agrees_with_pillow(tmp_path, orientation):
+    exif = Image.Exif()
+    exif[ExifTags.Base.Orientation] = orientation
+    Image.fromarray(quantize_image(8)).save(tmp_path / "image", "PNG", exif=exif)
+    expected = np.asarray(ImageOps.exif_transpose(Image.open(tmp_path / "image"))) / 255
+    np.testing.assert_allclose(load_image(tmp_path / "image", *expected.shape), expected, atol=1e-6)
 
 
 def test_sixteen_bit_precision_is_kept(tmp_path):
@@ -155,5 +217,5 @@ def test_multi_frame_dicom_is_unreadable(tmp_path):
 def test_image_above_a_limit_is_unreadable(tmp_path, monkeypatch, name, limit):
     monkeypatch.setattr(image_decoding, limit, 100)
     WRITERS[name](tmp_path / "image")
-    with pytest.raises(UnreadableImageError, match="exceed the limit of 100"):
-        load_image(tmp_path / "image", 8, 8)
+    with pytest.raises(ValueError, match="exceed the limit of 100"):
+        decode_image(read_image_file(tmp_path / "image"), 8, 8)

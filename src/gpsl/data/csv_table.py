@@ -1,21 +1,33 @@
 """Reads named columns from a CSV file as people and spreadsheets save it.
 
 The separator is a comma, semicolon, tab or vertical bar. The header is the line that names every requested
-column; lines above it, empty rows and other columns are ignored.
+column; lines above it, empty rows, rows of totals and other columns are ignored.
 """
 
+import bz2
+import contextlib
 import csv
+import gzip
 import itertools
+import lzma
 import re
 import unicodedata
-from collections.abc import Iterator, Sequence
+import zlib
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import IO, Any
 
 from gpsl.errors import ConfigurationError
 
 SEPARATORS = ",;\t|"
 MAX_TITLE_LINES = 50
+MAX_CELL_CHARACTERS = 2**24
+TOTAL_PATTERN = re.compile(r"((grand |sub ?-?)?totals?|sum|summe|gesamt)\s*(\(.*\))?:?", re.IGNORECASE)
+
+_OPEN_BY_SUFFIX: dict[str, Callable[..., IO[Any]]] = {".gz": gzip.open, ".bz2": bz2.open, ".xz": lzma.open}
+
+csv.field_size_limit(max(csv.field_size_limit(), MAX_CELL_CHARACTERS))  # A column may hold whole reports.
 
 Column = Sequence[str]
 """The accepted names of one column, in order of preference."""
@@ -37,16 +49,37 @@ def fold_column_name(name: str) -> str:
 
 
 def read_csv_rows(path: Path, columns: Sequence[Column]) -> Iterator[tuple[int, list[str]]]:
-    """Yield the line number of each data row, and its stripped values in the order of `columns`."""
+    """Yield the line number of each data row, and its stripped values in the order of `columns`.
+
+    The first of `columns` identifies a row.
+    """
+    with _open_text(path) as file:
+        first_lines = list(itertools.islice(file, MAX_TITLE_LINES + 1))
+        header = _find_header(path, first_lines, columns)
+        yield from _read_data_rows(path, itertools.chain(first_lines[header.line_number :], file), header)
+
+
+def read_csv_header(path: Path, columns: Sequence[Column]) -> list[str]:
+    """Return all cells of the header that names `columns`."""
+    with _open_text(path) as file:
+        return _find_header(path, list(itertools.islice(file, MAX_TITLE_LINES + 1)), columns).cells
+
+
+@contextlib.contextmanager
+def _open_text(path: Path) -> Iterator[IO[str]]:
+    open_file = _OPEN_BY_SUFFIX.get(path.suffix.lower(), open)
     try:
-        with path.open(encoding="utf-8-sig", newline="") as file:
-            first_lines = list(itertools.islice(file, MAX_TITLE_LINES + 1))
-            header = _find_header(path, first_lines, columns)
-            yield from _read_data_rows(path, itertools.chain(first_lines[header.line_number :], file), header)
-    except OSError as error:
-        raise ConfigurationError(f"cannot read {path}: {error.strerror}") from error
+        with open_file(path, "rt", encoding="utf-8-sig", newline="") as file:
+            yield file
+    except (OSError, EOFError, zlib.error, lzma.LZMAError) as error:
+        raise ConfigurationError(
+            f"cannot read {path}: {getattr(error, 'strerror', None) or error}"
+        ) from error
     except UnicodeDecodeError as error:
-        raise ConfigurationError(f"{path} is not UTF-8 text; save it as 'CSV UTF-8' ({error})") from error
+        raise ConfigurationError(
+            f"{path} is not UTF-8 text ({error}); save it as 'CSV UTF-8' or, if it is compressed, give it "
+            f"the suffix of its format ({', '.join(_OPEN_BY_SUFFIX)})"
+        ) from error
 
 
 def _find_header(path: Path, lines: list[str], columns: Sequence[Column]) -> _Header:
@@ -111,6 +144,9 @@ def _read_data_rows(path: Path, lines: Iterator[str], header: _Header) -> Iterat
             line_number, next_line_number = next_line_number, header.line_number + reader.line_num + 1
             cells = [cell.strip() for cell in row]
             if not any(cells) or cells == header.cells:  # Concatenated files repeat the header.
+                continue
+            identifier = cells[indices[0]] if indices[0] < len(cells) else ""
+            if TOTAL_PATTERN.fullmatch(identifier or next(filter(None, cells))):
                 continue
             if len(cells) < min_cell_count or any(cells[max_cell_count:]):
                 raise ConfigurationError(

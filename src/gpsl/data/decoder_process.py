@@ -1,15 +1,17 @@
 """Decodes image files in child processes, for isolation and to use several cores.
 
-The native DICOM decoders crash or loop on some corrupt frames. In the client's own process, one such file
-would stop the client on every attempt; see journal/dicom-decoders.md.
+Native decoders crash or loop on some corrupt frames. In the client's own process, one such file would stop
+the client on every attempt, and the Task's global settings of Pillow and pydicom would change the result; see
+journal/dicom-decoders.md.
 
-A request gets two replies: an empty one once the file is read, and then an array in NumPy's `.npy` format or
-an error message. Only the second has a timeout, because stalled storage does not make a file corrupt.
+A request gets two replies: an empty one once the file is read, and then its pixels or a failure. Only the
+second has a timeout, because stalled storage does not make a file corrupt.
 """
 
 import contextlib
-import io
+import errno
 import os
+import signal
 import socket
 from multiprocessing.connection import Connection
 from pathlib import Path
@@ -18,7 +20,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from gpsl.data.image_decoding import decode_image, describe_failure, read_image_file
+from gpsl.data.image_decoding import configure_libraries, decode_image, read_image_file
 from gpsl.processes import Child, start_child
 
 DECODE_TIMEOUT_S = 60.0
@@ -26,6 +28,15 @@ DECODE_TIMEOUT_S = 60.0
 
 class DecoderConfig(msgspec.Struct):
     pass
+
+
+class _Failure(msgspec.Struct):
+    message: str
+    error_number: int | None
+    """The `errno` of an operating system error. Without one, the file's contents are at fault."""
+
+
+_REPLY_DECODER = msgspec.msgpack.Decoder(bytearray | _Failure)
 
 
 class DecoderPool:
@@ -36,57 +47,76 @@ class DecoderPool:
         os.register_at_fork(after_in_child=self._idle_children.clear)  # DataLoader workers need their own.
 
     def load_image(self, path: Path, height: int, width: int) -> NDArray[np.float32]:
-        """Return the result of `decode_image`. A bad file raises ValueError, and a failed child OSError."""
-        request = msgspec.msgpack.encode((os.fsencode(path.absolute()), height, width))
-        try:
-            child = self._idle_children.pop()
-        except IndexError:
-            child = _start_decoder()
-        try:
-            return self._request_pixels(child, request)
-        except (EOFError, ConnectionError):
-            pass  # The child may have exited before this request, so a new one tries once more.
-        try:
-            return self._request_pixels(_start_decoder(), request)
-        except (EOFError, ConnectionError) as error:
-            raise ChildProcessError("the decoder crashed on its pixel data") from error
+        """Return the result of `decode_image`.
 
-    def _request_pixels(self, child: Child, request: bytes) -> NDArray[np.float32]:
+        Raise ValueError for a corrupt file, and OSError if the file cannot be read or the child cannot run.
+        """
+        request = msgspec.msgpack.encode((os.fsencode(path.absolute()), height, width))
+        reply = None
+        # The list may be empty, and an idle child may have exited. A new child then tries.
+        with contextlib.suppress(IndexError, ChildProcessError):
+            reply = self._send_request(self._idle_children.pop(), request, is_new=False)
+        if reply is None:
+            reply = self._send_request(_start_decoder(), request, is_new=True)
+        if not isinstance(reply, _Failure):
+            return np.frombuffer(reply, np.float32).reshape(height, width)
+        if reply.error_number is None:
+            raise ValueError(reply.message)
+        raise OSError(reply.error_number, reply.message, str(path))
+
+    def _send_request(self, child: Child, request: bytes, *, is_new: bool) -> bytearray | _Failure:
+        is_decoding, is_reusable = False, False
         try:
             with Connection(os.dup(child.socket.fileno())) as connection:
                 connection.send_bytes(request)
                 connection.recv_bytes()
+                is_decoding = True
                 if not connection.poll(DECODE_TIMEOUT_S):
                     raise ValueError(f"its pixel data was not decoded within {DECODE_TIMEOUT_S:g} s")
-                reply = connection.recv_bytes()
-            if not reply.startswith(np.lib.format.MAGIC_PREFIX):
-                raise ValueError(reply.decode())
-        except BaseException:
-            child.kill()  # A failed decoder may have corrupted its heap.
-            child.socket.close()
-            raise
-        self._idle_children.append(child)
-        pixels: NDArray[np.float32] = np.load(io.BytesIO(reply), allow_pickle=False)
-        return pixels
+                reply: bytearray | _Failure = _REPLY_DECODER.decode(connection.recv_bytes())
+            # A failed decoder may have corrupted its heap.
+            is_reusable = not isinstance(reply, _Failure) or reply.error_number is not None
+            return reply
+        except (EOFError, ConnectionError) as error:
+            status = child.process.wait()
+            if is_new and is_decoding and status not in (-signal.SIGKILL, -signal.SIGTERM):
+                raise ValueError("the decoder crashed on its pixel data") from error
+            raise ChildProcessError(f"the image decoder process exited with status {status}") from error
+        finally:
+            if is_reusable:
+                self._idle_children.append(child)
+            else:
+                child.kill()
+                child.socket.close()
 
 
 def _start_decoder() -> Child:
-    with open(os.devnull, "wb") as log_file:
-        return start_child("image-decoder", f"{__name__}:serve_decoder", DecoderConfig(), log_file=log_file)
+    try:
+        with open(os.devnull, "wb") as log_file:
+            return start_child("image-decoder", f"{__name__}:serve_decoder", DecoderConfig(), (), log_file)
+    except OSError as error:
+        raise ChildProcessError(f"cannot start an image decoder process: {error}") from error
 
 
 def serve_decoder(config: DecoderConfig, parent_socket: socket.socket) -> None:
     """Serve until the parent closes the socket."""
+    configure_libraries()
     with Connection(parent_socket.detach()) as connection, contextlib.suppress(EOFError):
         while True:
             path, height, width = msgspec.msgpack.decode(connection.recv_bytes())
-            reply = io.BytesIO()
+            reply: bytes | _Failure
             try:
                 try:
                     contents = read_image_file(Path(os.fsdecode(path)))
                 finally:
                     connection.send_bytes(b"")
-                np.save(reply, decode_image(contents, height, width), allow_pickle=False)
+                reply = decode_image(contents, height, width).tobytes()
             except Exception as error:  # The decoders raise many exception types for corrupt input.
-                reply = io.BytesIO(describe_failure(error).encode(errors="replace"))
-            connection.send_bytes(reply.getvalue())
+                reply = _describe_failure(error)
+            connection.send_bytes(msgspec.msgpack.encode(reply))
+
+
+def _describe_failure(error: Exception) -> _Failure:
+    error_number = errno.ENOMEM if isinstance(error, MemoryError) else getattr(error, "errno", None)
+    message = os.strerror(error_number) if error_number else " ".join(str(error).split())
+    return _Failure(message.encode(errors="replace").decode() or type(error).__name__, error_number)

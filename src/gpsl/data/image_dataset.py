@@ -39,6 +39,7 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
         *,
         labels_file: Path | str = "labels.csv",
         path_column: str | None = None,
+        blank_label: int | None = None,
         image_size: int | tuple[int, int] = 224,
         transform: Callable[[torch.Tensor], torch.Tensor] | None = None,
     ) -> None:
@@ -52,7 +53,7 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
             raise ConfigurationError(f"image_size must be positive, not {image_size!r}")
         self.transform = transform
         self.sample_ids, self.labels = read_labels(
-            self.directory / labels_file, self.directory, class_names, path_column
+            self.directory / labels_file, self.directory, class_names, path_column, blank_label
         )
         self.class_names = list(class_names)
 
@@ -70,7 +71,7 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
         `transform` still runs in the indexing thread, so its random numbers do not depend on timing.
         """
         prefetcher = Prefetcher(
-            lambda index: load_image(self._get_path(index), self.height, self.width, uses_child=True),
+            lambda index: load_image(self._get_path(index), self.height, self.width),
             (
                 index
                 for index in indices

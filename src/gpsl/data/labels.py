@@ -1,51 +1,82 @@
 """The labels CSV of an image directory, and the loss that matches its label policy.
 
 Policy: 1 is positive and 0 is negative. A blank cell and -1 both mean unknown. They load as MASKED_LABEL,
-which adds nothing to the loss or the metrics; the row's other classes still count.
+which adds nothing to the loss or the metrics; the row's other classes still count. The exception is the
+class `No Finding`, which CheXpert and MIMIC-CXR write as 1 or blank: there, a blank is negative.
 """
 
 import contextlib
 import functools
+import logging
 import posixpath
+import re
 from collections.abc import Sequence
 from pathlib import Path
 
 import torch
 
-from gpsl.data.csv_table import fold_column_name, read_csv_rows
+from gpsl.data.csv_table import Column, fold_column_name, read_csv_header, read_csv_rows
 from gpsl.errors import ConfigurationError
 from gpsl.model.metrics import MASKED_LABEL
 
-PATH_COLUMN = ("path", "file_path", "image_path", "file_name", "file", "image", "image_index")
+logger = logging.getLogger(__name__)
 
-_LABEL_BY_WORD = {"true": 1, "yes": 1, "false": 0, "no": 0} | dict.fromkeys(
-    ("", "na", "n/a", "#n/a", "nan", "null"), MASKED_LABEL
+PATH_COLUMN = ("path", "file_path", "image_path", "file_name", "file", "image", "image_index")
+FINDINGS_COLUMN = ("finding_labels", "findings", "finding", "labels", "label")
+NO_FINDING_KEYS = {"nofinding", "nofindings"}
+MIN_POSITIVES_WITHOUT_NEGATIVES = 20
+"""From this count, a file of only positive and blank cells is refused: its blanks may mean negative."""
+
+_BLANK = -2
+_LABEL_BY_WORD = (
+    {"": _BLANK}
+    | dict.fromkeys(("true", "t", "yes", "y", "positive"), 1)
+    | dict.fromkeys(("false", "f", "no", "n", "negative"), 0)
+    | dict.fromkeys(("na", "n/a", "#n/a", "nan", "null", "unknown", "uncertain"), MASKED_LABEL)
 )
 
 
 def read_labels(
-    csv_path: Path, image_dir: Path, class_names: Sequence[str], path_column: str | None = None
+    csv_path: Path,
+    image_dir: Path,
+    class_names: Sequence[str],
+    path_column: str | None = None,
+    blank_label: int | None = None,
 ) -> tuple[list[str], torch.Tensor]:
     """Return the sorted image paths, relative to `image_dir`, and their int8 labels, one column per class."""
     if isinstance(class_names, str) or not class_names:
         raise ConfigurationError(f"class_names must be a non-empty list of column names, not {class_names!r}")
-    if len(set(map(fold_column_name, class_names))) < len(class_names):
+    class_keys = list(map(fold_column_name, class_names))
+    if len(set(class_keys)) < len(class_names):
         raise ConfigurationError(f"class_names {list(class_names)!r} names one column twice")
-    columns = [PATH_COLUMN if path_column is None else [path_column], *([name] for name in class_names)]
+    if blank_label not in (None, 0, MASKED_LABEL):
+        raise ConfigurationError(f"blank_label must be 0 (negative) or -1 (unknown), not {blank_label!r}")
+    path_names = PATH_COLUMN if path_column is None else [path_column]
+    is_list = _has_findings_list(csv_path, path_names, class_keys)
+    label_columns: list[Column] = [FINDINGS_COLUMN] if is_list else [[name] for name in class_names]
     directory_prefix = posixpath.join(image_dir.absolute(), "")
     row_by_path: dict[str, tuple[int, tuple[int, ...]]] = {}
-    for line_number, (path_text, *label_texts) in read_csv_rows(csv_path, columns):
+    listed_keys: set[str] = set()
+    for line_number, (path_text, *label_texts) in read_csv_rows(csv_path, [path_names, *label_columns]):
         try:
             path = _normalize_path(path_text, directory_prefix)
-            row = line_number, tuple(map(_parse_label, label_texts, class_names))
+            if is_list:
+                listed_keys |= (keys := _parse_findings(label_texts[0]))
+                row = line_number, tuple(int(key in keys) if label_texts[0] else _BLANK for key in class_keys)
+            else:
+                row = line_number, tuple(map(_parse_label, label_texts, class_names))
             first_line_number, first_labels = row_by_path.setdefault(path, row)
-            if first_labels != row[1]:
+            if first_labels != row[1] and _mask_blanks(first_labels) != _mask_blanks(row[1]):
                 raise ValueError(f"{path!r} is also on line {first_line_number}, with other labels")
         except ValueError as error:
             raise ConfigurationError(f"{csv_path}, line {line_number}: {error}") from error
+    if is_list:
+        _check_findings(csv_path, class_names, listed_keys)
     paths = sorted(row_by_path)
     labels = torch.tensor([row_by_path[path][1] for path in paths], dtype=torch.int8)
-    return paths, labels.reshape(len(paths), len(class_names))
+    return paths, _fill_blanks(
+        csv_path, labels.reshape(len(paths), len(class_names)), class_names, blank_label
+    )
 
 
 def compute_masked_bce_loss(logits: torch.Tensor, labels: torch.Tensor) -> torch.Tensor:
@@ -55,6 +86,67 @@ def compute_masked_bce_loss(logits: torch.Tensor, labels: torch.Tensor) -> torch
     """
     is_known = (labels != MASKED_LABEL).to(logits.dtype)
     return torch.nn.functional.binary_cross_entropy_with_logits(logits, labels * is_known, weight=is_known)
+
+
+def _mask_blanks(labels: tuple[int, ...]) -> list[int]:
+    return [MASKED_LABEL if label == _BLANK else label for label in labels]
+
+
+def _fill_blanks(
+    csv_path: Path, labels: torch.Tensor, class_names: Sequence[str], blank_label: int | None
+) -> torch.Tensor:
+    """Replace the blank cells of `labels` in place, and return it."""
+    if blank_label is not None:
+        return labels.masked_fill_(labels == _BLANK, blank_label)
+    has_no_negative = (labels == _BLANK).any(0) & (labels == 1).any(0) & ~(labels == 0).any(0)
+    positive_count = 0
+    for name, column, is_affected in zip(class_names, labels.T, has_no_negative, strict=True):
+        if fold_column_name(name) in NO_FINDING_KEYS and not (column == 0).any():
+            logger.info("%s: the blank cells of %r are negative, as in CheXpert", csv_path, name)
+            column.masked_fill_(column == _BLANK, 0)
+        elif is_affected:
+            positive_count += int((column == 1).sum())
+            logger.warning(
+                "%s: %r has no negative; if a blank means negative, pass blank_label=0", csv_path, name
+            )
+    if positive_count >= MIN_POSITIVES_WITHOUT_NEGATIVES and not (labels == 0).any():
+        raise ConfigurationError(
+            f"{csv_path} has positive and blank cells, but no negative; write 0 for a negative, or pass "
+            "ImageDataset blank_label=0 if a blank means negative, or blank_label=-1 if it means unknown"
+        )
+    return labels.masked_fill_(labels == _BLANK, MASKED_LABEL)
+
+
+def _has_findings_list(csv_path: Path, path_names: Column, class_keys: list[str]) -> bool:
+    """Return whether the file has one column that lists each image's findings, and no column of a class."""
+    try:
+        header = read_csv_header(csv_path, [path_names, FINDINGS_COLUMN])
+    except ConfigurationError:
+        return False
+    return set(class_keys).isdisjoint(map(fold_column_name, header))
+
+
+@functools.lru_cache(maxsize=4096)
+def _parse_findings(text: str) -> frozenset[str]:
+    return frozenset(fold_column_name(name.strip("[]'\" ")) for name in re.split("[|,;]", text)) - {""}
+
+
+def _check_findings(csv_path: Path, class_names: Sequence[str], listed_keys: set[str]) -> None:
+    """Refuse class names that the list spells differently, because all their labels would be negative."""
+    class_keys = set(map(fold_column_name, class_names))
+    other_keys = listed_keys - class_keys - NO_FINDING_KEYS - {"normal"}
+    is_unrelated = other_keys == listed_keys
+    for name in class_names:
+        if (key := fold_column_name(name)) in listed_keys:
+            continue
+        if candidates := sorted(
+            other for other in other_keys if is_unrelated or key in other or other in key
+        ):
+            raise ConfigurationError(
+                f"{csv_path} has no column {name!r}, and its list of findings never names it, but names "
+                f"{', '.join(map(repr, candidates))[:400]}; use one spelling, or one column for each class"
+            )
+        logger.warning("%s: no list of findings names %r, so it has no positive", csv_path, name)
 
 
 def _normalize_path(text: str, directory_prefix: str) -> str:

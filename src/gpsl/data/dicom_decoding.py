@@ -1,0 +1,160 @@
+"""Decodes a DICOM file to grey or RGB pixels in which a greater value is brighter."""
+
+import io
+from typing import Any
+
+import numpy as np
+import pydicom
+from numpy.typing import NDArray
+from pydicom import uid
+from pydicom.pixels.processing import apply_color_lut
+from pydicom.pixels.utils import get_expected_length, pixel_array
+
+from gpsl.data.dicom_frames import register_plugin
+
+Pixels = NDArray[Any]
+
+_TRANSFER_SYNTAX_BY_ENCODING = {  # The key is (is implicit VR, is little endian).
+    (True, True): uid.ImplicitVRLittleEndian,
+    (False, True): uid.ExplicitVRLittleEndian,
+    (False, False): uid.ExplicitVRBigEndian,
+}
+
+
+def read_dicom(contents: bytes) -> pydicom.Dataset:
+    """Return the dataset of one image. The preamble and the file meta information are optional."""
+    dataset = pydicom.dcmread(io.BytesIO(contents), force=True)
+    if not (dataset.get("Rows") and dataset.get("Columns")):
+        raise ValueError("the DICOM file has no Rows and Columns; it is truncated or contains no image")
+    if (frame_count := _get_number(dataset, "NumberOfFrames", 1)) > 1:
+        raise ValueError(f"it has {frame_count:g} frames (NumberOfFrames); expected 1")
+    if not dataset.file_meta.get("TransferSyntaxUID"):
+        is_implicit, is_little_endian = map(bool, dataset.original_encoding)
+        dataset.file_meta.TransferSyntaxUID = _TRANSFER_SYNTAX_BY_ENCODING[is_implicit, is_little_endian]
+    return dataset
+
+
+def decode_dicom(dataset: pydicom.Dataset) -> Pixels:
+    """Return (rows, columns) or (rows, columns, channels) pixels with an arbitrary offset and scale."""
+    pixels, stored_values = _clear_unused_bits(_read_pixels(dataset), dataset)
+    if dataset.PhotometricInterpretation == "PALETTE COLOR":
+        return _apply_palette(stored_values, dataset)
+    if pixels.ndim == 3:
+        return pixels  # pydicom converts YBR to RGB.
+    is_inverted = (
+        dataset.PhotometricInterpretation == "MONOCHROME1" or dataset.get("PresentationLUTShape") == "INVERSE"
+    )
+    if dataset.get("ModalityLUTSequence"):
+        item = dataset.ModalityLUTSequence[0]
+        pixels = _apply_lookup_table(stored_values, dataset, item, "LUTDescriptor", "LUTData")
+    elif _get_number(dataset, "RescaleSlope", 1) < 0:
+        is_inverted = not is_inverted  # Scaling to [0, 1] cancels all of a rescale but its sign.
+    if is_inverted:
+        pixels = -pixels if pixels.dtype.kind == "f" else ~pixels
+    return _fill_padding(pixels, stored_values, dataset)
+
+
+def _read_pixels(dataset: pydicom.Dataset) -> Pixels:
+    transfer_syntax = dataset.file_meta.TransferSyntaxUID
+    plugin_name = ""
+    if not transfer_syntax.is_transfer_syntax or transfer_syntax.is_compressed:
+        plugin_name = register_plugin(transfer_syntax)
+    elif "PixelData" in dataset:
+        _check_uncompressed_length(dataset)
+    try:
+        pixels = pixel_array(dataset, decoding_plugin=plugin_name, correct_unused_bits=False)
+    except RuntimeError as error:
+        cause = str(error).rpartition(f"{plugin_name}: ")[2]
+        raise ValueError(f"its compressed PixelData is corrupt: {cause}") from error
+    if pixels.size != dataset.Rows * dataset.Columns * dataset.SamplesPerPixel:
+        raise ValueError(f"its PixelData has the shape {pixels.shape}; expected 1 frame")
+    return pixels
+
+
+def _check_uncompressed_length(dataset: pydicom.Dataset) -> None:
+    """pydicom discards excess bytes as padding, which shears the image if Columns is too small."""
+    if dataset["PixelData"].is_undefined_length:
+        raise ValueError("its PixelData is compressed, but its TransferSyntaxUID names no compression")
+    actual_bytes, expected_bytes = len(dataset.PixelData or b""), get_expected_length(dataset)
+    line_bytes = expected_bytes // max(dataset.Rows, dataset.Columns)
+    if not 0 <= actual_bytes - expected_bytes < max(line_bytes, 2):
+        raise ValueError(
+            f"its PixelData has {actual_bytes} bytes, but Rows, Columns, SamplesPerPixel and BitsAllocated "
+            f"give {expected_bytes}"
+        )
+
+
+def _clear_unused_bits(pixels: Pixels, dataset: pydicom.Dataset) -> tuple[Pixels, Pixels]:
+    """Return the pixels without the bits above HighBit, and also without those below the stored bits.
+
+    The first keeps its precision even if HighBit is wrong. The second is what tables and tags refer to.
+    """
+    is_compressed = dataset.file_meta.TransferSyntaxUID.is_compressed
+    is_rle = dataset.file_meta.TransferSyntaxUID == uid.RLELossless
+    if pixels.dtype.kind == "f" or (pixels.dtype.kind == "u" and is_compressed and not is_rle):
+        return pixels, pixels  # A JPEG frame states its own precision.
+    allocated_bits, stored_bits = 8 * pixels.itemsize, int(dataset.BitsStored)
+    used_bits = min(max(int(_get_number(dataset, "HighBit", 0)) + 1, stored_bits), allocated_bits)
+    if unused_bits := allocated_bits - used_bits:
+        pixels = pixels << unused_bits
+        pixels >>= unused_bits
+    return pixels, pixels >> (used_bits - stored_bits) if used_bits > stored_bits else pixels
+
+
+def _apply_palette(values: Pixels, dataset: pydicom.Dataset) -> Pixels:
+    if "RedPaletteColorLookupTableData" not in dataset:
+        return apply_color_lut(values, dataset)  # The tables are segmented.
+    prefixes = [f"{colour}PaletteColorLookupTable" for colour in ("Red", "Green", "Blue")]
+    return np.dstack(
+        [
+            _apply_lookup_table(values, dataset, dataset, f"{name}Descriptor", f"{name}Data")
+            for name in prefixes
+        ]
+    )
+
+
+def _apply_lookup_table(
+    values: Pixels,
+    dataset: pydicom.Dataset,
+    item: pydicom.Dataset,
+    descriptor_keyword: str,
+    data_keyword: str,
+) -> Pixels:
+    """Apply a table of `item` (PS3.3 C.11.1.1). pydicom's functions overflow on signed and 8-bit tables."""
+    if np.shape(descriptor := item.get(descriptor_keyword)) != (3,):
+        raise ValueError(f"its {descriptor_keyword} is {descriptor!r}; expected 3 numbers")
+    entry_count = descriptor[0] % 2**16 or 2**16
+    first_value = int(np.array(descriptor[1]).astype(np.int16 if values.dtype.kind == "i" else np.uint16))
+    data = item.get(data_keyword)
+    if isinstance(data, bytes):
+        data = np.frombuffer(data, "<u2" if dataset.original_encoding[1] else ">u2")
+    table = np.array([] if data is None else data, ndmin=1).astype("<u2")
+    if descriptor[2] == 8 and len(table) == (entry_count + 1) // 2:
+        table = table.view(np.uint8)[:entry_count]
+    if len(table) != entry_count:
+        raise ValueError(
+            f"its {data_keyword} has {len(table)} entries; {descriptor_keyword} has {entry_count}"
+        )
+    return table.take(values.astype(np.int64) - first_value, mode="clip")
+
+
+def _fill_padding(pixels: Pixels, stored_values: Pixels, dataset: pydicom.Dataset) -> Pixels:
+    """Replace the padding, which is no part of the image, by the darkest other pixel."""
+    if dataset.get("PixelPaddingValue") is None:
+        return pixels
+    value = _get_number(dataset, "PixelPaddingValue", 0)
+    limit = _get_number(dataset, "PixelPaddingRangeLimit", value)
+    # The cast corrects a value that is stored as US for signed pixels, or as SS for unsigned ones.
+    low, high = np.sort(
+        np.array([value, limit], np.int64).astype("i2" if dataset.PixelRepresentation else "u2")
+    )
+    is_image = (stored_values < low) | (stored_values > high)
+    return np.where(is_image, pixels, pixels.min(where=is_image, initial=pixels.max()))
+
+
+def _get_number(dataset: pydicom.Dataset, keyword: str, default: float) -> float:
+    try:
+        value = dataset.get(keyword)
+        return default if value in (None, "") else float(value)
+    except (TypeError, ValueError) as error:
+        raise ValueError(f"its {keyword} is not one number: {error}") from error

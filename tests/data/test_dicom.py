@@ -1,0 +1,169 @@
+import io
+
+import imagecodecs
+import numpy as np
+import pydicom
+import pytest
+from PIL import Image
+from pydicom import uid
+
+from gpsl.data.image_decoding import decode_image
+from tests.data.test_image_files import ENCODERS, EXPECTED, HEIGHT, WIDTH, build_dicom, quantize_image
+
+PIXELS_8, PIXELS_12, PIXELS_16 = quantize_image(8), quantize_image(12), quantize_image(16)
+SIGNED_12 = PIXELS_12.astype(np.int16) - 2048
+
+
+def encode_dicom(dataset, **options):
+    dataset.save_as(file := io.BytesIO(), **(options or {"enforce_file_format": True}))
+    return file.getvalue()
+
+
+def assert_dicom_decodes(dataset, bits=12, expected=EXPECTED, **options):
+    actual = decode_image(encode_dicom(dataset, **options), *expected.shape)
+    np.testing.assert_allclose(actual, expected, atol=0.51 / (2**bits - 1))
+
+
+def build_compressed_dicom(compression, **attributes):
+    frame = ENCODERS[compression](PIXELS_12) if compression in ENCODERS else None
+    return build_dicom(PIXELS_12, bits=12, compression=compression, frame=frame, **attributes)
+
+
+def build_lookup_table(descriptor, data, descriptor_type="US"):
+    item = pydicom.Dataset()
+    item.add_new("LUTDescriptor", descriptor_type, descriptor)
+    item.add_new("LUTData", *(("US", data) if isinstance(data, list) else ("OW", data.tobytes())))
+    return [item]
+
+
+@pytest.mark.parametrize("compression", ENCODERS)
+def test_compression_keeps_the_precision(compression):
+    assert_dicom_decodes(
+        build_compressed_dicom(compression), 10 if compression == uid.JPEGExtended12Bit else 12
+    )
+
+
+@pytest.mark.parametrize("compression", [uid.JPEGLosslessSV1, uid.JPEGLSLossless, uid.JPEG2000Lossless])
+def test_compressed_signed_pixels_keep_their_sign(compression):
+    frame = ENCODERS[compression](SIGNED_12.view(np.uint16) & 4095)
+    assert_dicom_decodes(build_dicom(SIGNED_12, bits=12, compression=compression, frame=frame))
+
+
+@pytest.mark.parametrize("interpretation", ["RGB", "YBR_FULL_422"])
+@pytest.mark.parametrize("compression", [uid.JPEGBaseline8Bit, uid.RLELossless])
+def test_compressed_colour_gives_its_luma(compression, interpretation):
+    pixels = np.dstack([PIXELS_8, PIXELS_8, 255 - PIXELS_8])
+    if compression == uid.RLELossless:
+        mode = "RGB" if interpretation == "RGB" else "YCbCr"
+        converted = np.asarray(Image.fromarray(pixels).convert(mode))
+        dataset = build_dicom(converted, interpretation.removesuffix("_422"), 8, compression)
+    else:
+        frame = imagecodecs.jpeg8_encode(
+            pixels, 100, outcolorspace="RGB" if interpretation == "RGB" else None
+        )
+        dataset = build_dicom(pixels, "RGB", 8, compression, frame, PhotometricInterpretation=interpretation)
+    assert_dicom_decodes(dataset, 5)
+
+
+@pytest.mark.parametrize(
+    ("pixels", "high_bit"),
+    [(PIXELS_12 << 4, 15), (SIGNED_12 << 2, 13), (PIXELS_12 | 0x9000, 11), (PIXELS_12, 15), (PIXELS_12, 0)],
+)
+def test_high_bit_selects_the_stored_bits(pixels, high_bit):
+    assert_dicom_decodes(build_dicom(pixels, bits=16, BitsStored=12, HighBit=high_bit))
+
+
+@pytest.mark.parametrize(
+    ("pixels", "table", "bits"),
+    [
+        (4095 - PIXELS_12, build_lookup_table([4096, 0, 12], list(range(4095, -1, -1))), 12),
+        (PIXELS_8, build_lookup_table([256, 0, 8], np.arange(256, dtype="u1")), 8),
+        (PIXELS_8, build_lookup_table([256, 0, 8], np.arange(256, dtype="u2")), 8),
+        (PIXELS_8, build_lookup_table([4096, 0, 16], np.arange(4096, dtype="u2")), 8),
+        (SIGNED_12, build_lookup_table([4096, 2**16 - 2048, 16], np.arange(4096, dtype="u2")), 12),
+        (
+            (PIXELS_16 ^ 0x8000).view("i2"),
+            build_lookup_table([0, -32768, 16], np.arange(2**16, dtype="u2"), "SS"),
+            14,
+        ),
+    ],
+)
+def test_modality_lookup_table_is_applied(pixels, table, bits):
+    assert_dicom_decodes(build_dicom(pixels, bits=8 * pixels.itemsize, ModalityLUTSequence=table), bits)
+
+
+def test_palette_with_8_bit_entries_serves_16_bit_pixels():
+    dataset = build_dicom(PIXELS_12, "PALETTE COLOR", 12)
+    for colour in ("Red", "Green", "Blue"):
+        dataset.add_new(f"{colour}PaletteColorLookupTableDescriptor", "US", [4096, 0, 8])
+        dataset.add_new(
+            f"{colour}PaletteColorLookupTableData", "OW", np.arange(256, dtype="u1").repeat(16).tobytes()
+        )
+    assert_dicom_decodes(dataset, 7)
+
+
+@pytest.mark.parametrize(
+    ("pixels", "interpretation", "border", "tags"),
+    [
+        (PIXELS_12, "MONOCHROME2", 65535, {"PixelPaddingValue": 65535}),
+        (30000 - PIXELS_12, "MONOCHROME1", 0, {"PixelPaddingValue": 0}),
+        (SIGNED_12, "MONOCHROME2", -30000, {"PixelPaddingValue": 2**16 - 30000}),
+        (PIXELS_12, "MONOCHROME2", 62000, {"PixelPaddingValue": 65535, "PixelPaddingRangeLimit": 60000}),
+    ],
+)
+def test_padding_is_black_and_leaves_the_contrast(pixels, interpretation, border, tags):
+    dataset = build_dicom(np.pad(pixels, 4, constant_values=border), interpretation, 16)
+    for keyword, value in tags.items():
+        dataset.add_new(keyword, "US", value)
+    assert_dicom_decodes(dataset, expected=np.pad(EXPECTED, 4))
+
+
+@pytest.mark.parametrize("interpretation", ["MONOCHROME1", "MONOCHROME2"])
+def test_inverse_presentation_shape_inverts_once(interpretation):
+    assert_dicom_decodes(build_dicom(4095 - PIXELS_12, interpretation, 12, PresentationLUTShape="INVERSE"))
+
+
+@pytest.mark.parametrize("preamble", [None, bytes(128)], ids=["no preamble", "preamble"])
+@pytest.mark.parametrize(("is_implicit", "byte_order"), [(True, "<"), (False, "<"), (False, ">")])
+def test_preamble_and_transfer_syntax_are_optional(preamble, is_implicit, byte_order):
+    dataset = build_dicom(PIXELS_12, bits=12, PixelData=PIXELS_12.astype(f"{byte_order}u2").tobytes())
+    del dataset.file_meta.TransferSyntaxUID
+    dataset.preamble = preamble
+    assert_dicom_decodes(dataset, implicit_vr=is_implicit, little_endian=byte_order == "<")
+
+
+@pytest.mark.parametrize("compression", ENCODERS)
+def test_swapped_dimensions_name_the_tags(compression):
+    with pytest.raises(ValueError, match=r"Rows, Columns .* \(64, 48, 1\), but the frame has \(48, 64, 1\)"):
+        assert_dicom_decodes(build_compressed_dicom(compression, Rows=WIDTH, Columns=HEIGHT))
+
+
+@pytest.mark.parametrize("compression", [None, uid.RLELossless, uid.JPEGLSLossless])
+@pytest.mark.parametrize(("keyword", "value"), [("Columns", 63), ("Rows", 47), ("Rows", 49)])
+def test_header_that_contradicts_the_frame_names_the_tag(compression, keyword, value):
+    with pytest.raises(ValueError, match=keyword):
+        assert_dicom_decodes(build_compressed_dicom(compression, **{keyword: value}))
+
+
+@pytest.mark.parametrize("compression", ENCODERS)
+def test_truncated_frame_is_corrupt(compression):
+    frame = ENCODERS[compression](PIXELS_12)
+    with pytest.raises(ValueError, match="PixelData is corrupt"):
+        assert_dicom_decodes(build_dicom(PIXELS_12, "MONOCHROME2", 12, compression, frame[: len(frame) // 2]))
+
+
+@pytest.mark.parametrize("keyword", ["RescaleSlope", "NumberOfFrames"])
+@pytest.mark.filterwarnings("ignore:Invalid value for VR")
+def test_malformed_number_names_its_tag(keyword):
+    contents = encode_dicom(build_dicom(PIXELS_8, **{keyword: "0001"})).replace(
+        b"S\4\0000001", b"S\4\0001,00"
+    )
+    with pytest.raises(ValueError, match=keyword):
+        decode_image(contents, 8, 8)
+
+
+def test_short_lookup_table_names_its_tag():
+    with pytest.raises(ValueError, match="LUTData has 2 entries; LUTDescriptor has 256"):
+        assert_dicom_decodes(
+            build_dicom(PIXELS_8, ModalityLUTSequence=build_lookup_table([256, 0, 16], [1, 2]))
+        )

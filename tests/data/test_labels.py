@@ -1,0 +1,53 @@
+import pytest
+
+from gpsl.errors import ConfigurationError
+from tests.data.test_image_dataset import load_dataset
+
+TICKED_ROWS = (
+    "path,Edema,Pleural Effusion\n" + "".join(f"{index:02}.png,1,\n" for index in range(20)) + "x,,1"
+)
+
+
+def load_labels(*arguments, **options):
+    return load_dataset(*arguments, **options).labels.tolist()
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "path,Edema,Pleural Effusion\na,Y,y\nb,N,n\nc,,\nd,F,Positive\n",
+        "Image Index,Finding Labels\na,Mass|Edema|Pleural_Effusion\nb,No Finding\nc,\nd,pleural effusion\n",
+        "file;labels\na;['edema', 'pleural effusion']\nb;[]\nc;\nd;['pleural effusion', 'mass']\n",
+        "path,findings,Edema,Pleural Effusion\na,Mass,1,1\nb,Edema,0,0\nc,Edema,,\nd,,0,1\n",
+    ],
+)
+def test_words_and_lists_of_findings_give_the_same_labels(tmp_path, text):
+    assert load_labels(tmp_path, text) == [[1, 1], [0, 0], [-1, -1], [0, 1]]
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("path,Finding Labels\na,Edema|Effusion\n", "never names it, but names 'effusion'"),
+        ("path,label\na,1\nb,0\n", "never names it, but names '0', '1'"),
+        ("path,Edema,findings\na,1,Pleural Effusion\n", "no header row with the column 'Pleural Effusion'"),
+        (TICKED_ROWS, "no negative; .*blank_label=0"),
+    ],
+)
+def test_ambiguous_labels_name_the_cause(tmp_path, text, message):
+    with pytest.raises(ConfigurationError, match=message):
+        load_labels(tmp_path, text)
+
+
+@pytest.mark.parametrize("blank_label", [0, -1])
+def test_blank_label_replaces_only_blanks(tmp_path, blank_label):
+    labels = load_labels(tmp_path, TICKED_ROWS + "\ny,-1,NA", blank_label=blank_label)
+    assert labels[-3:] == [[1, blank_label], [blank_label, 1], [-1, -1]]
+
+
+@pytest.mark.parametrize(("last_row", "expected"), [("c,1.0,", [1, 0, 1]), ("c,0.0,", [1, -1, 0])])
+def test_blank_no_finding_is_negative_unless_the_file_writes_negatives(tmp_path, last_row, expected):
+    labels = load_labels(
+        tmp_path, f"Path,No Finding,Edema\na,1.0,0.0\nb,,1.0\n{last_row}", ["No Finding", "Edema"]
+    )
+    assert labels == [list(row) for row in zip(expected, [0, 1, -1], strict=True)]
