@@ -9,7 +9,7 @@ import pytest
 from gpsl.consensus.environment import Clock, PeriodicTimer
 from gpsl.consensus.interface import VerifyBlob, VerifyEntry
 from gpsl.consensus.log_segments import CorruptLogError, get_segment_path, list_segments, scan_log
-from gpsl.consensus.messages import LogReply, LogRequest
+from gpsl.consensus.messages import RepairReply, RepairRequest
 from gpsl.storage.blobs import find_blob, get_blob_path, list_blobs, load_blob
 from gpsl.storage.files import StorageError
 from gpsl.storage.packs import get_pack_path, list_packs
@@ -229,7 +229,7 @@ def test_a_corrupt_record_is_repaired_from_a_replica_that_does_not_know_its_comm
     index = leader_log.last_index + 1
     cluster.drop_messages(
         lambda _, __, message: (
-            leader_log.commit_index >= index and not isinstance(message, LogRequest | LogReply)
+            leader_log.commit_index >= index and not isinstance(message, RepairRequest | RepairReply)
         )
     )
     cluster.commit(b"entry")

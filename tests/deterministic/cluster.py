@@ -12,11 +12,20 @@ of `Process`:
 
 from random import Random
 
+from gpsl.consensus.disk_queue import DiskQueue
 from gpsl.consensus.environment import Limits
 from gpsl.consensus.interface import ConsensusStatus, Subscribe
-from gpsl.consensus.log_segments import scan_log
+from gpsl.consensus.log_segments import (
+    _locate_records,
+    find_segment,
+    get_segment_path,
+    list_segments,
+    scan_intact_records,
+    scan_log,
+)
 from gpsl.consensus.replica import Replica
-from gpsl.consensus.stored_state import load_stored_state
+from gpsl.consensus.startup import Startup
+from gpsl.consensus.stored_state import LogGap, load_stored_state
 from gpsl.storage.blobs import BLOB_DIRECTORY, list_blobs, load_blob
 from gpsl.storage.files import StorageError
 from gpsl.storage.packs import list_packs
@@ -38,6 +47,13 @@ SMALL_LIMITS = Limits(
 )
 
 
+def locate_record(file_system, index):
+    """Return the path, the start offset and the end offset of an intact log record."""
+    segment = find_segment(list_segments(file_system), index)
+    records = _locate_records(file_system.read(get_segment_path(segment)), segment)
+    return next((get_segment_path(segment), start, end) for i, start, end in records if i == index)
+
+
 class Process:
     """One run of a replica and its application, from a start to a crash."""
 
@@ -53,17 +69,41 @@ class Process:
         self._pending_outputs = 0
         self._output_time = self._input_time = 0.0
         self._paused_events = None
+        self._disk = DiskQueue(self)
+        self.replica = None
+        """None while `Startup` fills a gap in the log."""
+        if isinstance(state, LogGap):
+            self._startup = Startup(
+                node.replica_id,
+                len(cluster.nodes),
+                node.file_system,
+                self._disk,
+                self,
+                self,
+                cluster.limits,
+                self._start_replica,
+            )
+        else:
+            self._start_replica(state)
+
+    def _start_replica(self, state):
+        cluster = self._cluster
+        state.log_writer.max_segment_entries = 2 * cluster.limits.batch_entries
         self.replica = Replica(
-            node.replica_id,
+            self.replica_id,
             len(cluster.nodes),
             state,
-            node.file_system,
-            self,
+            self.node.file_system,
+            self._disk,
             self,
             self,
             self.random,
             cluster.limits,
         )
+        return self.replica
+
+    def call_replica(self, method_name, *arguments):
+        getattr(self.replica or self._startup, method_name)(*arguments)
 
     def start(self):
         self.schedule(self.random.random() * TICK_INTERVAL, self._tick)
@@ -90,13 +130,15 @@ class Process:
             return
         try:
             callback(*arguments)
-            self.replica.process_changes()
+            self.call_replica("process_changes")
         except SimulatedCrash:
             node.crash_and_restart()
         except StorageError:
             if not node.has_corruption():
                 raise
             node.crash_and_restart()
+        if self.replica is None:
+            return
         self._cluster.max_index = max(self._cluster.max_index, self.replica.log.last_index)
         if (leader := self.replica.raft.leader) is not None:
             self._cluster.checker.check_election(self, leader.term)
@@ -105,8 +147,8 @@ class Process:
         if isinstance(message, Subscribe):
             self.delivered_index = message.applied_index
         self._input_time = max(self._input_time, self._scheduler.now + self.random.random() * 0.005)
-        handler = self.replica.handle_application_message
-        self._scheduler.schedule_at(self._input_time, self.run_event, handler, (message,))
+        arguments = "handle_application_message", message
+        self._scheduler.schedule_at(self._input_time, self.run_event, self.call_replica, arguments)
 
     def read_blob(self, digest):
         return load_blob(self.node.file_system, digest)
@@ -144,7 +186,7 @@ class Process:
 
     def _tick(self):
         self.schedule(TICK_INTERVAL, self._tick)
-        self.replica.tick(TICK_INTERVAL)
+        self.call_replica("tick", TICK_INTERVAL)
 
     def _run_job(self, job, on_done):
         try:
@@ -177,7 +219,6 @@ class Node:
         except SimulatedCrash:
             self.crash_and_restart()
             return
-        state.log_writer.max_segment_entries = 2 * self.cluster.limits.batch_entries
         self.start_count += 1
         self.process = Process(self, state)
         self.process.start()
@@ -191,7 +232,9 @@ class Node:
         if resets_connections:
             for node in self.cluster.nodes:
                 if node.process is not None:
-                    node.process.schedule(0.01, node.process.replica.handle_disconnect, self.replica_id)
+                    node.process.schedule(
+                        0.01, node.process.call_replica, "handle_disconnect", self.replica_id
+                    )
 
     def crash_and_restart(self):
         random = self.cluster.random
@@ -209,7 +252,7 @@ class Node:
 
     def receive_message(self, sender_id, message):
         if (process := self.process) is not None:
-            process.run_event(process.replica.handle_peer_message, (sender_id, message))
+            process.run_event(process.call_replica, ("handle_peer_message", sender_id, message))
 
     def advance_replica(self):
         if self.process is not None:
@@ -223,7 +266,7 @@ class Node:
 
     def is_damaged(self):
         """Return whether this replica counts toward the minority that may have lost data."""
-        if self.process is not None and self.process.replica.raft.recovery is None:
+        if self.process is not None and self.process.replica and self.process.replica.raft.recovery is None:
             # A corrupt pack may be reused or deleted before its blobs are fetched again.
             is_repairing = self._has_lost_blob and bool(self.process.replica.log.blobs.missing)
             self._has_lost_data = is_repairing or self.has_corruption()
@@ -234,6 +277,15 @@ class Node:
         self._has_lost_data = True
         self._has_lost_blob |= path.startswith(BLOB_DIRECTORY)
         self.file_system.corrupt_file(path, offset)
+
+    def corrupt_record(self, index):
+        """Corrupt one byte of the log record `index`, in its header or its payload."""
+        path, start, end = locate_record(self.file_system, index)
+        random = self.cluster.random
+        self.corrupt_file(path, random.randrange(start, random.choice([start + RECORD_HEADER.size, end])))
+
+    def list_intact_entries(self):
+        return [entry for entry, _ in scan_intact_records(self.file_system, 1)]
 
     def has_corruption(self):
         for directory, files in self.file_system.directories.items():

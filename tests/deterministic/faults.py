@@ -1,4 +1,8 @@
-"""Random faults within the fault model: at most a minority of the replicas has lost data at any time."""
+"""Random faults within the fault model: at most a minority of the replicas has lost data at any time,
+or every replica has lost other log records.
+"""
+
+import itertools
 
 
 class FaultInjector:
@@ -17,6 +21,7 @@ class FaultInjector:
             self._block_links,
             self._replace_disk,
             self._corrupt_file,
+            self._corrupt_every_log,
             self._fill_disk,
             self._delay_disk,
         ]
@@ -101,6 +106,23 @@ class FaultInjector:
         names = [name for name, file in files.items() if file.content and not file.is_corrupt]
         if names and self._can_damage(node):
             node.corrupt_file(f"{directory}/{self._random.choice(names)}")
+
+    def _corrupt_every_log(self, _):
+        """Corrupt committed records on all replicas at once. Each record keeps a majority of its copies."""
+        cluster, random = self._cluster, self._random
+        if any(node.is_damaged() for node in cluster.nodes):
+            return
+        if random.random() < 0.7:
+            self._cut_all_power(None)
+        logs = {node: node.list_intact_entries() for node in cluster.nodes}
+        entries = cluster.checker.committed_entries[-random.choice([3, 6, 1000]) :]
+        entries = [
+            entry for entry in entries if sum(entry in log for log in logs.values()) > len(logs) // 2 + 1
+        ]
+        sample = random.sample(entries, min(len(entries), len(logs) * random.randint(1, 3)))
+        for node, entry in zip(itertools.cycle(cluster.nodes), sample):
+            if entry in logs[node]:
+                node.corrupt_record(entry.index)
 
     def _fill_disk(self, node):
         node.file_system.is_full = True

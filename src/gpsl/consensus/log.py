@@ -41,12 +41,16 @@ class ReplicatedLog:
         self._read_results: dict[int, list[Entry] | None] = {}
         self._pending_write_index: int | None = None
         self._is_checkpoint_pending = False
+        self._is_repair_pending = False
         self._scrub_index = 1
         self.corruption: CorruptLogError | None = None
         self.checkpoint_index = state.checkpoint_index
         self.last_index = self.commit_index = self.stable_index = state.committed.index
         for entry in state.uncommitted_entries:
             self.append_entry(entry)
+            self.blobs.missing.update((blob, None) for blob in entry.added_blobs if blob not in self.blobs)
+        if state.corruption is not None:
+            self._record_corruption(state.corruption)
         self.written_index = self.durable_index = self.last_index
 
     def get_position(self, index: int) -> LogPosition:
@@ -61,6 +65,13 @@ class ReplicatedLog:
 
     def has_position(self, position: LogPosition) -> bool:
         return position[1] <= self.last_index and self.get_position(position[1]) == position
+
+    def has_later_entry(self, first_index: int, terms: list[int]) -> bool:
+        """Return whether an entry from `first_index` on has one of `terms`."""
+        if first_index > self.last_index:
+            return False
+        first_term = self.get_position(first_index)[0]
+        return any(term >= first_term and term in terms for _, term in self._term_starts)
 
     def append_entry(self, entry: Entry) -> None:
         assert entry.index == self.last_index + 1 and entry.term >= self._term_starts[-1][1]
@@ -108,11 +119,11 @@ class ReplicatedLog:
         if self._pending_write_index is not None:
             self._pending_write_index = min(self._pending_write_index, index)
 
-    def find_incomplete_entry(self) -> int | None:
-        """Return the index of the first uncommitted entry that has lost a blob to corruption."""
+    def find_incomplete_entry(self) -> Entry | None:
+        """Return the first uncommitted entry that has lost a blob to corruption or to a torn write."""
         for index in range(self.commit_index + 1, self.last_index + 1) if self.blobs.missing else ():
             if any(digest not in self.blobs for digest in self._entries[index].added_blobs):
-                return index
+                return self._entries[index]
         return None
 
     def commit_through(self, index: int) -> None:
@@ -137,7 +148,7 @@ class ReplicatedLog:
 
         Entries with the same term and index are equal, whether or not that replica knows of their commit.
         """
-        if self.corruption is not None:
+        if self.corruption is not None and not self._is_repair_pending:
             first_index = self.corruption.index
             entries = [
                 entry
@@ -147,8 +158,9 @@ class ReplicatedLog:
             ]
             if entries and entries[0].index == first_index:
                 logger.warning("repairing log record %d with another replica's copy", first_index)
-                job = partial(self._writer.repair, entries)
-                self._disk.submit("log", job, self._finish_repair, self._record_corruption)
+                self._is_repair_pending = True
+                job = partial(self._writer.repair, entries, self.stable_index)
+                self._disk.submit("log", job, self._finish_repair, self._fail_repair)
 
     def flush_entries(self) -> None:
         """Start the next group commit, and update the durable and stable indices."""
@@ -211,8 +223,14 @@ class ReplicatedLog:
         assert self._pending_write_index is not None
         self.written_index, self._pending_write_index = self._pending_write_index, None
 
-    def _finish_repair(self, _: None) -> None:
-        self.corruption = None
+    def _finish_repair(self, next_index: int) -> None:
+        self._is_repair_pending, self.corruption = False, None
+        self._scrub_index = next_index if next_index <= self.stable_index else 1
+        self.scrub_batch()  # Corruption is often contiguous.
+
+    def _fail_repair(self, error: StorageError) -> None:
+        self._is_repair_pending = False
+        self._record_corruption(error)
 
     def _take_batch(self, entries: Iterable[Entry]) -> list[Entry]:
         batch = []

@@ -1,8 +1,10 @@
 """The messages between replicas. Safety holds if any of them is lost, duplicated, delayed or reordered.
 
-`Append`, `LogReply` and `BlobChunk` use the data channel. All others use the control channel, so they
-never queue behind large messages.
+`Append`, `LogReply`, `RepairReply` and `BlobChunk` use the data channel. All others use the control channel,
+so they never queue behind large messages.
 """
+
+from typing import Literal
 
 from gpsl.consensus.interface import Entry
 from gpsl.transport.framing import Message
@@ -83,7 +85,7 @@ class RecoveryReply(TermMessage):
 
 
 class LogRequest(TermMessage):
-    """Asks any replica for its entries after `previous_index`, for recovery or for a repair."""
+    """Asks any replica for its entries after `previous_index`, for recovery."""
 
     previous_index: int
 
@@ -93,6 +95,25 @@ class LogReply(TermMessage):
     entries: list[Entry]
     commit_index: int
     last_position: LogPosition
+
+
+class RepairRequest(Message):
+    """Asks for the entries of corrupt records. See `repair`."""
+
+    first_index: int
+    last_index: int
+    later_terms: list[int]
+
+
+class RepairReply(Message):
+    request: RepairRequest
+    outcome: Literal["matches", "missing", "differs", "obsolete"]
+    """With "differs", the sender has an entry at `first_index`, but no proof that it is the requested one.
+
+    With "obsolete", it leads a term that is not older than `later_terms`, and has no such entry.
+    """
+    entries: list[Entry]
+    commit_index: int
 
 
 class BlobRequest(Message):
@@ -131,6 +152,8 @@ PeerMessage = (
     | RecoveryReply
     | LogRequest
     | LogReply
+    | RepairRequest
+    | RepairReply
     | BlobRequest
     | BlobUnavailable
     | BlobChunk

@@ -17,15 +17,17 @@ from typing import Any
 import msgspec
 
 from gpsl.consensus.deferred_call import DeferredCall
+from gpsl.consensus.disk_queue import DiskQueue
 from gpsl.consensus.environment import Limits
 from gpsl.consensus.interface import ApplicationMessage, ConsensusOutput
 from gpsl.consensus.log_segments import LOG_DIRECTORY
 from gpsl.consensus.network import FlowControlledConnection, PeerNetwork
 from gpsl.consensus.replica import Replica
-from gpsl.consensus.stored_state import StoredState, load_stored_state
+from gpsl.consensus.startup import Startup
+from gpsl.consensus.stored_state import StoredState
 from gpsl.processes import read_cpu_time
 from gpsl.storage.blobs import BLOB_DIRECTORY
-from gpsl.storage.files import LocalFileSystem, StorageError, lock_directory
+from gpsl.storage.files import LocalFileSystem, StorageError, create_directory, lock_directory
 from gpsl.transport.connection import attach_local_socket
 from gpsl.transport.framing import FrameError
 from gpsl.transport.tls import Credentials
@@ -55,15 +57,13 @@ async def serve_consensus(config: ConsensusConfig, application_socket: socket.so
     with ExitStack() as stack:
         try:
             for name in (LOG_DIRECTORY, BLOB_DIRECTORY):
-                (directory / name).mkdir(parents=True, exist_ok=True)
+                create_directory(directory / name)
             stack.enter_context(lock_directory(directory))
             LocalFileSystem(directory.parent).sync("")
-            has_peers = len(config.peer_addresses) > 1
-            state = await asyncio.to_thread(load_stored_state, LocalFileSystem(directory), has_peers)
         except OSError as error:
             raise StorageError(f"cannot open the replica directory {directory}: {error}") from error
         start_job = stack.enter_context(_run_disk_threads())
-        await _ReplicaDriver(config, state, start_job).serve(application_socket)
+        await _ReplicaDriver(config, start_job).serve(application_socket)
 
 
 @contextmanager
@@ -89,7 +89,7 @@ def _run_disk_threads() -> Iterator[Callable[[Job], None]]:
 class _ReplicaDriver:
     """The replica's executor and application link. An exception in any event ends `serve`."""
 
-    def __init__(self, config: ConsensusConfig, state: StoredState, start_job: Callable[[Job], None]) -> None:
+    def __init__(self, config: ConsensusConfig, start_job: Callable[[Job], None]) -> None:
         self._config = config
         self._start_job = start_job
         self._loop = asyncio.get_running_loop()
@@ -113,16 +113,16 @@ class _ReplicaDriver:
             lambda peer_id: self._run_event(self._replica.handle_disconnect, peer_id),
             self._schedule_processing,
         )
-        self._replica: Replica = Replica(
+        self._file_system, self._disk = LocalFileSystem(Path(config.directory)), DiskQueue(self)
+        self._replica: Startup | Replica = Startup(
             config.replica_id,
             len(config.peer_addresses),
-            state,
-            LocalFileSystem(Path(config.directory)),
-            self,
+            self._file_system,
+            self._disk,
             self._network,
             self,
-            Random(),
             Limits(),
+            self._start_replica,
         )
 
     async def serve(self, application_socket: socket.socket) -> None:
@@ -153,6 +153,21 @@ class _ReplicaDriver:
     def can_send_output(self) -> bool:
         return self._application.can_send()
 
+    def _start_replica(self, state: StoredState) -> Replica:
+        config = self._config
+        self._replica = Replica(
+            config.replica_id,
+            len(config.peer_addresses),
+            state,
+            self._file_system,
+            self._disk,
+            self._network,
+            self,
+            Random(),
+            Limits(),
+        )
+        return self._replica
+
     def _tick(self, previous_time: float) -> None:
         if not self._finished.done():
             now = time.monotonic()
@@ -164,7 +179,8 @@ class _ReplicaDriver:
     def _watch_parent(self, process_id: int) -> None:
         if not self._finished.done():
             self._loop.call_later(WATCH_INTERVAL_S, self._watch_parent, process_id)
-            if self._replica.watch_application(read_cpu_time(process_id), WATCH_INTERVAL_S):
+            replica, cpu_time = self._replica, read_cpu_time(process_id)
+            if isinstance(replica, Replica) and replica.watch_application(cpu_time, WATCH_INTERVAL_S):
                 logger.error("killing the hung coordinator process, so that the replica can be restarted")
                 os.kill(process_id, signal.SIGKILL)
 

@@ -110,13 +110,16 @@ class Recovery:
             "which can lose committed entries if this disk was wiped or restored"
         )
 
+    def get_required_ids(self) -> set[int]:
+        """Return the peers that must answer: all, or after an override the reachable ones."""
+        return set(self._peer_ids).difference(self._get_unreachable_ids() if self.is_overridden else ())
+
     def _get_unreachable_ids(self) -> list[int]:
         oldest_time = self._clock.now - UNREACHABLE_TIMEOUT
         return [peer_id for peer_id, time in self._contact_times.items() if time < oldest_time]
 
     def _is_round_complete(self) -> bool:
-        excluded_ids = self._get_unreachable_ids() if self.is_overridden else []
-        return all(peer_id in self._replies or peer_id in excluded_ids for peer_id in self._peer_ids)
+        return self._replies.keys() >= self.get_required_ids()
 
     def _is_round_stable(self, nonces: dict[int, int]) -> bool:
         return nonces == self._previous_nonces

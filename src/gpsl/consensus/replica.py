@@ -9,7 +9,7 @@ from functools import partial
 from random import Random
 
 from gpsl.consensus.disk_queue import DiskQueue
-from gpsl.consensus.environment import Application, Clock, Executor, Limits, Network, PeriodicTimer
+from gpsl.consensus.environment import Application, Clock, Limits, Network, PeriodicTimer
 from gpsl.consensus.interface import (
     MAX_PAYLOAD_BYTES,
     ApplicationMessage,
@@ -37,8 +37,11 @@ from gpsl.consensus.messages import (
     LogReply,
     LogRequest,
     PeerMessage,
+    RepairReply,
+    RepairRequest,
 )
 from gpsl.consensus.raft import Raft
+from gpsl.consensus.repair import RepairServer
 from gpsl.consensus.stored_state import StoredState
 from gpsl.consensus.transfer import BlobReceiver, Outbox
 from gpsl.errors import GpslError
@@ -59,7 +62,7 @@ class Replica:
         replica_count: int,
         state: StoredState,
         file_system: FileSystem,
-        executor: Executor,
+        disk: DiskQueue,
         network: Network,
         application: Application,
         random: Random,
@@ -68,12 +71,12 @@ class Replica:
         self._peer_ids = [peer_id for peer_id in range(replica_count) if peer_id != replica_id]
         self._network = network
         self._application = application
-        self._random = random
         self.clock = Clock()
-        self._disk = DiskQueue(executor)
+        self._disk = disk
         self.log = ReplicatedLog(file_system, self._disk, state, limits)
         self._outboxes = {peer_id: Outbox(peer_id, network, self.log) for peer_id in self._peer_ids}
         self._receiver = BlobReceiver(self._peer_ids, network, self.log, self.clock)
+        self._repair_server = RepairServer(file_system, disk, network, limits)
         store_vote = partial(store_metadata, file_system)
         self.raft = Raft(
             replica_id,
@@ -125,6 +128,10 @@ class Replica:
             self._outboxes[peer_id].handle_blob_request(message)
         elif isinstance(message, BlobUnavailable):
             self._receiver.handle_unavailable(peer_id, message)
+        elif isinstance(message, RepairRequest):
+            self._serve_repair(peer_id, message)
+        elif isinstance(message, RepairReply):
+            self.log.repair_records(message.entries)
         elif isinstance(message, ApplicationPayload):
             if self._delivered_index is not None and self._application.can_send_output():
                 self._application.send_output(FromPeer(peer_id, message.payload))
@@ -132,8 +139,6 @@ class Replica:
             self.raft.handle_message(peer_id, message)
             if isinstance(message, LogRequest) and not self._outboxes[peer_id].items:
                 self._log_requests[peer_id] = message.previous_index
-            elif isinstance(message, LogReply):
-                self.log.repair_records(message.entries)
 
     def handle_disconnect(self, peer_id: int) -> None:
         """A connection from `peer_id` has closed."""
@@ -247,6 +252,13 @@ class Replica:
                     LogReply(self.raft.term, position, entries, log.commit_index, last_position)
                 )
 
+    def _serve_repair(self, peer_id: int, request: RepairRequest) -> None:
+        is_current_leader = self.raft.leader is not None and self.raft.term >= request.later_terms[-1]
+        if is_current_leader and not self.log.has_later_entry(request.first_index, request.later_terms):
+            self._network.send_control(peer_id, RepairReply(request, "obsolete", [], 0))
+        else:
+            self._repair_server.handle_request(peer_id, request)
+
     def _run_maintenance(self) -> None:
         log, leader = self.log, self.raft.leader
         self._disk.retry_failed_jobs()
@@ -260,18 +272,25 @@ class Replica:
     def _request_repair(self) -> None:
         corruption = self.log.corruption
         self._is_repair_requested = corruption is not None
-        if corruption is not None and self._peer_ids:
-            request = LogRequest(self.raft.term, corruption.index - 1)
-            self._network.send_control(self._random.choice(self._peer_ids), request)
+        if corruption is not None:
+            term, _ = self.log.get_position(corruption.index)
+            for peer_id in self._peer_ids:
+                request = RepairRequest(corruption.index, self.log.stable_index, [term])
+                self._network.send_control(peer_id, request)
 
     def _discard_incomplete_entries(self) -> None:
-        """An uncommitted entry may have had the only copy of a corrupt blob, and would block recoveries."""
-        index = self.log.find_incomplete_entry()
-        if index is None:
+        """An uncommitted entry may have had the only copy of a torn or corrupt blob, and block recoveries."""
+        entry = self.log.find_incomplete_entry()
+        if entry is None:
             self._complete_log_time = self.clock.now
         elif self.clock.now > self._complete_log_time + INCOMPLETE_ENTRY_TIMEOUT:
-            logger.error(
-                "no replica supplied a blob of uncommitted entry %d; discarding it and recovering", index
-            )
-            self.raft.start_recovery()
-            self.log.truncate_after(index - 1)
+            if (recovery := self.raft.recovery) is None:
+                self.raft.start_recovery()
+            elif any(
+                blob not in self.log.blobs
+                and self._receiver.lacking_peers.get(blob, set()) >= recovery.get_required_ids()
+                for blob in entry.added_blobs
+            ):
+                logger.warning("discarding the log from entry %d on: no replica has its blob", entry.index)
+                self.raft.start_recovery()
+                self.log.truncate_after(entry.index - 1)

@@ -5,7 +5,15 @@ from collections import deque
 from dataclasses import dataclass
 
 from gpsl.consensus.interface import Entry
-from gpsl.consensus.log_segments import CorruptLogError, LogWriter, is_committed_by_later_record, scan_log
+from gpsl.consensus.log_segments import (
+    CorruptLogError,
+    LogWriter,
+    find_segment,
+    list_segments,
+    locate_corruption,
+    scan_intact_records,
+    scan_log,
+)
 from gpsl.storage.blobs import BLOB_DIRECTORY, BlobError, find_blob, get_blob_path, list_blobs
 from gpsl.storage.files import FileSystem, StorageError
 from gpsl.storage.metadata import LogSummary, Vote, load_metadata
@@ -30,6 +38,22 @@ class StoredState:
     blob_files: list[bytes]
     pack_numbers: list[int]
     log_writer: LogWriter
+    corruption: CorruptLogError | None
+    """The first invalid record in the checkpoint's segment, if the checkpoint covers it."""
+
+
+@dataclass
+class LogGap:
+    """Invalid records after the checkpoint, with intact ones behind them: corruption, or a torn write."""
+
+    error: CorruptLogError
+    """Its index is below `first_index` if the invalid records begin before the checkpoint."""
+    first_index: int
+    last_index: int
+    later_terms: list[int]
+    """The terms of the intact records behind the gap, in order."""
+    commit_index: int
+    """The highest one in those records."""
 
 
 def apply_references(reference_counts: dict[bytes, int], entry: Entry) -> None:
@@ -42,19 +66,25 @@ def apply_references(reference_counts: dict[bytes, int], entry: Entry) -> None:
             logger.error("entry %d releases blob %s, which has no reference", entry.index, digest.hex())
 
 
-def load_stored_state(file_system: FileSystem, has_peers: bool) -> StoredState:
-    """Return the valid part of the directory's content, made durable, and remove the rest of the log.
+def load_stored_state(file_system: FileSystem, has_peers: bool) -> StoredState | LogGap:
+    """Return the valid part of the directory's content, made durable, or a gap for the peers to fill.
 
     Without peers nothing can restore lost committed data, so such a loss raises `StorageError`.
     """
     file_system.sync("")
-    committed = _load_checkpoint(file_system, has_peers)
+    committed = load_metadata(file_system, LogSummary)
     checkpoint_index = committed.index
+    corruption = _verify_checkpoint_segment(file_system, checkpoint_index)
+    if corruption is not None and not has_peers:
+        raise StorageError(f"{corruption}; {_BACKUP_ADVICE}")
     entries = _replay_log(file_system, committed)
-    log_writer = LogWriter(file_system)
     next_index = committed.index + len(entries) + 1
-    if not has_peers and is_committed_by_later_record(file_system, next_index):
-        raise StorageError(f"log record {next_index} is corrupt; {_BACKUP_ADVICE}")
+    if (gap := _find_gap(file_system, next_index)) is not None:
+        if has_peers:
+            return gap
+        if gap.commit_index >= next_index:
+            raise StorageError(f"{gap.error}; {_BACKUP_ADVICE}")
+    log_writer = LogWriter(file_system)
     if path := log_writer.truncate(next_index):
         logger.warning(
             "log record %d in %s is torn or corrupt; discarded the log from there on", next_index, path
@@ -73,7 +103,9 @@ def load_stored_state(file_system: FileSystem, has_peers: bool) -> StoredState:
             for blob in entry.added_blobs
             if (error := _verify_blob(file_system, blob, sizes, locations))
         ]
-        if errors:
+        if errors and has_peers:
+            logger.warning("%s; it will be requested from the other replicas", errors[0])
+        elif errors:
             logger.warning("discarding the log from index %d on: %s", entry.index, errors[0])
             log_writer.truncate(entry.index)
             del entries[position:]
@@ -83,22 +115,38 @@ def load_stored_state(file_system: FileSystem, has_peers: bool) -> StoredState:
     vote = load_metadata(file_system, Vote)
     blob_files, pack_numbers = list_blobs(file_system), list_packs(file_system)
     return StoredState(
-        vote, checkpoint_index, committed, entries, sizes, locations, blob_files, pack_numbers, log_writer
+        vote,
+        checkpoint_index,
+        committed,
+        entries,
+        sizes,
+        locations,
+        blob_files,
+        pack_numbers,
+        log_writer,
+        corruption,
     )
 
 
-def _load_checkpoint(file_system: FileSystem, has_peers: bool) -> LogSummary:
-    checkpoint = load_metadata(file_system, LogSummary)
+def _verify_checkpoint_segment(file_system: FileSystem, checkpoint_index: int) -> CorruptLogError | None:
+    segment = find_segment(list_segments(file_system), checkpoint_index)
     try:
-        next(scan_log(file_system, max(checkpoint.index, 1), checkpoint.index), None)
+        deque(scan_log(file_system, segment, checkpoint_index), maxlen=0)
     except CorruptLogError as error:
-        if not has_peers:
-            raise StorageError(f"{error}; {_BACKUP_ADVICE}") from error
-        logger.error("%s; the log from there on will be fetched from the other replicas", error)
-        file_system.delete(LogSummary.file_name)
-        file_system.sync("")
-        return LogSummary()
-    return checkpoint
+        return error
+    return None
+
+
+def _find_gap(file_system: FileSystem, first_index: int) -> LogGap | None:
+    gap = None
+    for entry, commit_index in scan_intact_records(file_system, first_index):
+        if gap is None:
+            error = locate_corruption(file_system, first_index)
+            gap = LogGap(error, first_index, entry.index - 1, [entry.term], commit_index)
+        gap.commit_index = max(gap.commit_index, commit_index)
+        if entry.term != gap.later_terms[-1]:
+            gap.later_terms.append(entry.term)
+    return gap
 
 
 def _replay_log(file_system: FileSystem, committed: LogSummary) -> list[Entry]:

@@ -105,6 +105,8 @@ class BlobReceiver:
         self._source_deadline = 0.0
         self._request_deadlines: dict[bytes, float] = {}
         self._partial_blobs: dict[int, list[BlobChunk]] = {}
+        self.lacking_peers: dict[bytes, set[int]] = {}
+        """For each missing blob, the peers that have answered that they lack it too."""
 
     def handle_chunk(self, peer_id: int, chunk: BlobChunk) -> None:
         if peer_id == self._sources[0]:
@@ -125,8 +127,10 @@ class BlobReceiver:
     def handle_unavailable(self, peer_id: int, message: BlobUnavailable) -> None:
         if self._log.has_position(message.commit_position):
             self._log.commit_through(message.commit_position[1])
-        if peer_id == self._sources[0] and message.digest in self._log.blobs.missing:
-            self._source_deadline = self._clock.now
+        if message.digest in self._log.blobs.missing:
+            self.lacking_peers.setdefault(message.digest, set()).add(peer_id)
+            if peer_id == self._sources[0]:
+                self._source_deadline = self._clock.now
 
     def discard_partial_blob(self, peer_id: int) -> None:
         self._partial_blobs.pop(peer_id, None)
@@ -135,6 +139,7 @@ class BlobReceiver:
         blobs, now = self._log.blobs, self._clock.now
         if not blobs.missing or not self._sources:
             self._request_deadlines.clear()
+            self.lacking_peers.clear()
             return
         if now >= self._source_deadline:
             self._sources.rotate(-1)

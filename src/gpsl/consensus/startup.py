@@ -1,0 +1,152 @@
+"""A replica until its directory is loaded: it retries disk errors, and fills its log's gaps from peers.
+
+A gap is corruption or a torn write, and the disk alone cannot tell which (Alagappan et al., "Protocol-Aware
+Recovery for Consensus-Based Storage", FAST 2018). The intact records behind it are discarded only if
+
+- a leader's log shows that they are obsolete; or
+- no peer can fill it, and no record proves that discarding them would lose a committed entry; or
+- the operator has overridden recovery, and no reachable peer fills it.
+
+Meanwhile the replica serves its own intact records, and answers nothing else. So no other replica completes
+recovery by polling, on a log that would end before those records.
+"""
+
+import logging
+from collections.abc import Callable
+from functools import partial
+
+from gpsl.consensus.disk_queue import DiskQueue
+from gpsl.consensus.environment import Application, Clock, Limits, Network, PeriodicTimer
+from gpsl.consensus.interface import (
+    ApplicationMessage,
+    ConsensusStatus,
+    HealthAcknowledgement,
+    OverrideRecovery,
+    ReportHealth,
+)
+from gpsl.consensus.log_segments import LogWriter
+from gpsl.consensus.messages import PeerMessage, RepairReply, RepairRequest
+from gpsl.consensus.recovery import UNREACHABLE_TIMEOUT
+from gpsl.consensus.repair import RepairServer
+from gpsl.consensus.replica import MAINTENANCE_INTERVAL, Replica
+from gpsl.consensus.stored_state import LogGap, StoredState, load_stored_state
+from gpsl.storage.files import FileSystem
+
+logger = logging.getLogger(__name__)
+
+REQUEST_INTERVAL = 0.3
+
+
+class Startup:
+    """Takes the same events as a `Replica`, until it has called `start_replica`."""
+
+    def __init__(
+        self,
+        replica_id: int,
+        replica_count: int,
+        file_system: FileSystem,
+        disk: DiskQueue,
+        network: Network,
+        application: Application,
+        limits: Limits,
+        start_replica: Callable[[StoredState], Replica],
+    ) -> None:
+        self._replica_id = replica_id
+        self._peer_ids = [peer_id for peer_id in range(replica_count) if peer_id != replica_id]
+        self._file_system = file_system
+        self._network = network
+        self._application = application
+        self._start_replica = start_replica
+        self._disk = disk
+        self._server = RepairServer(file_system, self._disk, network, limits)
+        self._clock = Clock()
+        self._retry_timer = PeriodicTimer(self._clock, MAINTENANCE_INTERVAL)
+        self._request_timer = PeriodicTimer(self._clock, REQUEST_INTERVAL)
+        self._gap: LogGap | None = None
+        self._gap_time = 0.0
+        self._outcomes: dict[int, str] = {}
+        self._messages: dict[type, ApplicationMessage] = {}
+        self._problem = ""
+        self._load_after(lambda: None)
+
+    def tick(self, elapsed_timeouts: float) -> None:
+        self._clock.add_elapsed_time(elapsed_timeouts)
+        if self._retry_timer.poll_expiry():
+            self._disk.retry_failed_jobs()
+        if self._gap is not None and self._request_timer.poll_expiry():
+            for peer_id in self._peer_ids:
+                self._network.send_control(peer_id, _build_request(self._gap))
+
+    def handle_peer_message(self, peer_id: int, message: PeerMessage) -> None:
+        gap = self._gap
+        if isinstance(message, RepairRequest):
+            self._server.handle_request(peer_id, message)
+        elif isinstance(message, RepairReply) and gap and message.request == _build_request(gap):
+            self._outcomes[peer_id] = message.outcome
+            if message.entries:
+                logger.warning(
+                    "repairing log record %d with the copy of replica %d", gap.error.index, peer_id
+                )
+                commit_index = max(gap.commit_index, message.commit_index)
+                self._load_after(partial(LogWriter(self._file_system).repair, message.entries, commit_index))
+
+    def handle_disconnect(self, peer_id: int) -> None:
+        """Requests are repeated anyway."""
+
+    def handle_application_message(self, message: ApplicationMessage) -> None:
+        self._messages[type(message)] = message
+        if isinstance(message, ReportHealth):
+            self._application.send_output(HealthAcknowledgement())
+
+    def process_changes(self) -> None:
+        if (gap := self._gap) is not None and (reason := self._find_reason_to_discard(gap)):
+            logger.warning("discarding the log from record %d on: %s", gap.first_index, reason)
+            self._load_after(partial(LogWriter(self._file_system).truncate, gap.first_index))
+        if (problem := self._describe_problem()) != self._problem:
+            self._problem = problem
+            self._application.send_output(ConsensusStatus("recovering", 0, None, problem))
+
+    def _load_after(self, change_log: Callable[[], object]) -> None:
+        self._gap = None
+        self._disk.submit("log", change_log, on_corruption=lambda _: None)  # The load finds it again.
+        job = partial(load_stored_state, self._file_system, bool(self._peer_ids))
+        self._disk.submit("log", job, self._finish_load)
+
+    def _finish_load(self, outcome: StoredState | LogGap) -> None:
+        if isinstance(outcome, LogGap):
+            logger.warning("%s; requesting it from the other replicas", outcome.error)
+            self._gap, self._gap_time, self._outcomes = outcome, self._clock.now, {}
+            self._request_timer = PeriodicTimer(self._clock, REQUEST_INTERVAL)
+        else:
+            replica = self._start_replica(outcome)
+            for message in self._messages.values():
+                replica.handle_application_message(message)
+
+    def _find_reason_to_discard(self, gap: LogGap) -> str | None:
+        outcomes = self._outcomes.values()
+        if "obsolete" in outcomes:
+            return "the leader's log does not have the records behind it"
+        is_lost = gap.commit_index >= gap.first_index and "differs" not in outcomes
+        if len(outcomes) == len(self._peer_ids) and gap.commit_index <= gap.last_index and not is_lost:
+            return "no other replica has the records behind it"
+        if OverrideRecovery in self._messages and self._clock.now > self._gap_time + UNREACHABLE_TIMEOUT:
+            return "the operator overrides recovery"
+        return None
+
+    def _describe_problem(self) -> str:
+        if self._gap is None or self._clock.now < self._gap_time + UNREACHABLE_TIMEOUT:
+            return self._disk.describe_problem()
+        silent_names = [f"replica {peer_id}" for peer_id in self._peer_ids if peer_id not in self._outcomes]
+        cause = (
+            f"waiting for the copy of {' or '.join(silent_names)}. Start it"
+            if silent_names
+            else "it is committed, and no other replica has an intact copy. Restore one from a backup"
+        )
+        return (
+            f"{self._gap.error}: {cause}, or run `gpsl coordinator override-recovery --replica "
+            f"{self._replica_id}`, which discards the log from there on and can lose committed entries"
+        )
+
+
+def _build_request(gap: LogGap) -> RepairRequest:
+    return RepairRequest(gap.error.index, gap.last_index, gap.later_terms)
