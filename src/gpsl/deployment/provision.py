@@ -23,6 +23,7 @@ from gpsl.deployment.certificates import CertificateAuthority, generate_serial
 from gpsl.deployment.client_names import is_valid_client_name, validate_client_name, validate_client_names
 from gpsl.errors import ConfigurationError
 from gpsl.settings import RunSettings
+from gpsl.storage.files import LocalFileSystem, create_directory, sync_tree
 from gpsl.transport.tls import Credentials, Role
 
 CA_KEY_FILE_NAME = "ca-key.pem"
@@ -158,18 +159,20 @@ class _BundleWriter:
 
 @contextmanager
 def _stage_directory(output_dir: Path) -> Iterator[Path]:
-    """Yield a directory with mode 0700 that is renamed to `output_dir` on success and removed on failure."""
+    """Yield a directory with mode 0700 that durably becomes `output_dir`, or is removed on failure."""
     try:
         target = output_dir.resolve()
         if target.exists() and (not target.is_dir() or any(target.iterdir())):
             raise ConfigurationError(f"{output_dir} already exists and is never overwritten; use a new path")
         if target == Path.cwd():
             raise ConfigurationError(f"{output_dir} is the working directory; use a new subdirectory")
-        target.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        create_directory(target.parent, 0o700)
         staging_dir = Path(tempfile.mkdtemp(prefix=".gpsl-staging-", dir=target.parent))
         try:
             yield staging_dir
+            sync_tree(staging_dir)
             staging_dir.rename(target)  # Fails if `target` is no longer absent or empty.
+            LocalFileSystem(target.parent).sync("")
         except BaseException:
             shutil.rmtree(staging_dir, ignore_errors=True)
             raise

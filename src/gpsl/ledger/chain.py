@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import NamedTuple, Protocol
 
 from gpsl.errors import GpslError
+from gpsl.storage.files import LocalFileSystem
 
 MAGIC = b"gpsl-chain-1\n"
 _BODY = struct.Struct("<QQ32s32s")
@@ -72,16 +73,24 @@ def count_valid_links(previous_hash: bytes, links: bytes) -> int:
 
 
 class ChainFile:
-    """A `ChainStore` in one file. Writes are not fsynced: a lost suffix is rebuilt from the ledger."""
+    """A `ChainStore` in one file.
 
-    def __init__(self, path: Path, is_writable: bool = False) -> None:
+    With `is_synced`, a write is durable on return. A client's chain needs that, since it is the evidence for
+    its records. A replica rebuilds a lost suffix from the ledger.
+    """
+
+    def __init__(self, path: Path, is_writable: bool = False, is_synced: bool = False) -> None:
         self._descriptor = -1
         self._descriptor = os.open(path, os.O_RDWR | os.O_CREAT if is_writable else os.O_RDONLY, 0o600)
+        self._is_synced = is_synced
         header = os.pread(self._descriptor, len(MAGIC), 0)
         if header != MAGIC:
             if not is_writable or re.fullmatch(rb"gpsl-chain-[0-9]\n", header):
                 raise ChainError("a chain file is not of format 1; upgrade gpsl to read it")
             os.pwrite(self._descriptor, MAGIC, 0)  # New or damaged. The links carry their own hashes.
+        if is_synced:
+            for name in (path.name, ""):
+                LocalFileSystem(path.parent).sync(name)
 
     def __del__(self) -> None:
         if self._descriptor >= 0:
@@ -96,6 +105,8 @@ class ChainFile:
         while links:
             written_bytes = os.pwrite(self._descriptor, links, offset)
             links, offset = links[written_bytes:], offset + written_bytes
+        if self._is_synced:
+            os.fdatasync(self._descriptor)
 
     def get_link_count(self) -> int:
         return (os.fstat(self._descriptor).st_size - len(MAGIC)) // LINK_BYTES

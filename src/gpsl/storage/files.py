@@ -3,6 +3,7 @@
 import fcntl
 import os
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Protocol
@@ -10,6 +11,8 @@ from typing import Protocol
 from gpsl.errors import GpslError
 
 Buffer = bytes | memoryview
+
+SYNC_THREAD_COUNT = 16
 
 
 class StorageError(GpslError):
@@ -100,6 +103,21 @@ def replace_file(file_system: FileSystem, name: str, data: Buffer) -> None:
 def write_file_atomically(path: Path, data: Buffer) -> None:
     """Durably replace `path`. Concurrent writers of one path are not supported."""
     replace_file(LocalFileSystem(path.parent), path.name, data)
+
+
+def create_directory(path: Path, mode: int = 0o777) -> None:
+    """Create `path` and its missing parents durably."""
+    if not path.is_dir():
+        create_directory(path.parent)
+        path.mkdir(mode, exist_ok=True)
+        LocalFileSystem(path.parent).sync("")
+
+
+def sync_tree(directory: Path) -> None:
+    """Make every file and name under `directory` durable."""
+    paths = [str(path.relative_to(directory)) for path in directory.rglob("*")]
+    with ThreadPoolExecutor(SYNC_THREAD_COUNT) as threads:  # Concurrent calls share journal commits.
+        list(threads.map(LocalFileSystem(directory).sync, [*paths, ""]))
 
 
 @contextmanager
