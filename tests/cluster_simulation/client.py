@@ -8,6 +8,7 @@ from functools import partial
 
 from gpsl.client.protocol import ClientProtocol
 from gpsl.protocol import client_messages as wire
+from gpsl.transport.silence import SilenceTimer
 from gpsl.transport.tls import Identity
 from tests.cluster_simulation.transport import MemoryChain
 from tests.cluster_simulation.worker import HashWorker
@@ -93,6 +94,10 @@ class ClientProcess:
         if endpoint := self.endpoints.get(replica):
             endpoint.send(message)
 
+    def send_heartbeats(self):
+        for endpoint in self.endpoints.values():
+            endpoint.send(wire.Heartbeat())
+
     def reconnect(self, replica):
         if endpoint := self.endpoints.get(replica):
             endpoint.abort()
@@ -134,7 +139,7 @@ class ClientProcess:
         identity = Identity("client", *self._client.certificate)
         max_delay = self._simulation.scenario.max_client_delay
         self.endpoints[replica] = endpoint = process.application.open_connection(identity, self, max_delay)
-        self._silence[replica] = 0, 0
+        self._silence[replica] = SilenceTimer()
         self._simulation.history.observe_connection(self._client.index, endpoint)
         endpoint.on_message = partial(self._handle_message, replica)
         endpoint.on_close = partial(self._handle_close, replica)
@@ -154,11 +159,7 @@ class ClientProcess:
     def _handle_heartbeat_timer(self):
         self.schedule(self._heartbeat_interval, self._handle_heartbeat_timer)
         for replica, endpoint in self.endpoints.items():
-            received_bytes, silent_intervals = self._silence[replica]
-            silent_intervals = silent_intervals + 1 if received_bytes == endpoint.received_bytes else 0
-            self._silence[replica] = endpoint.received_bytes, silent_intervals
-            if silent_intervals >= wire.SILENT_HEARTBEAT_LIMIT:
+            if self._silence[replica].update_counter(endpoint.received_bytes) >= wire.SILENT_HEARTBEAT_LIMIT:
                 endpoint.abort()
-            else:
-                endpoint.send(wire.Heartbeat())
+        self.send_heartbeats()
         self.protocol.handle_heartbeat_timer()

@@ -13,6 +13,7 @@ from gpsl.ledger.state import ClusterState
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import gateway_messages as local
 from gpsl.protocol import operator_messages as api
+from gpsl.protocol.trainer_messages import TrainerHeartbeat
 from gpsl.storage.files import StorageError
 from tests.cluster_simulation.trainer import HashTrainer
 from tests.cluster_simulation.transport import MemoryChain, Stream, build_connection, copy_message
@@ -97,6 +98,7 @@ class ReplicaApplication:
     def __init__(self, simulation, process, files):
         self.process = process
         self.read_blob = process.read_blob
+        self.replica_count = len(simulation.cluster.nodes)
         self._simulation = simulation
         self._cluster = cluster = simulation.cluster
         self._files = files
@@ -144,6 +146,9 @@ class ReplicaApplication:
         self.coordinator.handle_gateway_events(gateway, [event])
         self._schedule_advance()
 
+    def read_cpu_time(self, process_name):
+        return self.get_time()
+
     def get_time(self):
         return self._cluster.scheduler.now
 
@@ -175,6 +180,7 @@ class ReplicaApplication:
 
     def _handle_tick(self):
         self.process.schedule(TICK_INTERVAL_S, self._handle_tick)
+        self.trainer_replies.send(self._handle_trainer_reply, TrainerHeartbeat("", 0, None))
         self.coordinator.handle_tick()
         self._schedule_advance()
         if self.process.random.random() < SNAPSHOT_PROBABILITY and self.coordinator.state.applied_index:

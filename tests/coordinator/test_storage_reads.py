@@ -24,7 +24,12 @@ DIGEST = bytes(32)
     ids=["log", "blob"],
 )
 def test_failed_read_is_reported_to_the_consensus_process(read_request, error, expected_message):
-    environment = Mock(read_entries=Mock(side_effect=error), read_blob=Mock(side_effect=error))
+    environment = Mock(
+        replica_count=3,
+        gateway_count=1,
+        read_entries=Mock(side_effect=error),
+        read_blob=Mock(side_effect=error),
+    )
     coordinator = Coordinator(0, ClusterState(), [], environment)
     coordinator.handle_gateway_events(0, [FromOperator(5, "operator", read_request)])
     environment.send_to_consensus.assert_called_with(expected_message)

@@ -19,6 +19,7 @@ if TYPE_CHECKING:
     from gpsl.protocol.operator_messages import LeaderStatus, ReplicaStatus, RunStatus
 
 MAX_LISTED_ITEMS = 20
+MIN_SHOWN_BUSY_S = 5.0
 EXPIRY_NOTICE = timedelta(days=90)
 
 
@@ -127,6 +128,8 @@ def format_delay(leader: "LeaderStatus") -> Iterator[str]:
     yield from _format_items("Timed out", leader.timed_out_clients)
     awaited = [f"{client.client}: {client.waiting_s:.1f} s" for client in leader.awaited]
     yield from _format_items("The next commit waits for", awaited, leader.awaited_count)
+    if leader.trainer_busy_s >= MIN_SHOWN_BUSY_S:
+        yield f"The trainer has been in one operation for {leader.trainer_busy_s:.0f} s."
     if leader.is_evaluating:
         yield "An evaluation is pending."
 

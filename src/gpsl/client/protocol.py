@@ -75,6 +75,7 @@ class Worker(Protocol):
 
 class ClientEnvironment(Protocol):
     def send(self, replica: int, message: wire.ClientMessage) -> None: ...
+    def send_heartbeats(self) -> None: ...
     def reconnect(self, replica: int) -> None: ...
     def schedule_job(self, priority: Priority, job: Iterator[None]) -> None: ...
     def open_worker(self, announcement: wire.Announcement) -> Worker: ...
@@ -130,6 +131,10 @@ class ClientProtocol:
                 self._announcements[replica] = message
                 if message.term == max(announcement.term for announcement in self._announcements.values()):
                     self._join_leader(replica, message)
+            elif isinstance(message, wire.Probe):
+                self._environment.send_heartbeats()
+                if message.unreachable_replica is not None:
+                    self._environment.reconnect(message.unreachable_replica)
             elif isinstance(message, wire.Refusal):
                 self._environment.report_failure(
                     RefusedError(f"replica {replica} refused the client: {message.detail}")

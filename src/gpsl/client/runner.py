@@ -10,7 +10,7 @@ import ssl
 import time
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -26,6 +26,7 @@ from gpsl.protocol import client_messages as wire
 from gpsl.settings import ClusterSettings
 from gpsl.transport.connection import Connection
 from gpsl.transport.heartbeat import HeartbeatTimer
+from gpsl.transport.silence import SilenceTimer
 from gpsl.transport.tls import Credentials, build_client_context, get_peer_identity
 
 logger = logging.getLogger(__name__)
@@ -106,8 +107,7 @@ class Dialer:
 @dataclass
 class _ReplicaLink:
     connection: Connection
-    received_bytes: int = 0
-    silent_intervals: int = 0
+    silence: SilenceTimer = field(default_factory=SilenceTimer)
 
 
 class ClientRunner:
@@ -135,8 +135,8 @@ class ClientRunner:
         interval_s = wire.get_heartbeat_interval_s(ClusterSettings().departure_timeout_s)
         self._timer = HeartbeatTimer(interval_s, self._handle_heartbeat_timer)
         self._tasks = [
-            asyncio.create_task(self._keep_connected(replica, address))
-            for replica, address in enumerate(config.replica_addresses)
+            asyncio.create_task(self._keep_connected(replica))
+            for replica in range(len(config.replica_addresses))
         ]
 
     def stop(self) -> None:
@@ -159,9 +159,15 @@ class ClientRunner:
             priority, self._defer_upload(priority, job) if priority.is_upload else job
         )
 
+    def send_heartbeats(self) -> None:
+        for link in self._links.values():
+            link.connection.send(wire.Heartbeat())
+
     def reconnect(self, replica: int) -> None:
         if link := self._links.get(replica):
             link.connection.abort()
+        elif replica < len(self._tasks) and self._tasks[replica].cancel():  # A handshake may have been cut.
+            self._tasks[replica] = asyncio.create_task(self._keep_connected(replica))
 
     def open_worker(self, announcement: wire.Announcement) -> Worker:
         config, task_name = self._config, announcement.settings.training.task
@@ -205,7 +211,8 @@ class ClientRunner:
         for priority, job in jobs:
             self.schedule_job(priority, job)
 
-    async def _keep_connected(self, replica: int, address: tuple[str, int]) -> None:
+    async def _keep_connected(self, replica: int) -> None:
+        address = self._config.replica_addresses[replica]
         delay_s, last_error = MIN_RETRY_DELAY_S, ""
         while True:
             started_at = time.monotonic()
@@ -252,13 +259,9 @@ class ClientRunner:
 
     def _handle_heartbeat_timer(self) -> None:
         for link in list(self._links.values()):
-            is_silent = link.connection.received_bytes == link.received_bytes
-            link.received_bytes = link.connection.received_bytes
-            link.silent_intervals = link.silent_intervals + 1 if is_silent else 0
-            if link.silent_intervals >= wire.SILENT_HEARTBEAT_LIMIT:
+            if link.silence.update_counter(link.connection.received_bytes) >= wire.SILENT_HEARTBEAT_LIMIT:
                 link.connection.abort()
-            else:
-                link.connection.send(wire.Heartbeat())
+        self.send_heartbeats()
         self.protocol.handle_heartbeat_timer()
 
 

@@ -5,6 +5,7 @@ current. The leader also proposes. The caller passes in events, and calls `proce
 each batch of them.
 """
 
+import functools
 import logging
 from datetime import datetime
 
@@ -14,8 +15,11 @@ from gpsl.consensus import interface as consensus
 from gpsl.consensus.log_segments import CorruptLogError
 from gpsl.coordinator import status
 from gpsl.coordinator.environment import Environment, broadcast_command
+from gpsl.coordinator.health import HealthMonitor
 from gpsl.coordinator.operations import propose_change
 from gpsl.coordinator.proposer import Proposer
+from gpsl.coordinator.reachability import ReachabilityMonitor
+from gpsl.coordinator.read_barrier import ReadBarrier
 from gpsl.coordinator.run_leader import RunLeader
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
@@ -48,6 +52,10 @@ class Coordinator:
         """Continue from `state`, a committed state whose links are all in the environment's chain."""
         self.state = state
         self.consensus_status = consensus.ConsensusStatus("recovering", 0, None)
+        self.health = HealthMonitor(environment)
+        self._reachability = ReachabilityMonitor(replica_id, state, environment)
+        self._reads = ReadBarrier(environment)
+        self._committed_at = environment.get_time()
         self._replica_id = replica_id
         self._initial_roster = initial_roster
         self._environment = environment
@@ -63,30 +71,25 @@ class Coordinator:
         environment.send_to_consensus(consensus.Subscribe(state.applied_index))
 
     def handle_consensus_output(self, output: consensus.ConsensusOutput) -> None:
-        if isinstance(output, consensus.Committed):
-            for entry in output.entries:
-                self._apply_entry(entry)
-            self._answer_step_requests()
-            return
-        if not isinstance(output, consensus.ConsensusStatus):
-            return
-        if (
-            msgspec.structs.replace(output, leader_id=self.consensus_status.leader_id)
-            != self.consensus_status
-        ):
-            logger.info("%s in term %d%s", output.role, output.term, output.problem and f": {output.problem}")
-        self.consensus_status = output
-        if self._proposer and (output.role != "leader" or output.term != self._proposer.term):
-            self._resign()
-        if output.role == "leader" and self._proposer is None:
-            self._proposer = Proposer(output.term, self.state, self._environment)
-            if not self.state.clients and self._initial_roster:
-                self._proposer.propose(commands.RegisterClients(self._initial_roster))
+        self.health.consensus.message_count += 1
+        match output:
+            case consensus.Committed():
+                for entry in output.entries:
+                    self._apply_entry(entry)
+                self._committed_at = self._environment.get_time()
+                self._answer_step_requests()
+            case consensus.ConsensusStatus():
+                self._handle_consensus_status(output)
+            case consensus.LeadershipConfirmed():
+                self._reads.release_reads(output.read_id)
+            case consensus.FromPeer():
+                self._reachability.handle_peer_payload(output.peer_id, output.payload)
 
     def handle_trainer_reply(self, reply: trainer.TrainerReply) -> None:
+        self.health.handle_trainer_reply(reply)
         if isinstance(reply, trainer.Prepared):
             self._prepared = reply if reply.run_id == self._preparing_run_id else None
-            self._environment.send_to_consensus(consensus.ReportHealth(self._prepared is not None))
+            self._report_health()
         elif isinstance(reply, trainer.TrainerFailed) and reply.attempt is None:
             logger.error("the trainer cannot load the Task: %s", reply.detail)
             self._prepare_error = reply.detail
@@ -94,20 +97,41 @@ class Coordinator:
             self._run_leader.handle_trainer_reply(reply)
 
     def handle_gateway_events(self, gateway: int, events: list[local.GatewayEvent]) -> None:
+        self.health.gateways[gateway].message_count += 1
         for event in events:
             if isinstance(event, local.FromOperator):
-                self._handle_operator_request((gateway, event.connection_id), event.operator, event.request)
+                self._admit_operator_request((gateway, event.connection_id), event.operator, event.request)
+            elif isinstance(event, local.HeardClients):
+                self._reachability.handle_heard_clients(gateway, event.clients)
             elif isinstance(event, local.CertificateInUse):
                 self._certificate_expiries[event.client] = event.expires_at
             elif self._run_leader:
                 self._run_leader.handle_session_event(gateway, event)
 
     def handle_tick(self) -> None:
-        self._environment.send_to_consensus(
-            consensus.ReportHealth(not self.state.run or bool(self._prepared))
-        )
-        if self._run_leader:
+        self.health.check_processes()
+        self._report_health()
+        if self.health.is_consensus_suspected:
+            self._reads.release_reads()
+        if self._reachability.is_round_due():
+            if self._proposer:
+                awaited = status.find_awaited_clients(self._run_leader, self._environment.get_time())
+                self._reachability.run_leader_round(self._proposer.term, *awaited)
+            else:
+                is_ready = self._is_ready and not self.health.problem
+                self._reachability.run_follower_round(self.consensus_status.leader_id, is_ready)
+        if self._run_leader and not self.health.is_gateway_suspected:  # No client times out for a gateway.
             self._run_leader.handle_tick()
+
+    def handle_worker_restart(self) -> None:
+        """New processes have replaced the trainer and all gateways."""
+        self.health.handle_worker_restart()
+        self._reachability.handle_gateway_restart()
+        self._reads.discard_reads()
+        self._awaiting_commit.clear()
+        self._awaiting_step.clear()
+        self._run_leader = self._preparing_run_id = self._prepared = None
+        self._is_roster_stale = True
 
     def process_changes(self) -> None:
         run, proposer = self.state.run, self._proposer
@@ -119,7 +143,7 @@ class Coordinator:
             )
         if run and run.run_id != self._preparing_run_id:
             self._preparing_run_id, self._prepared, self._prepare_error = run.run_id, None, ""
-            self._environment.send_to_consensus(consensus.ReportHealth(False))
+            self._report_health()
             self._environment.send_to_trainer(trainer.Prepare(run.run_id, run.settings))
         if run and proposer and proposer.is_idle and self._run_leader is None:
             if self._prepared:
@@ -137,12 +161,14 @@ class Coordinator:
         if self._run_leader and self._prepared:
             now = self._environment.get_time()
             leader = status.build_leader_status(state, self._run_leader, self._prepared.has_validation, now)
+            leader.trainer_busy_s, leader.commit_age_s = self.health.trainer_busy_s, now - self._committed_at
         return api.ReplicaStatus(
             self._replica_id,
-            role.role,
+            "unresponsive" if self.health.is_consensus_suspected else role.role,
             role.term,
             role.leader_id,
-            role.problem
+            self.health.problem
+            or role.problem
             or self._prepare_error
             or ("loading the Task" if state.run and not self._prepared else ""),
             state.applied_index,
@@ -151,6 +177,28 @@ class Coordinator:
             leader,
             status.find_first_expiry(state, self._certificate_expiries),
         )
+
+    @property
+    def _is_ready(self) -> bool:
+        return self.state.run is None or self._prepared is not None
+
+    def _report_health(self) -> None:
+        problem = self.health.problem or self._prepare_error
+        self._environment.send_to_consensus(consensus.ReportHealth(self._is_ready, problem))
+
+    def _handle_consensus_status(self, output: consensus.ConsensusStatus) -> None:
+        if (
+            msgspec.structs.replace(output, leader_id=self.consensus_status.leader_id)
+            != self.consensus_status
+        ):
+            logger.info("%s in term %d%s", output.role, output.term, output.problem and f": {output.problem}")
+        self.consensus_status = output
+        if self._proposer and (output.role != "leader" or output.term != self._proposer.term):
+            self._resign()
+        if output.role == "leader" and self._proposer is None:
+            self._proposer = Proposer(output.term, self.state, self._environment)
+            if not self.state.clients and self._initial_roster:
+                self._proposer.propose(commands.RegisterClients(self._initial_roster))
 
     def _apply_entry(self, entry: consensus.Entry) -> None:
         state = self.state
@@ -181,15 +229,27 @@ class Coordinator:
         self._end_run_leadership()
         for requester in sorted(self._awaiting_commit):
             self._reply(requester, api.NotLeader())
+        self._reads.release_reads()
 
     def _end_run_leadership(self) -> None:
         self._run_leader = None
         broadcast_command(self._environment, local.Resignation())
 
+    def _admit_operator_request(
+        self, requester: _Requester, operator: str, request: api.OperatorRequest
+    ) -> None:
+        """Committed entries, blobs and a step's commit never change, so only they need no confirmation."""
+        handle_request = functools.partial(self._handle_operator_request, requester, operator, request)
+        is_immutable = isinstance(request, api.ReadLedger | api.ReadBlob | api.WaitForStep)
+        if self._proposer is None or is_immutable or self.health.is_consensus_suspected:
+            handle_request()
+        else:
+            self._reads.call_when_confirmed(handle_request)
+
     def _handle_operator_request(
         self, requester: _Requester, operator: str, request: api.OperatorRequest
     ) -> None:
-        proposer = self._proposer
+        proposer = None if self.health.is_consensus_suspected else self._proposer
         try:
             if isinstance(request, api.GetStatus):
                 self._reply(requester, self.get_status())
@@ -220,9 +280,13 @@ class Coordinator:
                 if proposer.proposed.run is not previous_run:
                     self._end_run_leadership()
                 self._awaiting_commit.add(requester)
-                proposer.call_when_committed(lambda: self._reply(requester, api.Done()))
+                proposer.call_when_committed(lambda: self._confirm_change(requester))
         except GpslError as error:
             self._reply(requester, api.Failed(str(error)))
+
+    def _confirm_change(self, requester: _Requester) -> None:
+        if requester in self._awaiting_commit:
+            self._reply(requester, api.Done())
 
     def _read_storage(self, request: api.ReadLedger | api.ReadBlob) -> api.OperatorReply:
         """A failed read starts a repair. Meanwhile the operator reads from another replica."""
@@ -244,7 +308,9 @@ class Coordinator:
             entries.append(entry)
             if (page_bytes := page_bytes + len(entry.payload)) >= LEDGER_PAGE_BYTES:
                 break
-        return api.LedgerPage(entries, last_index)
+        if not entries:
+            raise GpslError(f"replica {self._replica_id} has not applied entry {first_index}")
+        return api.LedgerPage(entries)
 
     def _answer_step_requests(self) -> None:
         run = self.state.run

@@ -15,6 +15,12 @@ class Environment(Protocol):
     @property
     def gateway_count(self) -> int: ...
 
+    @property
+    def replica_count(self) -> int: ...
+
+    def read_cpu_time(self, process_name: str) -> float:
+        """Return the CPU seconds of the process "consensus", "trainer" or "gateway-N"."""
+
     def get_time(self) -> float:
         """Return the Unix time. It never decreases."""
 

@@ -44,22 +44,26 @@ def build_run_status(state: ClusterState, run: RunState) -> api.RunStatus:
     )
 
 
+def find_awaited_clients(leader: RunLeader | None, now: float) -> tuple[set[int], float]:
+    """Return the clients that the next commit waits for, and for how long it has."""
+    if leader and leader.pipeline and (window := leader.pipeline.get_blocking_window()):
+        return window.missing_clients, now - window.phase_started_at
+    if leader and (inventory := leader.opener.inventory) and not leader.pipeline:
+        return inventory.get_awaited_clients(), now - inventory.started_at
+    return set(), 0.0
+
+
 def build_leader_status(
     state: ClusterState, leader: RunLeader, has_validation: bool, now: float
 ) -> api.LeaderStatus:
     assert state.run
-    awaited_clients: set[int] = set()
-    waiting_since = now
-    if leader.pipeline and (window := leader.pipeline.get_blocking_window()):
-        awaited_clients, waiting_since = window.missing_clients, window.phase_started_at
-    elif (inventory := leader.opener.inventory) and not leader.pipeline:
-        awaited_clients, waiting_since = inventory.get_awaited_clients(), inventory.started_at
+    awaited_clients, waiting_s = find_awaited_clients(leader, now)
     names = [client.name for client in state.clients]
     return api.LeaderStatus(
         connected_clients=len(leader.sessions),
         awaited_count=len(awaited_clients),
         awaited=[
-            api.AwaitedClient(names[client], now - waiting_since)
+            api.AwaitedClient(names[client], waiting_s)
             for client in sorted(awaited_clients)[:MAX_LISTED_CLIENTS]
         ],
         blocked_reason=leader.membership.guard_reason or leader.opener.pool_problem,

@@ -3,8 +3,8 @@
 import asyncio
 import contextlib
 import ssl
-from collections.abc import AsyncGenerator, Sequence
-from typing import TypeVar
+from collections.abc import Collection, Sequence
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -15,6 +15,7 @@ from gpsl.errors import GpslError
 from gpsl.protocol import operator_messages as api
 from gpsl.protocol.client_messages import PROTOCOL_VERSION, Hello, Refusal
 from gpsl.transport.connection import Connection
+from gpsl.transport.silence import SilenceTimer
 from gpsl.transport.tls import build_client_context
 
 R = TypeVar("R", bound=api.OperatorReply)
@@ -22,7 +23,9 @@ R = TypeVar("R", bound=api.OperatorReply)
 STATUS_TIMEOUT_S = 3.0
 IDLE_TIMEOUT_S = 15.0
 RETRY_DELAY_S = 0.05
+REPOLL_INTERVAL_S = 0.5
 
+_Outcome = api.ReplicaStatus | OSError | VersionMismatchError
 _decoder = msgspec.msgpack.Decoder(api.ToOperator)
 
 
@@ -56,13 +59,13 @@ class Operator:
             await loop.create_connection(lambda: connection, *self.addresses[replica], ssl=self._tls_context)
         try:
             connection.send(Hello(PROTOCOL_VERSION), request)
+            silence = SilenceTimer((connection.received_bytes, connection.get_unsent_bytes()))
             while True:
-                progress = connection.received_bytes, connection.get_unsent_bytes()
                 try:
                     outcome = await asyncio.wait_for(outcomes.get(), idle_timeout_s)
                     break
                 except TimeoutError:
-                    if progress == (connection.received_bytes, connection.get_unsent_bytes()):
+                    if silence.update_counter((connection.received_bytes, connection.get_unsent_bytes())):
                         raise
         finally:
             connection.abort()
@@ -79,27 +82,35 @@ class Operator:
 
     async def get_statuses(self) -> list[api.ReplicaStatus | str]:
         """Return each replica's status, or why it is unreachable."""
-        return list(
-            await asyncio.gather(*(self._get_status(replica) for replica in range(len(self.addresses))))
-        )
+        outcomes = await self._poll_replicas(stops_at_leader=False)
+        return [
+            _describe_outcome(outcomes.get(replica, TimeoutError())) for replica in range(len(self.addresses))
+        ]
 
     async def get_leader_status(self) -> api.ReplicaStatus | None:
-        """Return the status of the first replica that answers as the leader, without waiting for the rest."""
-        async with contextlib.aclosing(self._iterate_statuses(api.GetStatus(), STATUS_TIMEOUT_S)) as statuses:
-            async for status in statuses:
-                if status.role == "leader":
-                    return status
+        """Return the status of a replica that a majority has confirmed as the leader during this call."""
+        outcomes = await self._poll_replicas(stops_at_leader=True)
+        if status := _find_leader_status(outcomes):
+            return status
+        if mismatch := next((o for o in outcomes.values() if isinstance(o, VersionMismatchError)), None):
+            raise mismatch
         return None
 
     async def wait_for_step(self, step: int) -> api.ReplicaStatus:
         """Return the status of the first replica that has applied `step` steps or the run's end."""
-        while True:
-            async with contextlib.aclosing(
-                self._iterate_statuses(api.WaitForStep(step), STATUS_TIMEOUT_S)
-            ) as statuses:
-                async for status in statuses:
-                    return status
-            await asyncio.sleep(RETRY_DELAY_S)
+
+        async def wait_for_replica(replica: int) -> api.ReplicaStatus:
+            while not isinstance(
+                outcome := await self._request_status(replica, api.WaitForStep(step)), api.ReplicaStatus
+            ):
+                await asyncio.sleep(RETRY_DELAY_S)
+            return outcome
+
+        calls = [asyncio.create_task(wait_for_replica(replica)) for replica in range(len(self.addresses))]
+        try:
+            return await next(asyncio.as_completed(calls))
+        finally:
+            await _cancel_calls(calls)
 
     async def call_leader(self, request: api.OperatorRequest, reply_type: type[R]) -> R:
         deadline = asyncio.get_running_loop().time() + self._timeout_s
@@ -108,6 +119,8 @@ class Operator:
         while asyncio.get_running_loop().time() < deadline:
             hint = ""
             if status := await self.get_leader_status():
+                if isinstance(request, api.GetStatus) and isinstance(status, reply_type):
+                    return status
                 is_sent = True
                 try:
                     if isinstance(reply := await self.call_replica(status.replica_id, request), reply_type):
@@ -146,46 +159,67 @@ class Operator:
 
     async def read_ledger(self) -> list[Entry]:
         """Return the entries that had committed when the call began."""
-        page = await self.call_leader(api.ReadLedger(1), api.LedgerPage)
-        entries, last_index = page.entries, page.last_index
+        last_index = (await self.call_leader(api.GetStatus(), api.ReplicaStatus)).applied_index
+        entries: list[Entry] = []
         while len(entries) < last_index:
             entries += (await self.call_leader(api.ReadLedger(len(entries) + 1), api.LedgerPage)).entries
         return entries
 
-    async def _get_status(self, replica: int) -> api.ReplicaStatus | str:
+    async def _request_status(
+        self, replica: int, request: api.OperatorRequest, delay_s: float = 0
+    ) -> _Outcome:
+        await asyncio.sleep(delay_s)
         try:
-            status = await self.call_replica(replica, api.GetStatus(), STATUS_TIMEOUT_S)
-        except ssl.SSLCertVerificationError as error:
-            return (
-                f"its certificate is not valid for this bundle ({error.verify_message}); "
-                "is the bundle from another `gpsl init` or `gpsl reissue`?"
-            )
+            status = await self.call_replica(replica, request)
         except (OSError, VersionMismatchError) as error:
-            return str(error) or "no answer"
+            return error
         assert isinstance(status, api.ReplicaStatus)
         return status
 
-    async def _iterate_statuses(
-        self, request: api.OperatorRequest, timeout_s: float
-    ) -> AsyncGenerator[api.ReplicaStatus, None]:
-        """Yield the statuses as they arrive. Raise a version mismatch only after all the others."""
-        mismatch = None
-        calls = [
-            asyncio.create_task(self.call_replica(replica, request, timeout_s))
-            for replica in range(len(self.addresses))
-        ]
+    async def _poll_replicas(self, stops_at_leader: bool) -> dict[int, _Outcome]:
+        """Return the latest outcome of each replica that has one.
+
+        A silent replica is awaited beyond `STATUS_TIMEOUT_S` while the others, which are polled repeatedly,
+        name it as their leader: it is then only busy.
+        """
+        loop, replicas = asyncio.get_running_loop(), range(len(self.addresses))
+        deadline = loop.time() + STATUS_TIMEOUT_S
+        calls = {asyncio.create_task(self._request_status(r, api.GetStatus())): r for r in replicas}
+        outcomes: dict[int, _Outcome] = {}
         try:
-            for call in asyncio.as_completed(calls):
-                try:
-                    if isinstance(status := await call, api.ReplicaStatus):
-                        yield status
-                except VersionMismatchError as error:
-                    mismatch = error
-                except OSError:
-                    pass
-            if mismatch:
-                raise mismatch
+            while len(outcomes) < len(replicas) and not (stops_at_leader and _find_leader_status(outcomes)):
+                leader_ids = {o.leader_id for o in outcomes.values() if isinstance(o, api.ReplicaStatus)}
+                if loop.time() > deadline and outcomes and leader_ids <= {None, *outcomes}:
+                    break
+                done, _ = await asyncio.wait(
+                    calls, timeout=REPOLL_INTERVAL_S, return_when=asyncio.FIRST_COMPLETED
+                )
+                for call in done:
+                    replica = calls.pop(call)
+                    outcomes[replica] = call.result()
+                    next_call = self._request_status(replica, api.GetStatus(), REPOLL_INTERVAL_S)
+                    calls[asyncio.create_task(next_call)] = replica
         finally:
-            for call in calls:
-                call.cancel()
-            await asyncio.gather(*calls, return_exceptions=True)
+            await _cancel_calls(calls)
+        return outcomes
+
+
+def _find_leader_status(outcomes: dict[int, _Outcome]) -> api.ReplicaStatus | None:
+    return next(
+        (o for o in outcomes.values() if isinstance(o, api.ReplicaStatus) and o.role == "leader"), None
+    )
+
+
+def _describe_outcome(outcome: _Outcome) -> api.ReplicaStatus | str:
+    if isinstance(outcome, ssl.SSLCertVerificationError):
+        return (
+            f"its certificate is not valid for this bundle ({outcome.verify_message}); "
+            "is the bundle from another `gpsl init` or `gpsl reissue`?"
+        )
+    return outcome if isinstance(outcome, api.ReplicaStatus) else str(outcome) or "no answer"
+
+
+async def _cancel_calls(calls: Collection[asyncio.Task[Any]]) -> None:
+    for call in calls:
+        call.cancel()
+    await asyncio.gather(*calls, return_exceptions=True)

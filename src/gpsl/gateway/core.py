@@ -24,6 +24,7 @@ from gpsl.protocol import client_messages as wire
 from gpsl.protocol import gateway_messages as local
 from gpsl.protocol import operator_messages
 from gpsl.sampling.permutation import INDEX_DTYPE
+from gpsl.transport.silence import SilenceTimer
 from gpsl.transport.tls import Identity
 
 logger = logging.getLogger(__name__)
@@ -66,14 +67,15 @@ class Peer:
     """That of the session's last forward request."""
     outstanding: dict[int, _Outstanding] = dataclasses.field(default_factory=dict)
     max_reply_bytes: int = 0
-    received_bytes: int = 0
-    silent_intervals: int = 0
+    silence: SilenceTimer = dataclasses.field(default_factory=SilenceTimer)
+    """In heartbeat intervals."""
+    observed_bytes: int = 0
+    """The received bytes at the last `ObserveClients` that named this client."""
 
     @property
     def is_silent(self) -> bool:
         """Sending to such a peer would keep it from noticing a one-way failure and reconnecting."""
-        is_unheard = self.channel.received_bytes == self.received_bytes
-        return is_unheard and self.silent_intervals >= wire.SILENT_HEARTBEAT_LIMIT
+        return self.silence.get_duration(self.channel.received_bytes) >= wire.SILENT_HEARTBEAT_LIMIT
 
 
 class _InvalidReplyError(Exception):
@@ -89,6 +91,8 @@ class Gateway:
         self._connection_ids = itertools.count()
         self._peers: dict[int, Peer] = {}
         self._sessions: dict[int, Peer] = {}
+        self._admitted_clients: set[int] = set()
+        """Since the last `ObserveClients`. Their connections may have closed again."""
         self._roster = local.Roster([], departure_timeout_s=300.0)
         self._client_indices: dict[str, int] = {}
         self._leadership: local.Leadership | None = None
@@ -116,14 +120,12 @@ class Gateway:
     def handle_heartbeat_timer(self) -> None:
         contacts = []
         for peer in list(self._peers.values()):
-            is_silent = peer.channel.received_bytes == peer.received_bytes
-            peer.received_bytes = peer.channel.received_bytes
-            peer.silent_intervals = peer.silent_intervals + 1 if is_silent else 0
-            if peer.silent_intervals * self.heartbeat_interval_s > self._roster.departure_timeout_s:
+            silent_intervals = peer.silence.update_counter(peer.channel.received_bytes)
+            if silent_intervals * self.heartbeat_interval_s > self._roster.departure_timeout_s:
                 self._abort_peer(peer)
             elif peer.client is not None:
                 has_session = self._sessions.get(peer.client) is peer
-                if has_session and not is_silent:
+                if has_session and not silent_intervals:
                     contacts.append(peer.client)
                 if not peer.is_silent and not peer.channel.get_unsent_bytes():
                     peer.channel.send(
@@ -185,6 +187,8 @@ class Gateway:
             case local.CloseSession():
                 if session := self._sessions.get(command.client):
                     self._abort_peer(session)
+            case local.ObserveClients():
+                self._observe_clients(command)
             case local.ReplyToOperator():
                 if operator := self._peers.get(command.connection_id):
                     operator.channel.send(command.reply)
@@ -199,6 +203,19 @@ class Gateway:
             case local.Resignation():
                 self._sessions.clear()
                 self._leadership = None
+
+    def _observe_clients(self, command: local.ObserveClients) -> None:
+        probes = dict(command.probed_clients)
+        clients = {*command.clients, *probes}
+        heard_clients, self._admitted_clients = clients & self._admitted_clients, set()
+        for peer in self._peers.values() if clients else ():
+            if peer.client is not None and peer.client in clients:
+                if peer.channel.received_bytes != peer.observed_bytes:
+                    peer.observed_bytes = peer.channel.received_bytes
+                    heard_clients.add(peer.client)
+                if peer.client in probes and not peer.is_silent and not peer.channel.get_unsent_bytes():
+                    peer.channel.send(wire.Probe(probes[peer.client]))
+        self._emit(local.HeardClients(sorted(heard_clients)))
 
     def _update_roster(self, roster: local.Roster) -> None:
         self._roster = roster
@@ -227,6 +244,7 @@ class Gateway:
             self._refuse_peer(peer, f"the certificate of {peer.identity.name!r} is revoked or not registered")
         elif peer.client is None:
             peer.client = client
+            self._admitted_clients.add(client)
             peer.channel.send(wire.Admission(client))
             self._announce_leadership(peer)
 
@@ -253,7 +271,7 @@ class Gateway:
             self._refuse_peer(peer, "the client saw commits that the leader does not have")
         else:
             if (previous := self._sessions.get(client)) and previous is not peer:
-                if not previous.silent_intervals:
+                if not previous.silence.duration:
                     logger.warning(
                         "client %r has replaced its own session; if this repeats, two hosts use its bundle",
                         peer.identity.name,

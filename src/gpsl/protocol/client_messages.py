@@ -142,6 +142,13 @@ class Refusal(Message):
     detail: str
 
 
+class Probe(Message):
+    """The leader does not hear this client, which answers with a `Heartbeat` to every replica."""
+
+    unreachable_replica: int | None = None
+    """The client replaces its connection to this replica, or its attempt to connect."""
+
+
 class ChainUpdate(Message):
     first_index: int
     links: bytes
@@ -201,6 +208,7 @@ GatewayMessage = (
     | Admission
     | Announcement
     | Refusal
+    | Probe
     | ChainUpdate
     | ForwardRequest
     | BackwardRequest

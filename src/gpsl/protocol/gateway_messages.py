@@ -68,6 +68,14 @@ class CloseSession(Message):
     client: int
 
 
+class ObserveClients(Message):
+    """Sent several times a second in every role, and answered with `HeardClients`."""
+
+    clients: list[int]
+    probed_clients: list[tuple[int, int | None]] = msgspec.field(default_factory=list)
+    """Further clients, which also get a `Probe` with the given `unreachable_replica`."""
+
+
 class ReplyToOperator(Message):
     connection_id: int
     reply: OperatorReply
@@ -120,6 +128,12 @@ class CertificateInUse(Message):
     expires_at: datetime
 
 
+class HeardClients(Message):
+    """The observed clients that have sent bytes since they were last observed, with or without a session."""
+
+    clients: list[int]
+
+
 class FromOperator(Message):
     connection_id: int
     operator: str
@@ -136,12 +150,13 @@ GatewayCommand = (
     | BackwardBatch
     | SendToClient
     | CloseSession
+    | ObserveClients
     | ReplyToOperator
 )
 SessionEvent = (
     SessionOpened | SessionClosed | Contact | ForwardResult | BackwardResult | UnreadableResult | FromClient
 )
-GatewayEvent = SessionEvent | CertificateInUse | FromOperator
+GatewayEvent = SessionEvent | CertificateInUse | HeardClients | FromOperator
 
 
 class GatewayEvents(msgspec.Struct, array_like=True):

@@ -64,11 +64,16 @@ class LeaderStatus(msgspec.Struct):
     """The clients that the drop guard keeps in the pool."""
     client_problems: dict[str, str]
     is_evaluating: bool
+    trainer_busy_s: float = 0.0
+    """For how long the trainer has been in one step or request."""
+    commit_age_s: float = 0.0
+    """The time since the last committed entry."""
 
 
 class ReplicaStatus(Message):
     replica_id: int
     role: str
+    """In the reply to `GetStatus`, "leader" means that a majority confirmed it after the request."""
     term: int
     leader_id: int | None
     problem: str
@@ -116,7 +121,7 @@ class ReadBlob(Message):
     digest: bytes
 
 
-# Requests that only the leader answers. Those that change the state are answered after their commit.
+# Requests that only the leader answers. A majority first confirms its term, and a change also commits.
 
 
 class ListClients(Message):
@@ -187,8 +192,7 @@ class RunList(Message):
 
 class LedgerPage(Message):
     entries: list[Entry]
-    last_index: int
-    """The index of the last committed entry."""
+    """Committed entries from `first_index` on, at least one."""
 
 
 class Blob(Message):

@@ -112,6 +112,16 @@ class WindowFinished(Message):
     """None leaves it unchanged. It must follow from `state` and committed values alone."""
 
 
+class TrainerHeartbeat(Message):
+    """Sent by another thread than the one that computes, after each half second without a reply."""
+
+    operation: str
+    """A request's name, or that of a server-side step. Empty if the trainer is idle."""
+    operation_count: int
+    longest_s: float | None
+    """Of this run's earlier operations with that name; None if they are too few."""
+
+
 class TrainerFailed(Message):
     attempt: int | None
     """None if `Prepare` failed."""
@@ -141,4 +151,12 @@ class EvaluationFailed(Message):
 EvaluationRequest = BeginEvaluation | EvaluateRows | FinishEvaluation
 EvaluationReply = EvaluationBegun | RowsEvaluated | EvaluationFinished | EvaluationFailed
 TrainerRequest = Prepare | Initialize | Restore | TrainWindow | ApplyGradient | EvaluationRequest
-TrainerReply = Prepared | Initialized | WindowTrained | WindowFinished | TrainerFailed | EvaluationReply
+TrainerReply = (
+    Prepared
+    | Initialized
+    | WindowTrained
+    | WindowFinished
+    | TrainerFailed
+    | TrainerHeartbeat
+    | EvaluationReply
+)

@@ -53,6 +53,12 @@ class StatusCollector(Collector):
         if leader := status.leader:
             values += [
                 ("connected_clients", "Clients with a session", leader.connected_clients),
+                ("commit_age_seconds", "The time since the last committed entry", leader.commit_age_s),
+                (
+                    "trainer_busy_seconds",
+                    "The time in the trainer's current operation",
+                    leader.trainer_busy_s,
+                ),
                 ("awaited_clients", "Clients that the next commit waits for", leader.awaited_count),
                 (
                     "waiting_seconds",

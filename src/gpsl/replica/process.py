@@ -1,11 +1,13 @@
 """A replica's main process: runs the `Coordinator`, and starts the consensus, trainer and gateway processes.
 
-If any of them exits, the whole replica does. A restart is the only recovery path.
+If any of them exits, the whole replica does. If the trainer or a gateway hangs, all of these workers are
+replaced. The consensus process then keeps running, since its restart would need the peers for recovery.
 """
 
 import asyncio
 import functools
 import gc
+import logging
 import signal
 import socket
 import time
@@ -26,12 +28,14 @@ from gpsl.errors import ConfigurationError, GpslError
 from gpsl.gateway.process import LISTEN_BACKLOG, GatewayConfig
 from gpsl.ledger.chain import ChainFile
 from gpsl.ledger.replica_files import ReplicaFiles
-from gpsl.processes import Child, count_usable_cores, start_child
+from gpsl.processes import Child, count_usable_cores, read_cpu_time, start_child
 from gpsl.protocol.gateway_messages import GatewayCommand, GatewayEvents
 from gpsl.protocol.trainer_messages import TrainerConfig, TrainerReply, TrainerRequest
 from gpsl.storage.blobs import read_blob
 from gpsl.storage.files import lock_directory
 from gpsl.transport.connection import Connection, attach_local_socket
+
+logger = logging.getLogger(__name__)
 
 SNAPSHOT_INTERVAL_S = 5.0
 CLIENTS_PER_GATEWAY = 100
@@ -71,14 +75,17 @@ class _ReplicaProcess:
     def __init__(self, config: ReplicaConfig, files: ReplicaFiles, stack: ExitStack) -> None:
         self._config = config
         self._files = files
-        self._stack = stack
         self._bundle = load_bundle(Path(config.bundle_directory), "replica")
         self._loop = asyncio.get_running_loop()
         self._ended: asyncio.Future[Child | None] = self._loop.create_future()
         self._clock_offset = time.time() - time.monotonic()
         self._schedule_processing = DeferredCall(lambda: self._coordinator.process_changes()).schedule
         self._chain: tuple[bytes, ChainFile] | None = None
-        self._children: list[tuple[Child, Connection]] = []
+        self._children: dict[str, tuple[Child, Connection]] = {}
+        stack.callback(self._kill_children)
+        self.replica_count = len(self._bundle.replicas)
+        address = self._bundle.replicas[int(self._bundle.identity.name)]
+        self._client_port, self._peer_port = config.ports or (address.client_port, address.peer_port)
         self._gateways: list[Connection] = []
         automatic_count = min(
             len(self._bundle.clients) // CLIENTS_PER_GATEWAY, count_usable_cores() // CORES_PER_GATEWAY, 16
@@ -89,15 +96,10 @@ class _ReplicaProcess:
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             self._loop.add_signal_handler(signal_number, self._end, None)
         state = self._files.load_state()
-        self._start_children()
-        for child, connection in self._children:
-            await attach_local_socket(child.socket, connection)
-            connection.transport.pause_reading()
+        await _attach_children([*self._start_workers(), self._start_consensus()])
         roster = [(client.name, client.serial) for client in self._bundle.clients]
         self._coordinator = Coordinator(int(self._bundle.identity.name), state, roster, self)
-        for _, connection in self._children:
-            connection.transport.resume_reading()
-        self._schedule_processing()
+        self._resume_reading()
         gc.freeze()
         await self._run_timers()
         if exited := self._ended.result():
@@ -109,6 +111,9 @@ class _ReplicaProcess:
 
     def get_time(self) -> float:
         return time.monotonic() + self._clock_offset
+
+    def read_cpu_time(self, process_name: str) -> float:
+        return read_cpu_time(self._children[process_name][0].process.pid)
 
     def send_to_consensus(self, message: ApplicationMessage) -> None:
         self._consensus.send(message)
@@ -130,16 +135,12 @@ class _ReplicaProcess:
             self._chain = run_id, ChainFile(self._files.get_chain_path(run_id), is_writable=True)
         return self._chain[1]
 
-    def _start_children(self) -> None:
+    def _start_consensus(self) -> tuple[Child, Connection]:
         config, bundle = self._config, self._bundle
-        replica_id = int(bundle.identity.name)
-        address = bundle.replicas[replica_id]
-        client_port, peer_port = config.ports or (address.client_port, address.peer_port)
-        listeners = _open_listeners(config.listen_host, client_port, self.gateway_count)
         consensus_config = ConsensusConfig(
-            replica_id,
+            int(bundle.identity.name),
             config.peer_addresses or [(replica.host, replica.peer_port) for replica in bundle.replicas],
-            (config.listen_host, peer_port),
+            (config.listen_host, self._peer_port),
             str(self._files.consensus_directory),
             config.bundle_directory,
             bundle.election_timeout_ms,
@@ -149,6 +150,12 @@ class _ReplicaProcess:
             ConsensusOutput,
             lambda output: self._coordinator.handle_consensus_output(output),
         )
+        return self._children["consensus"]
+
+    def _start_workers(self) -> list[tuple[Child, Connection]]:
+        config = self._config
+        listeners = _open_listeners(config.listen_host, self._client_port, self.gateway_count)
+        self._gateways = []
         self._trainer = self._add_child(
             start_child("trainer", "gpsl.trainer.process:serve_trainer", TrainerConfig(config.device)),
             TrainerReply,
@@ -164,6 +171,29 @@ class _ReplicaProcess:
             self._gateways.append(
                 self._add_child(child, GatewayEvents, functools.partial(self._handle_gateway_events, index))
             )
+        return self._list_workers()
+
+    def _list_workers(self) -> list[tuple[Child, Connection]]:
+        return [entry for name, entry in self._children.items() if name != "consensus"]
+
+    async def _restart_workers(self) -> None:
+        logger.error("restarting the trainer and the gateways: %s", self._coordinator.health.problem)
+        for child, connection in self._list_workers():
+            connection.on_close = lambda _: None
+            connection.abort()
+            await asyncio.to_thread(child.kill)
+        await _attach_children(self._start_workers())
+        self._coordinator.handle_worker_restart()
+        self._resume_reading()
+
+    def _resume_reading(self) -> None:
+        for _, connection in self._children.values():
+            connection.transport.resume_reading()
+        self._schedule_processing()
+
+    def _kill_children(self) -> None:
+        for child, _ in self._children.values():
+            child.kill()
 
     def _add_child(self, child: Child, message_type: Any, handler: Callable[[Any], None]) -> Connection:
         def handle_message(message: Any) -> None:
@@ -173,11 +203,10 @@ class _ReplicaProcess:
                 raise GpslError(f"cannot use {self._config.state_directory}: {error}") from error
             self._schedule_processing()
 
-        self._stack.callback(child.kill)
         connection = Connection(
             msgspec.msgpack.Decoder(message_type), handle_message, lambda _: self._end(child)
         )
-        self._children.append((child, connection))
+        self._children[child.name] = child, connection
         return connection
 
     def _handle_gateway_events(self, gateway: int, batch: GatewayEvents) -> None:
@@ -195,6 +224,8 @@ class _ReplicaProcess:
         while not self._ended.done():
             await asyncio.wait([self._ended], timeout=TICK_INTERVAL_S)
             coordinator.handle_tick()
+            if coordinator.health.needs_worker_restart:
+                await self._restart_workers()
             self._schedule_processing()
             if collector:
                 collector.status = coordinator.get_status()
@@ -211,6 +242,13 @@ class _ReplicaProcess:
     def _end(self, exited_child: Child | None) -> None:
         if not self._ended.done():
             self._ended.set_result(exited_child)
+
+
+async def _attach_children(children: list[tuple[Child, Connection]]) -> None:
+    """Their messages wait until the coordinator is ready for them."""
+    for child, connection in children:
+        connection.on_open = functools.partial(lambda opened: opened.transport.pause_reading(), connection)
+        await attach_local_socket(child.socket, connection)
 
 
 def _open_listeners(host: str, port: int, count: int) -> list[socket.socket]:

@@ -7,20 +7,32 @@ import queue
 import socket
 import threading
 import warnings
+from collections.abc import Callable
 
 import msgspec
 import numpy as np
 
 from gpsl.protocol import trainer_messages as messages
+from gpsl.trainer.progress import ProgressTracker
 from gpsl.trainer.sgemm import load_native_sgemm
 from gpsl.transport.connection import LOCAL_SOCKET_BUFFER_BYTES
 from gpsl.transport.framing import HEADER, encode_frames
 
 logger = logging.getLogger(__name__)
 
+HEARTBEAT_INTERVAL_S = 0.5
+
 
 def serve_trainer(config: messages.TrainerConfig, coordinator_socket: socket.socket) -> None:
     """Serve until the coordinator closes the socket."""
+    requests: queue.SimpleQueue[messages.TrainerRequest] = queue.SimpleQueue()
+    replies: queue.SimpleQueue[messages.TrainerReply] = queue.SimpleQueue()
+    progress = ProgressTracker()
+    progress.begin_operation("Start")
+    coordinator_socket.setblocking(True)
+    coordinator_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, LOCAL_SOCKET_BUFFER_BYTES)
+    _start_thread("read a request", lambda: _read_requests(coordinator_socket, requests))
+    _start_thread("write a reply", lambda: _write_replies(coordinator_socket, replies, progress))
     logger.info("the native sgemm is %s", "loaded" if load_native_sgemm() else "not available")
     import torch
 
@@ -31,31 +43,42 @@ def serve_trainer(config: messages.TrainerConfig, coordinator_socket: socket.soc
     warnings.filterwarnings("ignore", message=r"Detected call of `lr_scheduler.step\(\)` before")
     # Adam's moments of inactive units decay into subnormal numbers, which are slow on many processors.
     torch.set_flush_denormal(True)
-    requests: queue.SimpleQueue[messages.TrainerRequest] = queue.SimpleQueue()
-    replies: queue.SimpleQueue[messages.TrainerReply] = queue.SimpleQueue()
     trainer = Trainer(select_device(config.device), replies.put)
-    coordinator_socket.setblocking(True)
-    coordinator_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, LOCAL_SOCKET_BUFFER_BYTES)
-    threading.Thread(target=_read_requests, args=(coordinator_socket, requests), daemon=True).start()
-    threading.Thread(target=_write_replies, args=(coordinator_socket, replies), daemon=True).start()
     while True:
         if trainer.has_work and requests.empty():
+            progress.begin_operation("ServerStep")
             trainer.run_next_step()
             continue
+        progress.begin_operation("")
         request = requests.get()
+        progress.begin_operation(type(request).__name__)
         trainer.handle_request(request)
         if isinstance(request, messages.Prepare):
+            progress.forget_durations()
             gc.freeze()
+
+
+def _start_thread(description: str, function: Callable[[], None]) -> None:
+    """The process ends with `function`: with 0 if the coordinator has closed the socket, and else with 1."""
+
+    def run_function() -> None:
+        try:
+            function()
+        except (EOFError, ConnectionError):
+            os._exit(0)
+        except BaseException:
+            logger.exception("the trainer cannot %s", description)
+        finally:
+            os._exit(1)
+
+    threading.Thread(target=run_function, daemon=True).start()
 
 
 def _read_requests(source: socket.socket, requests: queue.SimpleQueue[messages.TrainerRequest]) -> None:
     decoder = msgspec.msgpack.Decoder(messages.TrainerRequest)
-    try:
-        while True:
-            (length,) = HEADER.unpack(_receive_exactly(source, HEADER.size))
-            requests.put(decoder.decode(_receive_exactly(source, length)))
-    finally:
-        os._exit(0)
+    while True:
+        (length,) = HEADER.unpack(_receive_exactly(source, HEADER.size))
+        requests.put(decoder.decode(_receive_exactly(source, length)))
 
 
 def _receive_exactly(source: socket.socket, length: int) -> memoryview:
@@ -68,9 +91,11 @@ def _receive_exactly(source: socket.socket, length: int) -> memoryview:
     return buffer
 
 
-def _write_replies(destination: socket.socket, replies: queue.SimpleQueue[messages.TrainerReply]) -> None:
-    try:
-        while True:
-            destination.sendall(encode_frames(replies.get()))
-    finally:
-        os._exit(0)
+def _write_replies(
+    destination: socket.socket, replies: queue.SimpleQueue[messages.TrainerReply], progress: ProgressTracker
+) -> None:
+    while True:
+        try:
+            destination.sendall(encode_frames(replies.get(timeout=HEARTBEAT_INTERVAL_S)))
+        except queue.Empty:
+            destination.sendall(encode_frames(progress.build_heartbeat()))

@@ -1,0 +1,22 @@
+"""The messages between the coordinators of two replicas, which the consensus processes relay."""
+
+from gpsl.transport.framing import Message
+
+
+class ProbeRequest(Message):
+    """The leader hears nothing from `clients`, and asks whether the follower does."""
+
+    clients: list[int]
+    reconnecting_clients: list[int]
+    """Those to tell that they should replace their connection to the leader."""
+
+
+class ProbeReport(Message):
+    """From a follower that is ready to lead."""
+
+    heard_clients: list[int]
+    missed_count: int
+    """The clients for which this replica gave up its leadership, and that it has not heard from since."""
+
+
+ReplicaMessage = ProbeRequest | ProbeReport
