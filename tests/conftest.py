@@ -4,6 +4,9 @@ import os
 
 # The tests' tensors are tiny. Thread pools would only spin, and starve the processes of a test's cluster.
 os.environ.setdefault("OMP_NUM_THREADS", "1")
+# The tests connect to loopback only, and start their own proxies.
+for name in ("HTTPS_PROXY", "https_proxy", "NO_PROXY", "no_proxy"):
+    os.environ.pop(name, None)
 
 
 def pytest_configure(config):

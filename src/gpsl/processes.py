@@ -64,7 +64,7 @@ def start_child(
 ) -> Child:
     """Run `function_name`, which is `module:function`. With `log_file`, the child gets its own session."""
     parent_socket, child_socket = socket.socketpair()
-    with child_socket, tempfile.TemporaryFile() as config_file:
+    with child_socket, _open_unnamed_file() as config_file:
         config_file.write(msgspec.msgpack.encode(config))
         config_file.seek(0)
         process = subprocess.Popen(
@@ -86,6 +86,11 @@ def start_child(
             start_new_session=log_file is not None,
         )
     return Child(name, process, parent_socket)
+
+
+def _open_unnamed_file() -> IO[bytes]:
+    """On Linux the file is in memory, so that a process also starts while the disk is full."""
+    return open(os.memfd_create("config"), "r+b") if sys.platform == "linux" else tempfile.TemporaryFile()
 
 
 def adopt_orphans() -> None:

@@ -53,6 +53,8 @@ class OperatorClient:
         self._endpoint = None
 
     def _handle_reply(self, reply):
+        if isinstance(reply, wire.Heartbeat):
+            return
         self._close_connection()
         if not isinstance(reply, api.NotLeader):
             request, on_reply, previous_index = self._requests.popleft()

@@ -31,7 +31,7 @@ def release_weights_before_commit(monkeypatch):
         propose(self, command, *arguments, **keywords)
         if isinstance(command, CommitWindow):
             run = self.proposed.run
-            self._environment.open_chain(run.run_id).write_links(run.link_count - 1, links[-1])
+            self._environment.write_links(run.run_id, run.link_count - 1, links[-1])
             broadcast_command(self._environment, ChainExtended(run.link_count, is_final=False))
 
     monkeypatch.setattr(RunLeader, "__init__", initialize_from_proposed_state)

@@ -167,6 +167,9 @@ class ReplicaApplication:
     def read_entries(self, first_index, last_index):
         return (entry for entry, _ in scan_log(self.process.node.file_system, first_index, last_index))
 
+    def write_links(self, run_id, first_index, links):
+        self.open_chain(run_id).write_links(first_index, links)
+
     def open_chain(self, run_id):
         return self._files.chains[run_id]
 

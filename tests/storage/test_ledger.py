@@ -48,7 +48,7 @@ def test_a_corrupt_record_is_repaired_in_place(tmp_path, writer):
     path.write_bytes(path.read_bytes().replace(b"payload 6", b"payload X"))
     assert list(read_entries(tmp_path)) == ENTRIES[:5]
     assert list(read_entries(tmp_path, 9)) == ENTRIES[8:]
-    writer.repair(ENTRIES[5:])
+    writer.repair(ENTRIES[5:], len(ENTRIES))
     assert list(read_entries(tmp_path, 1, 12)) == ENTRIES
 
 

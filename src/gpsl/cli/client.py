@@ -31,6 +31,16 @@ def run_client(
     records_dir: Annotated[
         Path | None, typer.Option(metavar="DIR", help="Holds the audit records. Default: STATE_DIR/records.")
     ] = None,
+    max_mbit_per_s: Annotated[
+        float | None,
+        typer.Option(
+            "--max-bandwidth",
+            min=0.1,
+            max=1e6,
+            metavar="MBIT_PER_S",
+            help="Cap the upload, and the download.",
+        ),
+    ] = None,
     check: Annotated[
         bool, typer.Option("--check", help="Read every sample, connect to every replica, and exit.")
     ] = False,
@@ -79,6 +89,7 @@ def run_client(
         task or bundle.task,
         state_dir,
         records_dir or state_dir / RECORDS_DIRECTORY_NAME,
+        max_mbit_per_s=max_mbit_per_s,
     )
     import_task_class(client_config.task_name)
     configure_logging("client")

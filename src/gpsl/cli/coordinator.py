@@ -19,7 +19,9 @@ def run_coordinator(
         Path | None, typer.Option(metavar="DIR", help="Holds the log and the model states.")
     ] = None,
     device: Annotated[str, typer.Option(help="The trainer's PyTorch device.")] = "cpu",
-    listen_host: Annotated[str, typer.Option(help="The address of both listening ports.")] = "0.0.0.0",
+    listen_host: Annotated[
+        str, typer.Option(help="The host of both listening ports; :: is every IPv6 and IPv4 address.")
+    ] = "::",
     gateways: Annotated[
         int | None, typer.Option(min=1, max=256, help="Gateway processes. Default: by clients and cores.")
     ] = None,

@@ -16,6 +16,7 @@ from gpsl.deployment.bundle import Bundle
 from gpsl.errors import GpslError
 from gpsl.model.loading import convert_task_errors, describe_exception
 from gpsl.protocol import client_messages as wire
+from gpsl.transport.dialing import Connector
 from gpsl.transport.tls import build_client_context
 
 GREETING_TIMEOUT_S = 10.0
@@ -68,7 +69,7 @@ async def _check_connection(
     replica: int, address: tuple[str, int], context: ssl.SSLContext
 ) -> ConnectionResult:
     outcomes: asyncio.Queue[wire.GatewayMessage | Exception | None] = asyncio.Queue()
-    dialer = Dialer()
+    dialer = Dialer(Connector(uses_proxy=True))
     connection = dialer.create_connection(replica, outcomes.put_nowait, outcomes.put_nowait)
     try:
         await dialer.open_connection(replica, address, context, connection)

@@ -9,10 +9,12 @@ from contextlib import ExitStack
 import torch
 
 from gpsl.client.records import read_client_names
-from gpsl.client.runner import ClientConfig, ClientRunner, ComputeResources
+from gpsl.client.runner import ClientConfig, ClientRunner, ComputeResources, Dialer
 from gpsl.errors import ConfigurationError, GpslError
 from gpsl.protocol import client_messages as wire
-from gpsl.storage.files import lock_directory
+from gpsl.storage.files import create_directory, lock_directory
+from gpsl.transport.bandwidth import BandwidthLimiter
+from gpsl.transport.dialing import Connector
 
 logger = logging.getLogger(__name__)
 
@@ -75,7 +77,7 @@ async def leave_run(config: ClientConfig, device: torch.device, timeout_s: float
 def _start_runner(config: ClientConfig, device: torch.device, stack: ExitStack) -> ClientRunner:
     try:
         for directory in (config.state_directory, config.records_directory):
-            directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            create_directory(directory, 0o700)
         stack.enter_context(lock_directory(config.state_directory))
         names = read_client_names(config.records_directory)
     except OSError as error:
@@ -85,6 +87,8 @@ def _start_runner(config: ClientConfig, device: torch.device, stack: ExitStack) 
             f"{config.records_directory} holds the records of client {min(names)!r}, but the bundle is for "
             f"{config.context.client_id!r}; give each client its own --state-dir and --records-dir"
         )
-    runner = _LoggingRunner(config, ComputeResources(device))
+    limiter = BandwidthLimiter(config.max_mbit_per_s) if config.max_mbit_per_s else None
+    dialer = Dialer(Connector(uses_proxy=True, limiter=limiter))
+    runner = _LoggingRunner(config, ComputeResources(device), dialer)
     stack.callback(runner.stop)
     return runner

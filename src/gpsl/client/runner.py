@@ -25,6 +25,7 @@ from gpsl.model.task import ClientContext
 from gpsl.protocol import client_messages as wire
 from gpsl.settings import ClusterSettings
 from gpsl.transport.connection import Connection
+from gpsl.transport.dialing import Connector
 from gpsl.transport.heartbeat import HeartbeatTimer
 from gpsl.transport.silence import SilenceTimer
 from gpsl.transport.tls import Credentials, build_client_context, get_peer_identity
@@ -84,10 +85,14 @@ class ClientConfig:
     records_directory: Path
     syncs_records: bool = True
     """Off only in a simulation, where hundreds of clients would queue behind each other's fsyncs."""
+    max_mbit_per_s: float | None = None
 
 
 class Dialer:
     """Opens a client's connections. A simulation substitutes one that delays them."""
+
+    def __init__(self, connector: Connector | None = None) -> None:
+        self._connector = connector or Connector()
 
     def create_connection(
         self, replica: int, on_message: Callable[[Any], None], on_close: Callable[[Exception | None], None]
@@ -97,8 +102,7 @@ class Dialer:
     async def open_connection(
         self, replica: int, address: tuple[str, int], context: ssl.SSLContext, connection: Connection
     ) -> None:
-        async with asyncio.timeout(CONNECT_TIMEOUT_S):
-            await asyncio.get_running_loop().create_connection(lambda: connection, *address, ssl=context)
+        await self._connector.open_connection(address, connection, context, CONNECT_TIMEOUT_S)
         if get_peer_identity(connection.transport).role != "replica":
             connection.abort()
             raise GpslError(f"{address[0]}:{address[1]} does not have a replica's certificate")

@@ -16,7 +16,7 @@ import numpy as np
 
 from gpsl.errors import GpslError, TaskError
 from gpsl.sampling.draws import Array
-from gpsl.storage.files import write_file_atomically
+from gpsl.storage.files import create_directory, write_file_atomically
 
 SAMPLE_LIST_FORMAT_VERSION = 1
 SAMPLE_LISTS_DIRECTORY_NAME = "sample-lists"
@@ -65,7 +65,7 @@ class SampleList:
 
     def save(self, directory: Path) -> None:
         if self.ids is not None and read_sample_ids(directory, self.digest) is None:
-            directory.mkdir(parents=True, exist_ok=True)
+            create_directory(directory)
             write_file_atomically(directory / self.digest.hex(), self._encode())
 
     def get_rows(self, indices: Array) -> Array:

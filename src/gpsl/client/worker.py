@@ -74,7 +74,7 @@ class ClientWorker:
         run_directory = records_directory / announcement.run_id.hex()
         run_directory.mkdir(parents=True, exist_ok=True)
         self.fingerprint = engine.fingerprint
-        self.chain = ChainFile(run_directory / CHAIN_FILE_NAME, is_writable=True)
+        self.chain = ChainFile(run_directory / CHAIN_FILE_NAME, is_writable=True, is_synced=syncs_records)
         self.chain.truncate_invalid_suffix(announcement.run_id)
         self._engine = engine
         self._client_index = announcement.client_index

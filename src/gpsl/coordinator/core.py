@@ -212,7 +212,7 @@ class Coordinator:
         effects = state.apply_command(command, entry.payload)
         run = state.run
         if run and effects.link:
-            self._environment.open_chain(run.run_id).write_links(run.link_count - 1, effects.link)
+            self._environment.write_links(run.run_id, run.link_count - 1, effects.link)
         if isinstance(command, commands.RegisterClients | commands.RevokeClient | commands.StartRun):
             self._is_roster_stale = True
         if isinstance(command, commands.PauseRun) and not command.error and self._prepare_error:

@@ -4,7 +4,6 @@ from collections.abc import Iterator
 from typing import Protocol
 
 from gpsl.consensus.interface import ApplicationMessage, Entry
-from gpsl.ledger.chain import ChainStore
 from gpsl.protocol.gateway_messages import GatewayCommand
 from gpsl.protocol.trainer_messages import TrainerRequest
 
@@ -29,7 +28,8 @@ class Environment(Protocol):
     def send_to_gateway(self, gateway: int, command: GatewayCommand) -> None: ...
     def read_blob(self, digest: bytes) -> bytes: ...
     def read_entries(self, first_index: int, last_index: int) -> Iterator[Entry]: ...
-    def open_chain(self, run_id: bytes) -> ChainStore: ...
+    def write_links(self, run_id: bytes, first_index: int, links: bytes) -> None:
+        """Write to a run's chain, before a gateway handles any later command that reads it."""
 
 
 def broadcast_command(environment: Environment, command: GatewayCommand) -> None:

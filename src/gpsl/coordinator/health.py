@@ -22,6 +22,7 @@ class HealthMonitor:
     def __init__(self, environment: Environment) -> None:
         self.problem = ""
         """Why this replica should not lead; empty if all its processes work."""
+        self.storage_problem = ""
         self.consensus = ProcessWatchdog("consensus")
         self.trainer: ProcessWatchdog
         self.gateways: list[ProcessWatchdog]
@@ -70,7 +71,9 @@ class HealthMonitor:
         self._operation_timer.update_counter(
             heartbeat and heartbeat.operation_count, elapsed_s if heartbeat else 0
         )
-        problem = next(filter(None, (watchdog.describe_problem() for watchdog in watchdogs)), "")
+        problem = next(
+            filter(None, (watchdog.describe_problem() for watchdog in watchdogs)), self.storage_problem
+        )
         if not problem and heartbeat and self.trainer_busy_s > (deadline_s := self._get_deadline_s()):
             problem = (
                 f"the trainer's operation {heartbeat.operation} exceeds its deadline of {deadline_s:.0f} s"

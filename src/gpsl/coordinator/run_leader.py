@@ -66,7 +66,7 @@ class RunLeader:
         self.opener = EpochOpener(
             proposer, prepared, environment, self.sessions, self.membership, self.fail_run
         )
-        environment.open_chain(run.run_id)  # The gateways open it too, and cannot create it.
+        environment.write_links(run.run_id, 0, b"")  # The gateways open the chain, and cannot create it.
         fingerprint = run.initialization.fingerprint if run.initialization else prepared.fingerprint
         broadcast_command(
             environment,

@@ -13,15 +13,18 @@ from gpsl.deployment.bundle import Bundle
 from gpsl.deployment.versions import VersionMismatchError, check_version
 from gpsl.errors import GpslError
 from gpsl.protocol import operator_messages as api
-from gpsl.protocol.client_messages import PROTOCOL_VERSION, Hello, Refusal
+from gpsl.protocol.client_messages import PROTOCOL_VERSION, Heartbeat, Hello, Refusal
 from gpsl.transport.connection import Connection
+from gpsl.transport.dialing import Connector
 from gpsl.transport.silence import SilenceTimer
 from gpsl.transport.tls import build_client_context
 
+T = TypeVar("T")
 R = TypeVar("R", bound=api.OperatorReply)
 
 STATUS_TIMEOUT_S = 3.0
 IDLE_TIMEOUT_S = 15.0
+PROGRESS_INTERVAL_S = 0.25
 RETRY_DELAY_S = 0.05
 REPOLL_INTERVAL_S = 0.5
 
@@ -43,6 +46,8 @@ class Operator:
     def __init__(
         self, bundle: Bundle, addresses: Sequence[tuple[str, int]] | None = None, timeout_s: float = 30.0
     ) -> None:
+        """`addresses` replace the bundle's, and are dialed without a proxy."""
+        self._connector = Connector(uses_proxy=addresses is None)
         self.addresses = addresses or [(replica.host, replica.client_port) for replica in bundle.replicas]
         self.expires_at = bundle.expires_at
         self._timeout_s = timeout_s
@@ -52,21 +57,18 @@ class Operator:
         self, replica: int, request: api.OperatorRequest, idle_timeout_s: float = IDLE_TIMEOUT_S
     ) -> api.OperatorReply:
         """Return the reply of one replica. Raise `OSError` if it is unreachable or silent."""
-        loop = asyncio.get_running_loop()
-        outcomes: asyncio.Queue[api.ToOperator | Exception | None] = asyncio.Queue()
-        connection = Connection(_decoder, outcomes.put_nowait, outcomes.put_nowait)
-        async with asyncio.timeout(idle_timeout_s):
-            await loop.create_connection(lambda: connection, *self.addresses[replica], ssl=self._tls_context)
+        outcomes: asyncio.Queue[api.OperatorReply | Refusal | Exception | None] = asyncio.Queue()
+
+        def handle_message(message: api.ToOperator) -> None:
+            if not isinstance(message, Heartbeat):
+                outcomes.put_nowait(message)
+
+        connection = Connection(_decoder, handle_message, outcomes.put_nowait)
+        address = self.addresses[replica]
+        await self._connector.open_connection(address, connection, self._tls_context, idle_timeout_s)
         try:
             connection.send(Hello(PROTOCOL_VERSION), request)
-            silence = SilenceTimer((connection.received_bytes, connection.get_unsent_bytes()))
-            while True:
-                try:
-                    outcome = await asyncio.wait_for(outcomes.get(), idle_timeout_s)
-                    break
-                except TimeoutError:
-                    if silence.update_counter((connection.received_bytes, connection.get_unsent_bytes())):
-                        raise
+            outcome = await _wait_while_active(connection, outcomes, idle_timeout_s)
         finally:
             connection.abort()
         check_version(replica, outcome)
@@ -189,6 +191,8 @@ class Operator:
         try:
             while len(outcomes) < len(replicas) and not (stops_at_leader and _find_leader_status(outcomes)):
                 leader_ids = {o.leader_id for o in outcomes.values() if isinstance(o, api.ReplicaStatus)}
+                if self._connector.is_waiting_for_lookup():
+                    deadline = loop.time() + STATUS_TIMEOUT_S
                 if loop.time() > deadline and outcomes and leader_ids <= {None, *outcomes}:
                     break
                 done, _ = await asyncio.wait(
@@ -202,6 +206,22 @@ class Operator:
         finally:
             await _cancel_calls(calls)
         return outcomes
+
+
+async def _wait_while_active(connection: Connection, outcomes: asyncio.Queue[T], idle_timeout_s: float) -> T:
+    """Return the next outcome, however long the transfer takes. Raise `TimeoutError` if it stalls."""
+    silence = SilenceTimer((connection.received_bytes, connection.get_unsent_bytes()))
+    while True:
+        try:
+            return await asyncio.wait_for(outcomes.get(), PROGRESS_INTERVAL_S)
+        except TimeoutError:
+            counters = connection.received_bytes, connection.get_unsent_bytes()
+            if silence.update_counter(counters, PROGRESS_INTERVAL_S) >= idle_timeout_s:
+                raise
+            if connection.received_bytes and not silence.duration:
+                connection.send(
+                    Heartbeat()
+                )  # The gateway closes a silent connection, even during a download.
 
 
 def _find_leader_status(outcomes: dict[int, _Outcome]) -> api.ReplicaStatus | None:

@@ -61,6 +61,7 @@ class Peer:
     client: int | None = None
     """Set once a client is admitted."""
     has_sent_hello: bool = False
+    has_sent_request: bool = False
     is_expiry_reported: bool = False
     link_count: int = 0
     weights_digest: bytes = b""
@@ -131,6 +132,8 @@ class Gateway:
                     peer.channel.send(
                         *(self._take_chain_updates(peer) if has_session else ()), wire.Heartbeat()
                     )
+            elif peer.identity.role == "operator" and not (peer.has_sent_request or silent_intervals):
+                peer.channel.send(wire.Heartbeat())  # Buffers on the way hide an upload's progress from it.
         if contacts:
             self._emit(local.Contact(contacts))
 
@@ -147,6 +150,7 @@ class Gateway:
             self._handle_hello(peer, message)
         elif peer.client is None:
             if isinstance(message, operator_messages.OperatorRequest):
+                peer.has_sent_request = True
                 self._emit(local.FromOperator(peer.connection_id, peer.identity.name, message))
         elif isinstance(message, wire.Join):
             self._open_session(peer, peer.client, message)

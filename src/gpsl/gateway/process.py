@@ -18,18 +18,17 @@ from gpsl.protocol import gateway_messages as local
 from gpsl.transport.connection import Connection, attach_local_socket
 from gpsl.transport.framing import MAX_FRAME_BYTES, FrameError
 from gpsl.transport.heartbeat import HeartbeatTimer
+from gpsl.transport.listening import LISTEN_BACKLOG
 from gpsl.transport.tls import Credentials, build_server_context, get_peer_expiry, get_peer_identity
 
 logger = logging.getLogger(__name__)
-
-LISTEN_BACKLOG = 4096
 
 _client_decoder = msgspec.msgpack.Decoder(client_messages.ClientMessage)
 _operator_decoder = msgspec.msgpack.Decoder(operator_messages.FromOperator)
 
 
 class GatewayConfig(msgspec.Struct):
-    listener_descriptor: int
+    listener_descriptors: list[int]
     bundle_directory: str
     state_directory: str
 
@@ -60,15 +59,20 @@ async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket
         msgspec.msgpack.Decoder(local.GatewayCommand), handle_command, lambda _: closed.set()
     )
     await attach_local_socket(coordinator_socket, coordinator)
-    server = await loop.create_server(
-        lambda: _accept_connection(gateway),
-        sock=socket.socket(fileno=config.listener_descriptor),
-        ssl=build_server_context(Credentials.from_directory(Path(config.bundle_directory))),
-        backlog=LISTEN_BACKLOG,
-    )
+    context = build_server_context(Credentials.from_directory(Path(config.bundle_directory)))
+    servers = [
+        await loop.create_server(
+            lambda: _accept_connection(gateway),
+            sock=socket.socket(fileno=descriptor),
+            ssl=context,
+            backlog=LISTEN_BACKLOG,
+        )
+        for descriptor in config.listener_descriptors
+    ]
     gc.freeze()
     await closed.wait()
-    server.close()
+    for server in servers:
+        server.close()
 
 
 def _accept_connection(gateway: Gateway) -> Connection:

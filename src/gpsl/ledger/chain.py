@@ -89,7 +89,7 @@ class ChainFile:
                 raise ChainError("a chain file is not of format 1; upgrade gpsl to read it")
             os.pwrite(self._descriptor, MAGIC, 0)  # New or damaged. The links carry their own hashes.
         if is_synced:
-            for name in (path.name, ""):
+            for name in (path.name, "", ".."):
                 LocalFileSystem(path.parent).sync(name)
 
     def __del__(self) -> None:

@@ -204,4 +204,4 @@ ReadRequest = ListClients | ListRuns | ReadLedger | ReadBlob
 OperatorRequest = GetStatus | WaitForStep | OverrideRecovery | ReadRequest | ChangeRequest
 OperatorReply = Done | Failed | NotLeader | ReplicaStatus | ClientList | RunList | LedgerPage | Blob
 FromOperator = Hello | Heartbeat | OperatorRequest
-ToOperator = Refusal | OperatorReply
+ToOperator = Heartbeat | Refusal | OperatorReply

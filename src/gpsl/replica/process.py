@@ -5,12 +5,15 @@ replaced. The consensus process then keeps running, since its restart would need
 """
 
 import asyncio
+import errno
 import functools
 import gc
+import itertools
 import logging
 import signal
 import socket
 import time
+from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from pathlib import Path
@@ -20,20 +23,27 @@ import msgspec
 
 from gpsl.consensus.deferred_call import DeferredCall
 from gpsl.consensus.interface import ApplicationMessage, ConsensusOutput, Entry
-from gpsl.consensus.log_segments import read_entries
+from gpsl.consensus.log_segments import LOG_DIRECTORY, read_entries
 from gpsl.consensus.process import ConsensusConfig
 from gpsl.coordinator.core import TICK_INTERVAL_S, Coordinator
 from gpsl.deployment.bundle import load_bundle
-from gpsl.errors import ConfigurationError, GpslError
-from gpsl.gateway.process import LISTEN_BACKLOG, GatewayConfig
-from gpsl.ledger.chain import ChainFile
+from gpsl.errors import GpslError
+from gpsl.gateway.process import GatewayConfig
 from gpsl.ledger.replica_files import ReplicaFiles
 from gpsl.processes import Child, count_usable_cores, read_cpu_time, start_child
-from gpsl.protocol.gateway_messages import GatewayCommand, GatewayEvents
+from gpsl.protocol.gateway_messages import (
+    GatewayCommand,
+    GatewayEvents,
+    ObserveClients,
+    ReplyToOperator,
+    Roster,
+)
 from gpsl.protocol.trainer_messages import TrainerConfig, TrainerReply, TrainerRequest
-from gpsl.storage.blobs import read_blob
-from gpsl.storage.files import lock_directory
+from gpsl.replica.chain_writer import ChainWriter
+from gpsl.storage.blobs import BLOB_DIRECTORY, read_blob
+from gpsl.storage.files import create_directory, lock_directory
 from gpsl.transport.connection import Connection, attach_local_socket
+from gpsl.transport.listening import ALL_ADDRESSES, open_listeners
 
 logger = logging.getLogger(__name__)
 
@@ -46,7 +56,7 @@ class ReplicaConfig(msgspec.Struct):
     bundle_directory: str
     state_directory: str
     device: str = "cpu"
-    listen_host: str = "0.0.0.0"
+    listen_host: str = ALL_ADDRESSES
     gateway_count: int | None = None
     """None chooses by the number of clients and cores."""
     metrics_address: tuple[str, int] | None = None
@@ -61,8 +71,8 @@ async def serve_replica(config: ReplicaConfig, parent_socket: socket.socket | No
     files = ReplicaFiles(directory)
     with ExitStack() as stack:
         try:
-            directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-            files.chains_directory.mkdir(exist_ok=True)
+            consensus_paths = (files.consensus_directory / name for name in (LOG_DIRECTORY, BLOB_DIRECTORY))
+            await _create_directories(directory, files.chains_directory, *consensus_paths)
             stack.enter_context(lock_directory(directory))
             await _ReplicaProcess(config, files, stack).serve()
         except OSError as error:
@@ -80,7 +90,8 @@ class _ReplicaProcess:
         self._ended: asyncio.Future[Child | None] = self._loop.create_future()
         self._clock_offset = time.time() - time.monotonic()
         self._schedule_processing = DeferredCall(lambda: self._coordinator.process_changes()).schedule
-        self._chain: tuple[bytes, ChainFile] | None = None
+        self._chains = ChainWriter(files)
+        self._held_commands: deque[tuple[int, GatewayCommand]] = deque()
         self._children: dict[str, tuple[Child, Connection]] = {}
         stack.callback(self._kill_children)
         self.replica_count = len(self._bundle.replicas)
@@ -122,7 +133,11 @@ class _ReplicaProcess:
         self._trainer.send(request)
 
     def send_to_gateway(self, gateway: int, command: GatewayCommand) -> None:
-        self._gateways[gateway].send(command)
+        is_chain_needed = not isinstance(command, ObserveClients | ReplyToOperator | Roster)
+        if is_chain_needed and (self._chains.problem or self._held_commands):
+            self._held_commands.append((gateway, command))
+        else:
+            self._gateways[gateway].send(command)
 
     def read_blob(self, digest: bytes) -> bytes:
         return read_blob(self._files.consensus_directory, digest)
@@ -130,10 +145,15 @@ class _ReplicaProcess:
     def read_entries(self, first_index: int, last_index: int) -> Iterator[Entry]:
         return read_entries(self._files.consensus_directory, first_index, last_index)
 
-    def open_chain(self, run_id: bytes) -> ChainFile:
-        if self._chain is None or self._chain[0] != run_id:
-            self._chain = run_id, ChainFile(self._files.get_chain_path(run_id), is_writable=True)
-        return self._chain[1]
+    def write_links(self, run_id: bytes, first_index: int, links: bytes) -> None:
+        self._chains.write_links(run_id, first_index, links)
+
+    def _retry_chain_writes(self) -> None:
+        self._chains.retry_writes()
+        self._coordinator.health.storage_problem = self._chains.problem
+        while self._held_commands and not self._chains.problem:
+            gateway, command = self._held_commands.popleft()
+            self._gateways[gateway].send(command)
 
     def _start_consensus(self) -> tuple[Child, Connection]:
         config, bundle = self._config, self._bundle
@@ -154,20 +174,22 @@ class _ReplicaProcess:
 
     def _start_workers(self) -> list[tuple[Child, Connection]]:
         config = self._config
-        listeners = _open_listeners(config.listen_host, self._client_port, self.gateway_count)
+        for listener in open_listeners(config.listen_host, self._client_port):
+            listener.close()  # SO_REUSEPORT alone would share the port with another replica.
         self._gateways = []
+        self._held_commands.clear()
         self._trainer = self._add_child(
             start_child("trainer", "gpsl.trainer.process:serve_trainer", TrainerConfig(config.device)),
             TrainerReply,
             lambda reply: self._coordinator.handle_trainer_reply(reply),
         )
-        for index, listener in enumerate(listeners):
-            with listener:
-                gateway_config = GatewayConfig(
-                    listener.fileno(), config.bundle_directory, config.state_directory
-                )
+        for index in range(self.gateway_count):
+            with ExitStack() as stack:
+                listeners = open_listeners(config.listen_host, self._client_port, reuses_port=True)
+                descriptors = [stack.enter_context(listener).fileno() for listener in listeners]
+                gateway_config = GatewayConfig(descriptors, config.bundle_directory, config.state_directory)
                 function_name = "gpsl.gateway.process:serve_gateway"
-                child = start_child(f"gateway-{index}", function_name, gateway_config, [listener.fileno()])
+                child = start_child(f"gateway-{index}", function_name, gateway_config, descriptors)
             self._gateways.append(
                 self._add_child(child, GatewayEvents, functools.partial(self._handle_gateway_events, index))
             )
@@ -223,6 +245,7 @@ class _ReplicaProcess:
         saving: asyncio.Future[None] | None = None
         while not self._ended.done():
             await asyncio.wait([self._ended], timeout=TICK_INTERVAL_S)
+            self._retry_chain_writes()
             coordinator.handle_tick()
             if coordinator.health.needs_worker_restart:
                 await self._restart_workers()
@@ -251,16 +274,15 @@ async def _attach_children(children: list[tuple[Child, Connection]]) -> None:
         await attach_local_socket(child.socket, connection)
 
 
-def _open_listeners(host: str, port: int, count: int) -> list[socket.socket]:
-    """Return sockets among which the kernel balances the connections to one port."""
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
-    try:
-        with socket.socket(family) as probe:  # SO_REUSEPORT alone would share a port with another replica.
-            probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            probe.bind((host, port))
-        return [
-            socket.create_server((host, port), family=family, backlog=LISTEN_BACKLOG, reuse_port=True)
-            for _ in range(count)
-        ]
-    except OSError as error:
-        raise ConfigurationError(f"cannot listen on {host}:{port}: {error.strerror}") from error
+async def _create_directories(*directories: Path) -> None:
+    for attempt in itertools.count():
+        try:
+            for directory in directories:
+                create_directory(directory, 0o700)
+            return
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                raise
+            if attempt == 0:
+                logger.error("waiting for free disk space: %s", error)
+        await asyncio.sleep(TICK_INTERVAL_S)

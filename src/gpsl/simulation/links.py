@@ -34,6 +34,7 @@ class SimulatedLink(Dialer):
     """One client's link. Its connections share its bandwidth in each direction."""
 
     def __init__(self, profile: LinkProfile, network: HostNetwork) -> None:
+        super().__init__()
         self.freeze_count = 0
         """The number of active pause and partition faults on this client."""
         self._profile = profile
