@@ -1,5 +1,7 @@
 """The settings of a training run, and the loader for TOML files."""
 
+import datetime
+import math
 import tomllib
 from collections.abc import Sequence
 from pathlib import Path
@@ -18,6 +20,8 @@ PositiveFloat = Annotated[float, Meta(gt=0, le=1e12)]
 Fraction = Annotated[float, Meta(ge=0, le=1)]
 
 T = TypeVar("T")
+
+_LITERAL_KEY = "$toml"
 
 
 class Table(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -42,6 +46,8 @@ class TrainingSettings(Table, frozen=True):
     client_threads: PositiveInt = 1
     trainer_threads: PositiveInt = 1
     checkpoint_interval_steps: PositiveInt = 10_000
+    max_gradient_norm: PositiveFloat | None = None
+    ema_decay: Annotated[float, Meta(ge=0, lt=1)] = 0.0
 
 
 class ClusterSettings(Table, frozen=True):
@@ -124,10 +130,32 @@ def load_toml(path: Path, schema: type[T], overrides: Sequence[str] = ()) -> T:
         raise ConfigurationError(f"{path} is not valid TOML: {error}") from error
     for override in overrides:
         _apply_override(document, override)
+    if "task" in document:
+        document["task"] = _encode_task_value(document["task"])
     try:
         return msgspec.convert(document, schema)
     except msgspec.ValidationError as error:
         raise ConfigurationError(f"{path}: {str(error).replace('`$.', '`')}") from error
+
+
+def decode_task_value(value: Any) -> Any:
+    """Return a value of `RunSettings.task` as `tomllib` read it."""
+    if isinstance(value, dict):
+        if value.keys() == {_LITERAL_KEY}:
+            return tomllib.loads(f"value = {value[_LITERAL_KEY]}")["value"]
+        return {key: decode_task_value(item) for key, item in value.items()}
+    return list(map(decode_task_value, value)) if isinstance(value, list) else value
+
+
+def _encode_task_value(value: Any) -> Any:
+    """Keep dates, times and non-finite numbers as TOML literals, because JSON and MessagePack change them."""
+    if isinstance(value, datetime.date | datetime.time) or (
+        isinstance(value, float) and not math.isfinite(value)
+    ):
+        return {_LITERAL_KEY: str(value)}
+    if isinstance(value, dict):
+        return {key: _encode_task_value(item) for key, item in value.items()}
+    return list(map(_encode_task_value, value)) if isinstance(value, list) else value
 
 
 def _apply_override(document: dict[str, Any], override: str) -> None:

@@ -77,6 +77,6 @@ def test_scale_invariance_is_measured_without_changing_the_weights(build_optimiz
     assert all(parameter.grad is None for parameter in half.parameters)
 
 
-def test_failing_optimizer_step_names_the_half():
-    with pytest.raises(TaskError, match=r"a step of the client-side optimizer failed.*closure"):
+def test_optimizer_that_needs_a_closure_is_refused():
+    with pytest.raises(TaskError, match=r"LBFGS, whose step\(\) requires .closure."):
         build_model(optim.LBFGS).client.measure_scale_invariance()

@@ -5,6 +5,7 @@ import safetensors.torch
 import torch
 
 from gpsl.errors import TaskError
+from gpsl.model.task import prefix_state_dicts
 from gpsl.trainer.halves import SplitModel
 from tests.training.tasks import build_task
 
@@ -47,3 +48,19 @@ def test_export_with_renamed_keys_is_inverted(variant):
 def test_export_that_changes_values_is_refused(export_state_dict):
     with pytest.raises(TaskError, match="gpsl export --prefixed"):
         export_and_load("mlp", export_state_dict)
+
+
+@pytest.mark.parametrize("export_state_dict", [prefix_state_dicts, rename_tensors])
+def test_tied_weights_load_as_safetensors_saves_them(tmp_path, export_state_dict):
+    task = build_task({"variant": "tied_weights"})
+    task.export_state_dict = export_state_dict
+    halves = task.build_client_model(), task.build_server_model()
+    names = ("client", "server") if export_state_dict is prefix_state_dicts else ("features", "classifier")
+    source = torch.nn.ModuleDict(zip(names, halves, strict=True))
+    for parameter in source.parameters():
+        torch.nn.init.normal_(parameter)
+    safetensors.torch.save_model(source, tmp_path / "weights")
+    target = SplitModel(task, 1, torch.device("cpu"))
+    target.load_initial_weights((tmp_path / "weights").read_bytes())
+    for half, expected in zip((target.client, target.server), halves, strict=True):
+        torch.testing.assert_close(half.model.state_dict(), expected.state_dict(), rtol=0, atol=0)

@@ -1,6 +1,6 @@
 import datetime
 import math
-from collections import Counter
+from collections import Counter, deque
 
 import msgspec
 import numpy as np
@@ -27,6 +27,7 @@ def round_trip_tree(tree):
         {0: {"a": []}, "0": {}, (1, 2): b"bytes"},
         Counter({7: 2, 3: 1}),
         {1, 2},
+        [np.float32(0.1), np.int16(3), torch.bfloat16, deque([1.5], maxlen=4)],
         ["tensor", "0"],
         [["dict", []], ("list", [1])],
     ],
@@ -40,6 +41,11 @@ def test_scalar_empty_strided_and_shared_tensors_round_trip(dtype):
     base = torch.arange(24).view(2, 3, 2, 2).to(dtype)
     tensors = [base, base, base[0, 0, 1, 1], base[:0], base.mT, base.to(memory_format=torch.channels_last)]
     torch.testing.assert_close(round_trip_tree(tensors), tensors, rtol=0, atol=0)
+
+
+def test_memory_format_is_kept():
+    tensor = torch.randn(2, 3, 4, 5).to(memory_format=torch.channels_last)
+    assert round_trip_tree(tensor).stride() == tensor.stride()
 
 
 def test_numpy_values_round_trip():
@@ -60,8 +66,8 @@ def test_value_that_needs_pickle_is_refused_by_type():
 
 
 def test_later_format_is_refused():
-    with pytest.raises(GpslError, match="format 2"):
-        decode_state(msgspec.msgpack.encode([2, {}]))
+    with pytest.raises(GpslError, match="format 3"):
+        decode_state(msgspec.msgpack.encode([3, {}]))
 
 
 @pytest.mark.parametrize("dtype", DTYPES)

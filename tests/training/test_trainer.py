@@ -38,8 +38,8 @@ class TrainerFailedError(Exception):
 class SplitRun:
     """Takes the place of the coordinator and of one client."""
 
-    def __init__(self, config, pipeline=None, activation_dtype="float32", task_name=TASK_NAME):
-        training = TrainingSettings(BATCH_SIZE, task=task_name, activation_dtype=activation_dtype)
+    def __init__(self, config, pipeline=None, activation_dtype="float32", task_name=TASK_NAME, **options):
+        training = TrainingSettings(BATCH_SIZE, task=task_name, activation_dtype=activation_dtype, **options)
         self.settings = RunSettings(training, task=config)
         self.pipeline = pipeline or PipelineSettings()
         self.engine = ClientEngine(self.settings, CPU)

@@ -239,7 +239,7 @@ def _check_task(settings: "RunSettings", weights: bytes | None, weights_path: Pa
     if weights is not None:
         with convert_task_errors(f"loading --initial-weights {weights_path}"):
             model.load_initial_weights(weights)
-    model.reset_optimizers(PipelineSettings(), 1000)
+    model.reset_optimizers(PipelineSettings(), None)
 
 
 def _wait_for_run(operator: "Operator", run_id: str, step: int | None) -> None:

@@ -140,7 +140,7 @@ class ClientEngine:
     def run_validation(self, weights: memoryview, inputs: Any) -> memoryview:
         self._model.eval()
         try:
-            return self.run_forward(weights, inputs, (0, 0, 0))
+            return self.run_forward(self._codec.get_validation_weights(weights), inputs, (0, 0, 0))
         finally:
             self._model.train()
 

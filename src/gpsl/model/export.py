@@ -1,6 +1,7 @@
 """Writes a committed state as a safetensors file."""
 
 from pathlib import Path
+from typing import Any
 
 import safetensors.torch
 import torch
@@ -12,9 +13,19 @@ from gpsl.storage.files import write_file_atomically
 
 
 def read_state_dicts(state: bytes | memoryview) -> tuple[dict[str, torch.Tensor], dict[str, torch.Tensor]]:
-    """Return the client-side and the server-side `state_dict` of a state blob."""
+    """Return the client-side and the server-side tensors of a state blob, averaged if it has an average."""
     trees = decode_state(state)
-    return trees["client"]["model"], trees["server"]["model"]
+    return select_inference_weights(trees["client"]), select_inference_weights(trees["server"])
+
+
+def select_inference_weights(tree: dict[str, Any]) -> dict[str, torch.Tensor]:
+    """Return the tensors that validation and export use, from the state of one half."""
+    average = tree.get("average", {})
+    return {
+        key: average.get(key, tensor).to(tensor.dtype)
+        for key, tensor in tree["model"].items()
+        if isinstance(tensor, torch.Tensor)
+    }
 
 
 def export_weights(state: bytes | memoryview, step: int, path: Path, task: Task | None = None) -> None:
@@ -22,7 +33,10 @@ def export_weights(state: bytes | memoryview, step: int, path: Path, task: Task 
     with convert_task_errors("export_state_dict"):
         tensors = (task.export_state_dict if task else prefix_state_dicts)(*read_state_dicts(state))
         content = safetensors.torch.save(
-            {key: tensor.clone(memory_format=torch.contiguous_format) for key, tensor in tensors.items()},
+            {
+                key: tensor.to_dense().clone(memory_format=torch.contiguous_format)
+                for key, tensor in tensors.items()
+            },
             metadata={"step": str(step)},
         )
     write_file_atomically(path, content)

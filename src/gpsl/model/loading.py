@@ -16,7 +16,7 @@ from gpsl.model.batch_norm import check_batch_independence
 from gpsl.model.randomness import seed_generators
 from gpsl.model.task import Task
 from gpsl.model.tensors import get_state_tensors
-from gpsl.settings import RunSettings, split_task_name
+from gpsl.settings import RunSettings, decode_task_value, split_task_name
 
 _LIBRARY_DIRECTORIES = (str(Path(__file__).parents[1]), str(Path(torch.__file__).parent), "<")
 
@@ -64,7 +64,7 @@ def load_task(settings: RunSettings) -> Task:
     seed_generators(torch.device("cpu"), settings.training.seed, "task")
     with convert_task_errors(f"constructing task {settings.training.task!r}"):
         task = task_class.__new__(task_class)
-        task.config = settings.task
+        task.config, task.training_settings = decode_task_value(settings.task), settings.training
         task.__init__()  # type: ignore[misc]
     return task
 

@@ -1,10 +1,11 @@
 """Stores nested model, optimizer and scheduler state without pickle.
 
-Format 1 is MessagePack: the format version, then a map from names to trees. In a tree, a container is
-`[kind, items]` and a tensor is `["tensor", dtype, shape, little-endian bytes]`.
+Format 2 is MessagePack: the format version, then a map from names to trees. In a tree, a container is
+`[kind, items]` and a tensor is `["tensor", dtype, shape, little-endian bytes]`. Format 1 lacks the kinds that
+keep a tensor's memory format, a sparse tensor's entries and a NumPy scalar's type.
 """
 
-from collections import Counter
+from collections import Counter, deque
 from typing import Any
 
 import msgspec
@@ -14,7 +15,7 @@ import torch
 from gpsl.errors import GpslError, TaskError
 from gpsl.model.tensors import decode_tensor, encode_tensor
 
-STATE_FORMAT_VERSION = 1
+STATE_FORMAT_VERSION = 2
 _SEQUENCE_TYPES = {"list": list, "tuple": tuple, "set": set}
 
 
@@ -34,7 +35,7 @@ class Snapshot:
 def decode_state(state: bytes | memoryview) -> dict[str, Any]:
     """Return the trees of an encoded `Snapshot` by name."""
     version, trees = msgspec.msgpack.decode(state)
-    if version != STATE_FORMAT_VERSION:
+    if version > STATE_FORMAT_VERSION:
         raise GpslError(f"a model state has format {version}; upgrade gpsl to read it")
     return {name: _unflatten_tree(tree) for name, tree in trees.items()}
 
@@ -43,14 +44,15 @@ def _flatten_tree(value: Any) -> Any:
     if value is None or type(value) in (bool, int, float, str, bytes):
         return value
     if isinstance(value, torch.Tensor):
-        return [
-            "tensor",
-            str(value.dtype).removeprefix("torch."),
-            list(value.shape),
-            encode_tensor(value.to_dense()),
-        ]
+        return _flatten_tensor(value)
+    if isinstance(value, np.number):
+        return ["scalar", value.dtype.name, value.item()]
     if isinstance(value, np.generic):
         return value.item()
+    if isinstance(value, torch.dtype):
+        return ["dtype", _get_dtype_name(value)]
+    if isinstance(value, deque):
+        return ["deque", _flatten_tree(list(value)), value.maxlen]
     if isinstance(value, np.ndarray):
         return ["array", _flatten_tree(torch.from_numpy(value))]
     if isinstance(value, dict):
@@ -67,10 +69,37 @@ def _flatten_tree(value: Any) -> Any:
     )
 
 
+def _flatten_tensor(tensor: torch.Tensor) -> Any:
+    """Kernels round differently on other strides, and on a sparse tensor whose entries were coalesced."""
+    if tensor.is_sparse:
+        entries = map(_flatten_tensor, (tensor._indices(), tensor._values()))
+        return ["sparse", *entries, list(tensor.shape), tensor.is_coalesced()]
+    tensor = tensor.to_dense()
+    if tensor.is_contiguous():
+        return ["tensor", _get_dtype_name(tensor.dtype), list(tensor.shape), encode_tensor(tensor)]
+    order = sorted(range(tensor.ndim), key=tensor.stride, reverse=True)
+    return ["permuted", _flatten_tensor(tensor.detach().permute(order).contiguous()), order]
+
+
+def _get_dtype_name(dtype: torch.dtype) -> str:
+    return str(dtype).removeprefix("torch.")
+
+
 def _unflatten_tree(node: Any) -> Any:
     match node:
         case ["tensor", dtype, shape, content]:
             return decode_tensor(content, getattr(torch, dtype), shape)
+        case ["permuted", tensor, order]:
+            return _unflatten_tree(tensor).permute(np.argsort(order).tolist())
+        case ["sparse", indices, values, shape, is_coalesced]:
+            entries = _unflatten_tree(indices), _unflatten_tree(values)
+            return torch.sparse_coo_tensor(*entries, shape, is_coalesced=is_coalesced, check_invariants=True)
+        case ["scalar", dtype, value]:
+            return np.dtype(dtype).type(value)
+        case ["dtype", dtype]:
+            return getattr(torch, dtype)
+        case ["deque", items, max_length]:
+            return deque(_unflatten_tree(items), max_length)
         case ["array", tensor]:
             return _unflatten_tree(tensor).numpy()
         case ["dict" | "counter" as kind, items]:

@@ -12,7 +12,7 @@ from torch.optim.lr_scheduler import LRScheduler
 from torch.utils.data import ConcatDataset, Dataset, Subset
 
 from gpsl.model.metrics import compute_default_metrics
-from gpsl.settings import PipelineSettings
+from gpsl.settings import PipelineSettings, TrainingSettings
 
 
 @dataclass(frozen=True)
@@ -32,6 +32,9 @@ class Task(ABC):
 
     config: dict[str, Any]
     """The `[task]` table. It is set before `__init__` runs."""
+
+    training_settings: TrainingSettings = TrainingSettings()
+    """The `[training]` table. It is set before `__init__` runs."""
 
     pipeline: PipelineSettings = PipelineSettings()
     """The run's pipeline settings. They are set before the optimizers are built."""

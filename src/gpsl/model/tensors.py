@@ -2,7 +2,7 @@
 
 import bisect
 import itertools
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import cast, get_args
 
 import numpy as np
@@ -53,7 +53,10 @@ def get_state_tensors(model: torch.nn.Module) -> dict[str, torch.Tensor]:
 
 
 class WeightsCodec:
-    """Moves a model's `state_dict` to and from one byte string: its tensors in order, each aligned."""
+    """Moves a model's `state_dict` to and from one byte string: its tensors in order, each aligned.
+
+    Averaged weights follow in the same layout. Clients validate with them, and accept only committed weights.
+    """
 
     def __init__(self, model: torch.nn.Module) -> None:
         # Unlike a detached alias, a parameter follows an assignment to its `data`.
@@ -68,18 +71,29 @@ class WeightsCodec:
             for offset, tensor in zip(self._offsets, self._tensors.values(), strict=False)
         ]
 
-    def encode_weights(self) -> bytes:
+    def encode_weights(self, average: Mapping[str, torch.Tensor] | None = None) -> bytes:
         self._stage_tensors()
-        return bytes(self._staging)
+        weights = bytes(self._staging)
+        if not average:
+            return weights
+        for key, (view, _) in zip(self._tensors, self._pairs, strict=True):
+            if key in average:
+                view.copy_(average[key])
+        return weights + self._staging
+
+    def get_validation_weights(self, weights: memoryview) -> memoryview:
+        """Return the averaged part of `weights`, or all of it if it has none."""
+        return weights[len(weights) - len(self._staging) :]
 
     def load_weights(self, weights: bytes | memoryview) -> None:
-        memoryview(self._staging)[:] = weights
+        memoryview(self._staging)[:] = weights[: len(self._staging)]
         for view, tensor in self._pairs:
             tensor.data.copy_(view)
 
     def find_changed_tensor(self, weights: bytes | memoryview) -> str | None:
         """Return the key of the first tensor that no longer has its value in `weights`."""
         self._stage_tensors()
+        weights = weights[: len(self._staging)]
         if self._staging == weights:  # type: ignore[comparison-overlap]
             return None
         is_changed = np.frombuffer(self._staging, np.uint8) != np.frombuffer(weights, np.uint8)

@@ -11,18 +11,19 @@ from typing import NamedTuple
 
 import torch
 
-from gpsl.ledger.layout import RowType
+from gpsl.ledger.layout import Layout, RowType
 from gpsl.model.loading import compute_fingerprint, describe_exception, load_task
 from gpsl.model.randomness import derive_seed, seed_torch
 from gpsl.model.state_codec import Snapshot
 from gpsl.model.task import Task
-from gpsl.model.tensors import decode_rows
+from gpsl.model.tensors import decode_rows, get_state_tensors
 from gpsl.protocol import trainer_messages as messages
 from gpsl.settings import PipelineSettings, RunSettings, WindowSchedule
 from gpsl.trainer.evaluator import Evaluator
 from gpsl.trainer.halves import SplitModel
 from gpsl.trainer.server_step import ServerTrainer
 from gpsl.trainer.sgemm import set_thread_count
+from gpsl.trainer.task_check import TaskCheck
 
 _STATE_COPIES_PER_PARAMETER = 2
 """Adam's two moments. Used only to estimate the state's size before the first step creates them."""
@@ -47,6 +48,9 @@ class Trainer:
         self._model: SplitModel
         self._evaluator: Evaluator
         self._server_trainer: ServerTrainer
+        self._layout: Layout
+        self._total_steps = 0
+        self._is_task_checked = False
 
     @property
     def has_work(self) -> bool:
@@ -65,9 +69,8 @@ class Trainer:
                     self._begin_attempt(request.attempt)
                     self._model.reset_optimizers(request.pipeline, request.total_steps)
                     self._model.load_state(request.state)
-                    self._server_trainer = ServerTrainer(
-                        self._model, self._settings.training, request.layout, self._device
-                    )
+                    self._layout, self._total_steps = request.layout, request.total_steps
+                    self._reset_server_trainer()
                 case messages.TrainWindow():
                     if request.attempt == self._attempt:
                         self._jobs.append(self._train_window(request))
@@ -97,22 +100,25 @@ class Trainer:
         self._begin_attempt(None)
 
     def _prepare(self, request: messages.Prepare) -> None:
-        self._settings = request.settings
+        self._settings, self._is_task_checked = request.settings, False
         training = request.settings.training
         set_thread_count(training.trainer_threads)
         task = load_task(request.settings)
         self._model = model = SplitModel(task, training.seed, self._device)
         self._evaluator = Evaluator(request.settings, model, self._device)
-        model.reset_optimizers(PipelineSettings(), 1000)  # The first optimizer imports much of torch.
+        model.reset_optimizers(PipelineSettings(), None)  # The first optimizer imports much of torch.
         halves = (model.client, model.server)
-        model_bytes = sum(tensor.nbytes for half in halves for tensor in half.model.state_dict().values())
+        model_bytes = sum(
+            tensor.nbytes for half in halves for tensor in get_state_tensors(half.model).values()
+        )
         parameter_bytes = sum(parameter.nbytes for half in halves for parameter in half.parameters)
         prepared = messages.Prepared(
             request.run_id,
             compute_fingerprint(training.task, model.client.model),
-            weights_bytes=len(model.weights_codec.encode_weights()),
+            weights_bytes=len(model.encode_client_weights()),
             gradient_bytes=4 * sum(parameter.numel() for parameter in model.client.parameters),
-            state_bytes=model_bytes + _STATE_COPIES_PER_PARAMETER * parameter_bytes,
+            state_bytes=(2 if training.ema_decay else 1) * model_bytes
+            + _STATE_COPIES_PER_PARAMETER * parameter_bytes,
             has_validation=type(task).load_validation_dataset is not Task.load_validation_dataset,
             is_scale_invariant=model.client.measure_scale_invariance(),
         )
@@ -128,10 +134,24 @@ class Trainer:
         schedule = self._choose_schedule(None)
         self._send(messages.Initialized(request.attempt, *self._complete_snapshot(snapshot), schedule))
 
+    def _reset_server_trainer(self) -> None:
+        self._server_trainer = ServerTrainer(self._model, self._settings.training, self._layout, self._device)
+
+    def _check_task(self, request: messages.TrainWindow) -> Iterator[None]:
+        check = TaskCheck(
+            self._settings, self._layout, self._total_steps, self._device, request.activations, request.labels
+        )
+        yield from check.run_check(self._model)
+        self._is_task_checked = True
+        self._reset_server_trainer()
+
     def _train_window(self, request: messages.TrainWindow) -> Iterator[None]:
         def send_gradients(gradients: memoryview) -> None:
             self._send(messages.WindowTrained(request.attempt, request.window, gradients))
 
+        if request.completed_steps == 0 and not self._is_task_checked:
+            yield from self._check_task(request)
+        self._model.seed_private_generators(request.window)
         losses = yield from self._server_trainer.train_window(
             request.window,
             request.completed_steps,
@@ -139,6 +159,7 @@ class Trainer:
             request.labels,
             send_gradients if request.trains_client else None,
         )
+        self._model.server.update_average(len(losses))
         snapshot = Snapshot()
         self._model.server.save_state(snapshot)
         self._trained[request.window] = _TrainedWindow(
@@ -158,6 +179,7 @@ class Trainer:
             )
         else:
             self._model.client.advance_scheduler(trained.step_count)
+        self._model.client.update_average(trained.step_count)
         schedule = self._choose_schedule(trained)
         weights, state = self._complete_snapshot(trained.snapshot)
         self._send(
@@ -173,4 +195,4 @@ class Trainer:
     def _complete_snapshot(self, snapshot: Snapshot) -> tuple[memoryview, memoryview]:
         """Add the client half. Return its weights and the encoded state."""
         self._model.client.save_state(snapshot)
-        return memoryview(self._model.weights_codec.encode_weights()), memoryview(snapshot.encode_state())
+        return memoryview(self._model.encode_client_weights()), memoryview(snapshot.encode_state())

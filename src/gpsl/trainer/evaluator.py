@@ -10,6 +10,7 @@ import torch
 from gpsl.errors import TaskError
 from gpsl.ledger.commands import ClientMetrics, RecordEvaluation
 from gpsl.ledger.layout import Layout
+from gpsl.model.export import select_inference_weights
 from gpsl.model.loading import (
     build_client_model,
     build_server_model,
@@ -17,13 +18,14 @@ from gpsl.model.loading import (
     find_shared_tensor,
     load_task,
 )
+from gpsl.model.module_state import load_model_state
 from gpsl.model.randomness import preserve_generators
 from gpsl.model.state_codec import decode_state
 from gpsl.model.task import Task
 from gpsl.model.tensors import WeightsCodec, decode_rows, get_torch_dtype
 from gpsl.protocol import trainer_messages as messages
 from gpsl.settings import RunSettings
-from gpsl.trainer.halves import SplitModel, load_model_state
+from gpsl.trainer.halves import SplitModel
 
 logger = logging.getLogger(__name__)
 
@@ -69,9 +71,10 @@ class Evaluator:
         if find_shared_tensor(torch.nn.ModuleList([client_model, self._model]), self._trained_model):
             raise TaskError("validation needs each Task instance to build modules of its own")
         self._model.eval()
-        load_model_state(client_model, trees["client"])
-        load_model_state(self._model, trees["server"])
-        weights = WeightsCodec(client_model).encode_weights()
+        trees["server"]["model"] |= select_inference_weights(trees["server"])
+        load_model_state(client_model, trees["client"], self._device)
+        load_model_state(self._model, trees["server"], self._device)
+        weights = WeightsCodec(client_model).encode_weights(trees["client"].get("average"))
         return messages.EvaluationBegun(request.evaluation_id, memoryview(weights))
 
     def _evaluate_rows(self, request: messages.EvaluateRows) -> messages.RowsEvaluated:
@@ -82,6 +85,8 @@ class Evaluator:
         if not isinstance(parts[0], torch.Tensor):
             raise TaskError("in evaluation mode, the server model must return one tensor")
         outputs = torch.cat(parts).cpu()
+        if outputs.dtype in (torch.float16, torch.bfloat16):  # From autocast. NumPy has no bfloat16.
+            outputs = outputs.float()
         self._rows[request.client].append((outputs, decode_rows(request.labels, self._layout.label)))
         return messages.RowsEvaluated(request.evaluation_id, request.client)
 

@@ -1,13 +1,14 @@
 """Both halves of the model with their optimizers, as the leader's trainer holds them."""
 
-import math
+import cmath
 from collections.abc import Callable, Iterable
 from typing import Any
 
-import safetensors.torch
 import torch
+from torch.utils._pytree import tree_leaves
 
 from gpsl.errors import TaskError
+from gpsl.model.initial_weights import load_weights_file
 from gpsl.model.loading import (
     build_client_model,
     build_server_model,
@@ -15,10 +16,26 @@ from gpsl.model.loading import (
     find_shared_tensor,
     get_trainable_parameters,
 )
+from gpsl.model.module_state import (
+    Namespaces,
+    list_task_namespaces,
+    load_attributes,
+    load_model_state,
+    save_attributes,
+    save_model_state,
+)
+from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.state_codec import Snapshot, decode_state
 from gpsl.model.task import Task
-from gpsl.model.tensors import WeightsCodec
+from gpsl.model.tensors import WeightsCodec, get_state_tensors
 from gpsl.settings import PipelineSettings
+from gpsl.trainer.averaging import MovingAverage, is_schedule_free, read_optimizer_average
+from gpsl.trainer.optimizers import (
+    add_gradient_clipping,
+    check_optimizer,
+    check_scheduler,
+    load_optimizer_state,
+)
 
 OptimizerBuilder = Callable[[Iterable[torch.nn.Parameter]], torch.optim.Optimizer]
 
@@ -31,7 +48,13 @@ class ModelHalf:
     """One half with its optimizer and scheduler. A half without trainable parameters has neither."""
 
     def __init__(
-        self, name: str, model: torch.nn.Module, task: Task, build_optimizer: OptimizerBuilder
+        self,
+        name: str,
+        model: torch.nn.Module,
+        task: Task,
+        build_optimizer: OptimizerBuilder,
+        device: torch.device,
+        list_other_namespaces: Callable[[], Namespaces] = dict,
     ) -> None:
         self.name = name
         self.model = model
@@ -41,16 +64,34 @@ class ModelHalf:
         self._scheduler_steps_left = 0
         self._task = task
         self._build_optimizer = build_optimizer
+        self._device = device
+        self._list_other_namespaces = list_other_namespaces
+        self._has_moving_average = bool(task.training_settings.ema_decay and self.parameters)
+        self._average = MovingAverage(task.training_settings.ema_decay)
 
-    def reset_optimizer(self, total_steps: int) -> None:
-        self._scheduler_steps_left = total_steps - 1
+    def reset_optimizer(self, total_steps: int | None) -> None:
+        """Build a new optimizer, and a scheduler unless `total_steps` is still unknown."""
+        self._scheduler_steps_left = (total_steps or 1) - 1
+        self.scheduler = None
         if not self.parameters:
             return
         with convert_task_errors(f"building the {self.name}-side optimizer and scheduler"):
-            self.optimizer = self._build_optimizer(self.parameters)
-            if not isinstance(self.optimizer, torch.optim.Optimizer):
-                raise TaskError(f"build_optimizer returned {type(self.optimizer).__name__}, not an Optimizer")
-            self.scheduler = self._task.build_scheduler(self.optimizer, total_steps)
+            self.optimizer = self._build_checked_optimizer()
+            if max_norm := self._task.training_settings.max_gradient_norm:
+                add_gradient_clipping(self.optimizer, self.parameters, max_norm)
+            if total_steps is not None:
+                self.scheduler = self._task.build_scheduler(self.optimizer, total_steps)
+            if self.scheduler is not None:
+                check_scheduler(self.scheduler)
+
+    def _build_checked_optimizer(self) -> torch.optim.Optimizer:
+        optimizer = self._build_optimizer(list(self.parameters))
+        check_optimizer(optimizer, self.model)
+        if is_schedule_free(optimizer):
+            if self._task.training_settings.ema_decay:
+                raise TaskError(f"{type(optimizer).__name__} averages the weights; remove training.ema_decay")
+            optimizer.train()  # type: ignore[attr-defined]
+        return optimizer
 
     def measure_scale_invariance(self) -> bool:
         """Return whether a 100 times larger gradient gives a step of similar size: True for Adam, not SGD.
@@ -68,7 +109,7 @@ class ModelHalf:
         initial_values = [parameter.detach().clone() for parameter in self.parameters]
         for parameter in self.parameters:
             parameter.grad = torch.full_like(parameter, gradient_value)
-        self._build_optimizer(self.parameters).step()
+        self._build_checked_optimizer().step()
         norms = []
         for parameter, initial_value in zip(self.parameters, initial_values, strict=True):
             norms.append(torch.dist(parameter.detach(), initial_value).item())
@@ -84,93 +125,92 @@ class ModelHalf:
             for _ in range(step_count):
                 self.scheduler.step()
 
+    def update_average(self, step_count: int) -> None:
+        """Call this once after each window, which had `step_count` steps."""
+        if self._has_moving_average:
+            self._average.add_weights(self.model, step_count)
+
+    def read_average(self) -> dict[str, torch.Tensor]:
+        """Return the tensors that replace the trained ones in validation and export, if any."""
+        if is_schedule_free(self.optimizer):
+            return read_optimizer_average(self.optimizer, self.model, self.parameters)
+        return (self._average.tensors or get_state_tensors(self.model)) if self._has_moving_average else {}
+
     def save_state(self, snapshot: Snapshot) -> None:
         """Add this half to `snapshot`. Raise `TaskError` if a weight or an optimizer value is not finite."""
-        model_state = self.model.state_dict()
         optimizer_state = self.optimizer.state_dict() if self.optimizer else {"state": {}}
-        tensors = [
-            *self.parameters,
-            *(v for state in optimizer_state["state"].values() for v in state.values()),
-        ]
+        tensors = [*self.parameters, *tree_leaves(optimizer_state.get("state"))]
         # An infinite buffer may be a constant attention mask, so buffers are checked for NaN only.
         if not _are_finite(tensors) or any(buffer.isnan().any() for buffer in self.model.buffers()):
             raise TaskError(f"the {self.name}-side weights, buffers or optimizer state are not finite")
         tree = {
-            "model": model_state,
-            "buffers": {
-                name: buffer for name, buffer in self.model.named_buffers() if name not in model_state
-            },
+            **save_model_state(self.model),
             "optimizer": optimizer_state,
             "scheduler": self.scheduler.state_dict() if self.scheduler else None,
             "scheduler_steps_left": self._scheduler_steps_left,
+            "other_attributes": save_attributes(self._list_namespaces()),
+            "average": self.read_average(),
+            "average_steps": self._average.step_count,
         }
         snapshot.add_tree(self.name, tree)
 
     def load_state(self, tree: dict[str, Any]) -> None:
-        load_model_state(self.model, tree)
+        load_model_state(self.model, tree, self._device)
         self._scheduler_steps_left = tree["scheduler_steps_left"]
+        self._average.step_count = tree.get("average_steps", 0)
+        self._average.tensors = tree["average"] if self._average.step_count else {}
         if self.optimizer:
-            self.optimizer.load_state_dict(tree["optimizer"])
+            load_optimizer_state(self.optimizer, tree["optimizer"])
         if self.scheduler:
             self.scheduler.load_state_dict(tree["scheduler"])
+        load_attributes(self._list_namespaces(), tree.get("other_attributes", {}), self._device)
+
+    def _list_namespaces(self) -> Namespaces:
+        optimizer_namespace = vars(self.optimizer) if self.optimizer else {}
+        return {".optimizer": optimizer_namespace, **self._list_other_namespaces()}
 
 
 class SplitModel:
     def __init__(self, task: Task, seed: int, device: torch.device) -> None:
         self.task = task
-        self.client = ModelHalf(
-            "client", build_client_model(task, seed, device), task, task.build_client_optimizer
-        )
-        self.server = ModelHalf("server", build_server_model(task, seed, device), task, task.build_optimizer)
-        if name := find_shared_tensor(self.client.model, self.server.model):
+        self._seed = seed
+        models = build_client_model(task, seed, device), build_server_model(task, seed, device)
+        if name := find_shared_tensor(*models):
             raise TaskError(
                 f"the client model's {name!r} is also in the server model; the halves cannot share it"
             )
+        self.client = ModelHalf("client", models[0], task, task.build_client_optimizer, device)
+        # `compute_loss` runs in the server-side steps, so the Task's own state is saved with them.
+        self.server = ModelHalf(
+            "server",
+            models[1],
+            task,
+            task.build_optimizer,
+            device,
+            lambda: list_task_namespaces(task, *models),
+        )
         self.weights_codec = WeightsCodec(self.client.model)
+        self._generators = PrivateGenerators((self.server.model, task))
 
-    def reset_optimizers(self, pipeline: PipelineSettings, total_steps: int) -> None:
+    def seed_private_generators(self, window: int) -> None:
+        self._generators.seed_all(self._seed, "server window", window)
+
+    def reset_optimizers(self, pipeline: PipelineSettings, total_steps: int | None) -> None:
         self.task.pipeline = pipeline
         self.client.reset_optimizer(total_steps)
         self.server.reset_optimizer(total_steps)
 
     def load_initial_weights(self, content: bytes) -> None:
-        """Load a safetensors file with prefixed keys, the halves' own keys, or the Task's exported keys."""
-        tensors = safetensors.torch.load(content)
-        file_keys = self._choose_file_keys(set(tensors))
-        unused_keys = set(tensors)
-        for half, keys in zip((self.client, self.server), file_keys, strict=True):
-            if missing_keys := [key for key in keys.values() if key not in unused_keys]:
-                raise TaskError(
-                    f"the initial weights lack {len(missing_keys)} tensors, such as {missing_keys[0]!r}; "
-                    "a file from `gpsl export --prefixed` always has the expected keys"
-                )
-            half.model.load_state_dict({key: tensors[file_key] for key, file_key in keys.items()})
-            unused_keys -= set(keys.values())
-        if unused_keys:
-            raise TaskError(
-                f"the initial weights have {len(unused_keys)} unknown tensors, such as {min(unused_keys)!r}"
-            )
+        load_weights_file(content, self.task, self.client.model, self.server.model)
 
-    def _choose_file_keys(self, file_keys: set[str]) -> list[dict[str, str]]:
-        """Return, for each half, the key in the file of each key of its `state_dict`."""
-        states = {half.name: half.model.state_dict() for half in (self.client, self.server)}
-        if all(key.startswith(("client.", "server.")) for key in file_keys):
-            candidate = [{key: f"{name}.{key}" for key in state} for name, state in states.items()]
-        else:
-            candidate = [{key: key for key in state} for state in states.values()]
-        if sorted(key for keys in candidate for key in keys.values()) == sorted(file_keys):
-            return candidate
-        # An export that only renames tensors is inverted by their identity.
-        versions = {id(tensor): tensor._version for state in states.values() for tensor in state.values()}
-        with convert_task_errors("export_state_dict"):
-            exported = self.task.export_state_dict(*(dict(state) for state in states.values()))
-        # An in-place operation increments `_version`.
-        keys_by_id = {id(t): key for key, t in exported.items() if versions.get(id(t)) == t._version}
-        if exported.keys() == file_keys and keys_by_id.keys() == versions.keys():
-            return [
-                {key: keys_by_id[id(tensor)] for key, tensor in state.items()} for state in states.values()
-            ]
-        return candidate
+    def encode_client_weights(self) -> bytes:
+        return self.weights_codec.encode_weights(self.client.read_average())
+
+    def encode_state(self) -> memoryview:
+        snapshot = Snapshot()
+        self.server.save_state(snapshot)
+        self.client.save_state(snapshot)
+        return memoryview(snapshot.encode_state())
 
     def load_state(self, state: memoryview) -> None:
         trees = decode_state(state)
@@ -203,13 +243,8 @@ class SplitModel:
         half.advance_scheduler(1)
 
 
-def load_model_state(model: torch.nn.Module, tree: dict[str, Any]) -> None:
-    model.load_state_dict(tree["model"])
-    for name, buffer in tree["buffers"].items():
-        model.get_buffer(name).copy_(buffer)
-
-
 def _are_finite(values: list[Any]) -> bool:
     """A float64 sum is finite exactly if its terms are, and takes one operation."""
     tensors = (value.detach() for value in values if isinstance(value, torch.Tensor))
-    return all(math.isfinite(tensor.sum(dtype=torch.float64)) for tensor in tensors)
+    sums = (t.sum(dtype=torch.complex128 if t.is_complex() else torch.float64) for t in tensors)
+    return all(cmath.isfinite(total.item()) for total in sums)

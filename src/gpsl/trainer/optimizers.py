@@ -1,0 +1,86 @@
+"""Checks the optimizers and schedulers that a Task builds, and restores an optimizer exactly."""
+
+import inspect
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import torch
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+from torch.utils._pytree import tree_map_only
+
+from gpsl.errors import TaskError
+
+
+def check_optimizer(optimizer: object, model: torch.nn.Module) -> None:
+    if not isinstance(optimizer, Optimizer):
+        raise TaskError(f"build_optimizer returned {type(optimizer).__name__}, not an Optimizer")
+    if name := _find_required_argument(optimizer.step):
+        raise TaskError(
+            f"build_optimizer returned {type(optimizer).__name__}, whose step() requires {name!r}; a step "
+            "cannot evaluate the loss again, so choose an optimizer without a closure"
+        )
+    model_ids = set(map(id, model.parameters()))
+    for parameter in (parameter for group in optimizer.param_groups for parameter in group["params"]):
+        if (
+            isinstance(parameter, torch.nn.Parameter)
+            and parameter.requires_grad
+            and id(parameter) not in model_ids
+        ):
+            raise TaskError(
+                f"build_optimizer added a parameter of shape {list(parameter.shape)} that is not in the half "
+                "it was called for; use its `parameters` argument, and put a loss's parameters in the server "
+                "model"
+            )
+
+
+def check_scheduler(scheduler: LRScheduler) -> None:
+    for method_name in ("step", "state_dict", "load_state_dict"):
+        if not hasattr(scheduler, method_name):
+            raise TaskError(
+                f"build_scheduler returned {type(scheduler).__name__}, which has no {method_name}()"
+            )
+    if name := _find_required_argument(scheduler.step):
+        raise TaskError(
+            f"build_scheduler returned {type(scheduler).__name__}, whose step() requires {name!r}; return a "
+            "scheduler that advances by one step without arguments, such as torch.optim.lr_scheduler.LambdaLR"
+        )
+
+
+def add_gradient_clipping(optimizer: Optimizer, parameters: Sequence[torch.Tensor], max_norm: float) -> None:
+    def clip_gradients(*_: object) -> None:
+        torch.nn.utils.clip_grad_norm_(parameters, max_norm)
+
+    optimizer.register_step_pre_hook(clip_gradients)
+
+
+def load_optimizer_state(optimizer: Optimizer, saved: dict[str, Any]) -> None:
+    """Like `load_state_dict`, which would convert every state tensor to its parameter's dtype."""
+    if type(optimizer).state_dict is not Optimizer.state_dict:
+        optimizer.load_state_dict(saved)
+        return
+    # The new groups supply the functions, which a state omits.
+    groups = [new | old for new, old in zip(optimizer.param_groups, saved["param_groups"], strict=True)]
+    optimizer.load_state_dict(saved | {"param_groups": groups})
+    for group, saved_group in zip(optimizer.param_groups, groups, strict=True):
+        for parameter, index in zip(group["params"], saved_group["params"], strict=True):
+            for key, value in saved["state"].get(index, {}).items():
+                state = optimizer.state[parameter]
+                state[key] = _convert_state_value(value, state.get(key), parameter, bool(group.get("fused")))
+
+
+def _convert_state_value(saved: Any, loaded: Any, parameter: torch.Tensor, is_fused: bool) -> Any:
+    if not (isinstance(saved, torch.Tensor) and isinstance(loaded, torch.Tensor)):
+        return tree_map_only(torch.Tensor, lambda tensor: tensor.to(parameter.device), saved)
+    if is_fused and saved.shape == parameter.shape and saved.stride() != parameter.stride():
+        # A fused kernel ignores strides, and state format 1 did not store them.
+        return torch.empty_like(parameter, dtype=saved.dtype).copy_(saved)
+    return loaded if loaded.dtype == saved.dtype else saved.to(loaded.device)
+
+
+def _find_required_argument(method: Callable[..., object]) -> str | None:
+    for name, argument in inspect.signature(method).parameters.items():
+        is_variadic = argument.kind in (argument.VAR_POSITIONAL, argument.VAR_KEYWORD)
+        if not is_variadic and argument.default is argument.empty:
+            return name
+    return None

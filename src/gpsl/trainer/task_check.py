@@ -1,0 +1,163 @@
+"""Checks before a run's first step that split training of its Task equals plain PyTorch, across a restore.
+
+A second instance of the Task trains in a plain loop on a few rows of the first batch. The trainer's model
+restores that instance's state of the middle step, as a new leader would, and must reproduce the later steps.
+The clients check their own passes, in `client/model_check.py`.
+"""
+
+import logging
+from collections.abc import Generator, Iterator
+from dataclasses import dataclass
+
+import numpy as np
+import torch
+from msgspec.structs import replace
+
+from gpsl.errors import TaskError
+from gpsl.ledger.layout import Layout
+from gpsl.model.loading import convert_task_errors, describe_exception, load_task
+from gpsl.model.module_state import load_model_state
+from gpsl.model.randomness import derive_seed, seed_generators, seed_torch
+from gpsl.model.state_codec import decode_state
+from gpsl.model.tensors import decode_rows, get_state_tensors, get_torch_dtype
+from gpsl.settings import RunSettings
+from gpsl.trainer.halves import SplitModel
+from gpsl.trainer.server_step import ServerTrainer
+
+logger = logging.getLogger(__name__)
+
+STEPS_BEFORE_RESTORE = 2
+STEP_COUNT = 4
+ROW_COUNT = 4
+"""Few rows keep the check short for a large model. A Task that fails on them gets the whole batch."""
+_CLIENT_GRADIENT_SCALE = 0.01
+
+_Results = dict[str, torch.Tensor]
+"""Each step's loss and the final weights, by a description."""
+
+
+@dataclass(frozen=True)
+class TaskCheck:
+    settings: RunSettings
+    layout: Layout
+    total_steps: int
+    device: torch.device
+    activations: memoryview
+    labels: memoryview
+
+    def run_check(self, model: SplitModel) -> Iterator[None]:
+        """Yield between steps, and raise `TaskError` on a difference. `model` returns to its state."""
+        initial_state = model.encode_state()
+        batch_size = self.settings.training.batch_size
+        for row_count in sorted({min(ROW_COUNT, batch_size), batch_size}):
+            try:
+                middle_state, expected = yield from self._train_plainly(model, initial_state, row_count)
+            except (Exception, SystemExit) as error:  # If the first step fails too, it reports the error.
+                logger.warning("the Task's check on %d rows failed: %s", row_count, describe_exception(error))
+                continue
+            with convert_task_errors("continuing from a saved state"):
+                actual = yield from self._train_from_state(model, middle_state, row_count)
+            if difference := _find_difference(actual, expected):
+                _, repeated = yield from self._train_plainly(model, initial_state, row_count)
+                # Some accelerator kernels are not deterministic, so that plain PyTorch differs from itself.
+                if self.device.type == "cpu" or not _find_difference(repeated, expected):
+                    raise TaskError(
+                        f"after a restore, {difference} differs from plain PyTorch, so a failover would "
+                        "change the result; keep what the server model, compute_loss, the optimizers and the "
+                        "schedulers change in a buffer or a state_dict, and use no unseeded generator"
+                    )
+            break
+        self._restore_state(model, initial_state)
+
+    def _train_plainly(
+        self, source: SplitModel, initial_state: memoryview, row_count: int
+    ) -> Generator[None, None, tuple[memoryview, _Results]]:
+        seed, device = self.settings.training.seed, self.device
+        model = SplitModel(load_task(self.settings), seed, device)
+        trees = decode_state(initial_state)
+        for half in (model.client, model.server):
+            load_model_state(half.model, trees[half.name], device)
+        model.reset_optimizers(source.task.pipeline, self.total_steps)
+        server = model.server
+        results: _Results = {}
+        for step in range(STEP_COUNT):
+            yield
+            if step == STEPS_BEFORE_RESTORE:
+                middle_state = model.encode_state()
+                results.clear()
+            model.seed_private_generators(step)
+            seed_generators(device, seed, "server window", step)
+            seed_torch(device, derive_seed(seed, "server step") + step)
+            activations, labels = self._select_rows(step, row_count)
+            inputs = decode_rows(activations, self.layout.activation)
+            inputs = inputs.to(device, get_torch_dtype(self.layout.compute_dtype)).requires_grad_()
+            server.model.zero_grad()
+            outputs = server.model(inputs.clone())
+            loss = model.task.compute_loss(outputs, decode_rows(labels, self.layout.label).to(device))
+            loss.backward()
+            if not loss.isfinite():
+                raise FloatingPointError("the loss is not finite")
+            if server.optimizer:
+                server.optimizer.step()
+            server.advance_scheduler(1)
+            results[f"the loss of step {step + 1}"] = torch.tensor(loss.item())
+            self._step_client_half(model, step)
+        return middle_state, results | _copy_weights(model)
+
+    def _train_from_state(
+        self, model: SplitModel, state: memoryview, row_count: int
+    ) -> Generator[None, None, _Results]:
+        self._restore_state(model, state)
+        training = replace(self.settings.training, batch_size=row_count)
+        server_trainer, results = ServerTrainer(model, training, self.layout, self.device), {}
+        for step in range(STEPS_BEFORE_RESTORE, STEP_COUNT):
+            yield
+            model.seed_private_generators(step)
+            (loss,) = yield from server_trainer.train_window(
+                step, step, *self._select_rows(step, row_count), lambda gradients: None
+            )
+            results[f"the loss of step {step + 1}"] = torch.tensor(loss)
+            self._step_client_half(model, step)
+        return results | _copy_weights(model)
+
+    def _step_client_half(self, model: SplitModel, step: int) -> None:
+        """A replica has no inputs, so the client-side optimizer gets random gradients."""
+        if optimizer := model.client.optimizer:
+            seed_torch(self.device, derive_seed("task check", step))
+            for parameter in model.client.parameters:
+                parameter.grad = _CLIENT_GRADIENT_SCALE * torch.randn_like(parameter)
+            optimizer.step()
+            model.client.advance_scheduler(1)
+
+    def _restore_state(self, model: SplitModel, state: memoryview) -> None:
+        model.reset_optimizers(model.task.pipeline, self.total_steps)
+        model.load_state(state)
+
+    def _select_rows(self, step: int, row_count: int) -> tuple[memoryview, memoryview]:
+        """Return the activations and labels of `step`. Steps differ as far as the window has rows."""
+        activations, labels = (
+            np.frombuffer(content, np.uint8)
+            .reshape(-1, row_type.row_bytes)
+            .take(range(step * row_count, (step + 1) * row_count), axis=0, mode="wrap")
+            for content, row_type in (
+                (self.activations, self.layout.activation),
+                (self.labels, self.layout.label),
+            )
+        )
+        return activations.ravel().data, labels.ravel().data
+
+
+def _copy_weights(model: SplitModel) -> _Results:
+    return {
+        f"the {half.name}-side tensor {key!r}": tensor.cpu().to_dense().clone()
+        for half in (model.client, model.server)
+        for key, tensor in get_state_tensors(half.model).items()
+    }
+
+
+def _find_difference(actual: _Results, expected: _Results) -> str | None:
+    for name, value in expected.items():
+        other = actual.get(name)
+        if other is None or other.shape != value.shape or not torch.allclose(other, value, equal_nan=True):
+            return name
+    return None
