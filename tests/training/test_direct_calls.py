@@ -1,4 +1,4 @@
-"""The direct calls against the public methods that they replace."""
+"""The fused kernels against the public methods that they replace."""
 
 import functools
 from unittest import mock
@@ -9,7 +9,7 @@ from torch import nn
 from torch.optim import SGD, Adam, AdamW
 from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 
-from gpsl.model.direct_calls import run_backward, step_optimizer
+from gpsl.model.direct_calls import run_fused_kernel, step_optimizer
 
 STEP_COUNT = 6
 
@@ -41,11 +41,11 @@ def replace_step(optimizer):
     optimizer.step = step
 
 
-def train_model(backward, step, build_optimizer, modify_optimizer=lambda _: None):
+def train_model(step, build_optimizer, modify_optimizer=lambda _: None):
     """Return the weights and the optimizer's state. `modify_optimizer` runs after half of the steps."""
     torch.manual_seed(0)
     model = nn.Sequential(nn.Linear(4, 8), nn.ReLU(), nn.Linear(8, 3))
-    late_bias = nn.Parameter(torch.zeros(3, dtype=torch.float64))
+    late_bias = nn.Parameter(torch.zeros(3))
     groups = [{"params": model[0].parameters()}, {"params": [*model[2].parameters(), late_bias], "eps": 1e-3}]
     optimizer = build_optimizer(groups, lr=0.1)
     # This scheduler changes the first beta as well as the rate.
@@ -55,17 +55,15 @@ def train_model(backward, step, build_optimizer, modify_optimizer=lambda _: None
             modify_optimizer(optimizer)
         optimizer.zero_grad()
         outputs = model(torch.randn(5, 4))
-        backward((outputs + late_bias if index in (1, 4) else outputs).square().mean())
+        (outputs + late_bias if index in (1, 4) else outputs).square().mean().backward()
         step(optimizer)
         scheduler.step()
     return model.state_dict(), late_bias, optimizer.state_dict()["state"]
 
 
 def assert_same_training(*arguments):
-    expected = train_model(torch.Tensor.backward, lambda optimizer: optimizer.step(), *arguments)
-    torch.testing.assert_close(
-        train_model(run_backward, step_optimizer, *arguments), expected, rtol=0, atol=0
-    )
+    expected = train_model(lambda optimizer: optimizer.step(), *arguments)
+    torch.testing.assert_close(train_model(step_optimizer, *arguments), expected, rtol=0, atol=0)
 
 
 @pytest.mark.parametrize(
@@ -75,9 +73,10 @@ def assert_same_training(*arguments):
         (Adam, {"fused": True, "weight_decay": 0.1, "maximize": True}),
         (Adam, {"fused": True, "amsgrad": True, "betas": (0.9, 0.1)}),
         (AdamW, {"fused": True, "weight_decay": 0.1}),
-        (Adam, {}),
+        (Adam, {"fused": False}),
+        (Adam, {"foreach": True}),
         (ClippingAdam, {"fused": True}),
-        (SGD, {"momentum": 0.9}),
+        (SGD, {"fused": False, "momentum": 0.9}),
     ],
 )
 def test_training_is_bit_identical(optimizer_class, options):
@@ -109,41 +108,41 @@ def test_global_hooks_run(register_hook):
 
 def test_fused_adam_uses_the_public_method_only_to_create_its_state():
     with mock.patch.object(Adam, "_init_group", autospec=True, side_effect=Adam._init_group) as init_group:
-        train_model(run_backward, step_optimizer, functools.partial(Adam, fused=True))
+        train_model(step_optimizer, functools.partial(Adam, fused=True))
     assert init_group.call_count == 4, "two groups in step 0, and in step 1 for late_bias"
 
 
 @pytest.mark.parametrize(
-    ("loss", "message"),
+    ("optimizer_class", "options"),
     [
-        (torch.ones(2, requires_grad=True), "only for scalar outputs"),
-        (torch.ones((), dtype=torch.complex64, requires_grad=True), "only for real scalar outputs"),
-        (torch.ones(()), "does not require grad"),
+        (Adam, {}),
+        (AdamW, {}),
+        (SGD, {"momentum": 0.9, "nesterov": True}),
+        (SGD, {"dampening": 0.1, "maximize": True}),
     ],
 )
-def test_invalid_loss_raises_the_usual_error(loss, message):
-    with pytest.raises(RuntimeError, match=message):
-        run_backward(loss)
+def test_default_optimizer_gets_the_fused_kernel(optimizer_class, options):
+    build_optimizer = functools.partial(optimizer_class, weight_decay=0.01, **options)
+    with mock.patch.object(
+        optimizer_class, "_init_group", autospec=True, side_effect=optimizer_class._init_group
+    ) as init_group:
+        actual = train_model(step_optimizer, build_optimizer)
+    assert init_group.call_count == 4
+    torch.testing.assert_close(actual, train_model(lambda optimizer: optimizer.step(), build_optimizer))
 
 
-def test_tensor_subclass_intercepts_backward():
-    functions = []
-
-    class RecordingTensor(torch.Tensor):
-        @classmethod
-        def __torch_function__(cls, function, types, args=(), kwargs=None):
-            functions.append(function)
-            return super().__torch_function__(function, types, args, kwargs)
-
-    run_backward(torch.ones((), requires_grad=True).as_subclass(RecordingTensor))
-    assert torch.Tensor.backward in functions
+def test_parameter_with_other_strides_than_its_state_gets_the_public_method():
+    parameter = nn.Parameter(torch.ones(2, 3))
+    optimizer = Adam([parameter])
+    parameter.grad = torch.ones(2, 3)
+    optimizer.step()
+    assert run_fused_kernel(optimizer)
+    parameter.data = torch.ones(3, 2).t()
+    assert not run_fused_kernel(optimizer)
 
 
-def test_untested_version_of_pytorch_gets_the_public_methods(monkeypatch):
+def test_untested_version_of_pytorch_gets_the_public_method(monkeypatch):
     monkeypatch.setattr("gpsl.model.direct_calls.IS_TESTED_VERSION", False)
-    with (
-        mock.patch.object(Adam, "step", autospec=True, side_effect=Adam.step) as step,
-        mock.patch.object(torch.autograd, "backward", wraps=torch.autograd.backward) as backward,
-    ):
-        train_model(run_backward, step_optimizer, functools.partial(Adam, fused=True))
-    assert (step.call_count, backward.call_count) == (STEP_COUNT, STEP_COUNT)
+    with mock.patch.object(Adam, "step", autospec=True, side_effect=Adam.step) as step:
+        train_model(step_optimizer, functools.partial(Adam, fused=True))
+    assert step.call_count == STEP_COUNT
