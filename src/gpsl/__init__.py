@@ -8,14 +8,16 @@ from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
     from gpsl.model.batch_norm import freeze_batch_norm
+    from gpsl.model.splitting import split_model
     from gpsl.model.task import ClientContext, Task
 
-__all__ = ["ClientContext", "Task", "freeze_batch_norm"]
+__all__ = ["ClientContext", "Task", "freeze_batch_norm", "split_model"]
 
 _MODULE_BY_NAME = {
     "ClientContext": "gpsl.model.task",
     "Task": "gpsl.model.task",
     "freeze_batch_norm": "gpsl.model.batch_norm",
+    "split_model": "gpsl.model.splitting",
 }
 
 

@@ -1,5 +1,6 @@
 """Writes a committed state as a safetensors file."""
 
+import operator
 from pathlib import Path
 from typing import Any
 
@@ -30,8 +31,14 @@ def select_inference_weights(tree: dict[str, Any]) -> dict[str, torch.Tensor]:
 
 def export_weights(state: bytes | memoryview, step: int, path: Path, task: Task | None = None) -> None:
     """Write the weights under the keys of `task.export_state_dict`, or under `client.` and `server.`."""
+    trees = decode_state(state)
+    halves = trees["client"], trees["server"]
+    combine_states = task.export_state_dict if task else prefix_state_dicts
+    is_default = getattr(combine_states, "__func__", None) is Task.export_state_dict
+    if is_default and all(tree.get("has_unsplit_keys") for tree in halves):
+        combine_states = operator.or_
     with convert_task_errors("export_state_dict"):
-        tensors = (task.export_state_dict if task else prefix_state_dicts)(*read_state_dicts(state))
+        tensors = combine_states(*map(select_inference_weights, halves))
         content = safetensors.torch.save(
             {
                 key: tensor.to_dense().clone(memory_format=torch.contiguous_format)

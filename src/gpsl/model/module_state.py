@@ -10,6 +10,8 @@ from typing import Any
 import numpy as np
 import torch
 
+from gpsl.model.splitting import ModelPart
+
 MAX_ATTRIBUTE_BYTES = 2**16
 """A larger tensor attribute is taken to be a constant or a copy of the last batch."""
 
@@ -24,6 +26,7 @@ def save_model_state(model: torch.nn.Module) -> dict[str, Any]:
     buffers = {key: module._buffers[name] for key, (module, name) in _list_buffers(model).items()}
     return {
         "model": state,
+        "has_unsplit_keys": isinstance(model, ModelPart),
         "buffers": {key: buffer for key, buffer in buffers.items() if key not in state},
         "attributes": save_attributes(_list_namespaces(model)),
     }

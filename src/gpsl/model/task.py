@@ -93,7 +93,10 @@ class Task(ABC):
     def export_state_dict(
         self, client_state: dict[str, torch.Tensor], server_state: dict[str, torch.Tensor]
     ) -> dict[str, torch.Tensor]:
-        """Return the `state_dict` that `gpsl export` writes, for example that of the unsplit model."""
+        """Return the `state_dict` that `gpsl export` writes, for example that of the unsplit model.
+
+        Unless it is overridden, two halves from `gpsl.split_model` are exported under their original keys.
+        """
         return prefix_state_dicts(client_state, server_state)
 
 

@@ -1,0 +1,132 @@
+"""`gpsl.split_model`. The tests on timm and torchvision are skipped where those are not installed."""
+
+import copy
+import random
+
+import pytest
+import safetensors.torch
+import torch
+from torch import nn
+from torch.nn import functional
+
+import gpsl
+from gpsl.errors import TaskError
+from gpsl.model.export import export_weights
+from gpsl.model.loading import load_task
+from gpsl.trainer.halves import SplitModel
+from tests.training.tasks import CLASSES, FEATURES, ConfigurableTask
+from tests.training.test_trainer import CPU, SplitRun, fail_over
+
+
+class Block(nn.Linear):
+    def forward(self, inputs):
+        """A trace cannot follow this condition."""
+        return inputs + super().forward(inputs).tanh() if inputs.isfinite().all() else inputs
+
+
+class Transformer(nn.Module):
+    """Has what timm's and torchvision's models do outside their submodules."""
+
+    def __init__(self):
+        super().__init__()
+        self.token = nn.Parameter(torch.randn(1, 1, 4))
+        self.register_buffer("positions", torch.randn(5, 4))
+        self.register_buffer("scale", torch.tensor(0.5), persistent=False)
+        self.embedding, self.activation = nn.Linear(4, 4), nn.Tanh()
+        self.blocks = nn.Sequential(Block(4, 4), Block(4, 4), Block(4, 4))
+        self.head, self.unused_head = nn.Linear(4, CLASSES), nn.BatchNorm1d(4)
+
+    def forward(self, inputs, mask=None):
+        tokens = self.activation(self.embedding(inputs.view(inputs.shape[0], 4, 4)))
+        tokens = torch.cat([self.token.expand(tokens.shape[0], -1, -1), tokens], 1) + self.positions
+        tokens.mul_(self.scale)
+        tokens = self.blocks(tokens if mask is None else tokens * mask) * self.scale + torch.arange(4)
+        return self.head(functional.dropout(self.activation(tokens[:, 0]), 0.3, self.training))
+
+
+class Network(nn.Module):
+    def __init__(self, compute_outputs):
+        super().__init__()
+        self.first, self.second, self.compute_outputs = nn.Linear(4, 4), nn.Linear(4, 4), compute_outputs
+
+    def forward(self, inputs):
+        return self.compute_outputs(self, inputs)
+
+
+class TransformerTask(ConfigurableTask):
+    def build_client_model(self):
+        return gpsl.split_model(Transformer(), "blocks.0")[0]
+
+    def build_server_model(self):
+        return gpsl.split_model(Transformer(), "blocks.0")[1]
+
+
+def assert_split_equals_model(model, name, inputs):
+    split = nn.Sequential(*gpsl.split_model(copy.deepcopy(model), name))
+    assert sorted([*split[0].state_dict(), *split[1].state_dict()]) == sorted(model.state_dict())
+    assert type(split[0].get_submodule(name)) is type(model.get_submodule(name))
+    for is_training in (True, False):
+        outputs = []
+        for network in (model, split):
+            torch.manual_seed(0)
+            outputs.append(copy.deepcopy(network).train(is_training)(inputs))
+        torch.testing.assert_close(*outputs, rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("name", ["embedding", "blocks.1", "blocks", "head"])
+def test_halves_compute_the_model_in_both_modes_and_have_its_keys(name):
+    assert_split_equals_model(Transformer(), name, torch.randn(3, FEATURES))
+
+
+@pytest.mark.parametrize(
+    ("library", "architecture", "name"),
+    [
+        ("timm", "resnet18", "layer1"),
+        ("timm", "densenet121", "features.transition1"),
+        ("timm", "vit_tiny_patch16_224", "blocks.1"),
+        ("torchvision", "resnet18", "layer2.0"),
+        ("torchvision", "densenet121", "features.denseblock1"),
+        ("torchvision", "vit_b_32", "encoder.layers.encoder_layer_1"),
+    ],
+)
+def test_library_model_is_split(library, architecture, name):
+    module = pytest.importorskip(library)
+    model = (
+        module.create_model(architecture, drop_rate=0.2)
+        if library == "timm"
+        else module.models.get_model(architecture)
+    )
+    for parameter in model.parameters():
+        nn.init.normal_(parameter, std=0.1)  # Some classifiers start at zero.
+    assert_split_equals_model(model, name, torch.randn(2, 3, 224, 224))
+
+
+@pytest.mark.parametrize(
+    ("compute_outputs", "name", "message"),
+    [
+        (lambda model, x: model.second(model.first(x)), "third", "top-level modules are first, second"),
+        (lambda model, x: model.second(x), "first", "calls 'first' 0 times"),
+        (lambda model, x: model.first(model.first(x)), "first", "calls 'first' 2 times"),
+        (lambda model, x: model.second(model.first(x)) + x, "first", "skip connection"),
+        (
+            lambda model, x: model.first(x) @ model.first.weight,
+            "first",
+            "'first.weight' both before and after",
+        ),
+        (lambda model, x: model.first(x) * random.random(), "first", "draws random numbers"),
+        (lambda model, x: model.first(x) if x.sum() > 0 else x, "first", "tracing .* control flow"),
+    ],
+)
+def test_invalid_cut_names_the_cause(compute_outputs, name, message):
+    with pytest.raises(TaskError, match=message):
+        gpsl.split_model(Network(compute_outputs), name)
+
+
+def test_export_loads_into_the_unsplit_model_and_as_initial_weights(tmp_path):
+    run = SplitRun({}, task_name=f"{__name__}:TransformerTask")
+    weights, task = run.train_windows(before_window=fail_over), load_task(run.settings)
+    export_weights(run.state, 0, tmp_path / "weights", task)
+    (model := Transformer()).load_state_dict(safetensors.torch.load_file(tmp_path / "weights"))
+    assert model.token.equal(weights["client.token"]) and model.head.bias.equal(weights["server.head.bias"])
+    (continued := SplitModel(task, 2, CPU)).load_initial_weights((tmp_path / "weights").read_bytes())
+    assert continued.client.model.token.equal(model.token)
