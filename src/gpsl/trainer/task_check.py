@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from gpsl.errors import TaskError
 from gpsl.ledger.layout import Layout
+from gpsl.model.direct_calls import step_optimizer
 from gpsl.model.loading import convert_task_errors, describe_exception, load_task
 from gpsl.model.module_state import load_model_state
 from gpsl.model.randomness import derive_seed, seed_generators, seed_torch
@@ -98,7 +99,7 @@ class TaskCheck:
             if not loss.isfinite():
                 raise FloatingPointError("the loss is not finite")
             if server.optimizer:
-                server.optimizer.step()
+                step_optimizer(server.optimizer)  # It may choose a kernel that rounds differently.
             server.advance_scheduler(1)
             results[f"the loss of step {step + 1}"] = torch.tensor(loss.item())
             self._step_client_half(model, step)
