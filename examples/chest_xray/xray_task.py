@@ -92,10 +92,10 @@ class ChestXrayTask(gpsl.Task):
         return model
 
     def build_client_model(self) -> torch.nn.Module:
-        return gpsl.freeze_batch_norm(gpsl.split_model(self.build_unsplit_model(), self.settings.cut)[0])
+        return gpsl.freeze_batch_norm(self._build_halves()[0])
 
     def build_server_model(self) -> torch.nn.Module:
-        return gpsl.split_model(self.build_unsplit_model(), self.settings.cut)[1]
+        return self._build_halves()[1]
 
     def build_optimizer(self, parameters: Iterable[torch.nn.Parameter]) -> torch.optim.Optimizer:
         return torch.optim.AdamW(parameters, lr=self.settings.learning_rate)
@@ -116,6 +116,16 @@ class ChestXrayTask(gpsl.Task):
         if client.data_dir is None or not (client.data_dir / "validation.csv").exists():
             return None
         return self._load_images(client, "validation.csv")
+
+    def export_state_dict(
+        self, client_state: dict[str, torch.Tensor], server_state: dict[str, torch.Tensor]
+    ) -> dict[str, torch.Tensor]:
+        return client_state | server_state  # A slice of a Sequential keeps the layers' names.
+
+    def _build_halves(self) -> tuple[torch.nn.Module, torch.nn.Module]:
+        model = self.build_unsplit_model()
+        split_index = [name for name, _ in model.named_children()].index(self.settings.cut) + 1
+        return model[:split_index], model[split_index:]
 
     def _load_images(self, client: gpsl.ClientContext, labels_file: str) -> ImageDataset:
         return ImageDataset(

@@ -1,6 +1,5 @@
 """Writes a committed state as a safetensors file."""
 
-import operator
 from pathlib import Path
 from typing import Any
 
@@ -31,14 +30,8 @@ def select_inference_weights(tree: dict[str, Any]) -> dict[str, torch.Tensor]:
 
 def export_weights(state: bytes | memoryview, step: int, path: Path, task: Task | None = None) -> None:
     """Write the weights under the keys of `task.export_state_dict`, or under `client.` and `server.`."""
-    trees = decode_state(state)
-    halves = trees["client"], trees["server"]
-    combine_states = task.export_state_dict if task else prefix_state_dicts
-    is_default = getattr(combine_states, "__func__", None) is Task.export_state_dict
-    if is_default and all(tree.get("has_unsplit_keys") for tree in halves):
-        combine_states = operator.or_
     with convert_task_errors("export_state_dict"):
-        tensors = combine_states(*map(select_inference_weights, halves))
+        tensors = _combine_halves(decode_state(state), task)
         content = safetensors.torch.save(
             {
                 key: tensor.to_dense().clone(memory_format=torch.contiguous_format)
@@ -47,3 +40,14 @@ def export_weights(state: bytes | memoryview, step: int, path: Path, task: Task 
             metadata={"step": str(step)},
         )
     write_file_atomically(path, content)
+
+
+def _combine_halves(trees: dict[str, Any], task: Task | None) -> dict[str, torch.Tensor]:
+    halves = trees["client"], trees["server"]
+    client_state, server_state = map(select_inference_weights, halves)
+    if task is None:
+        return prefix_state_dicts(client_state, server_state)
+    is_default = type(task).export_state_dict is Task.export_state_dict
+    if is_default and all(tree.get("has_unsplit_keys") for tree in halves):
+        return client_state | server_state
+    return task.export_state_dict(client_state, server_state)

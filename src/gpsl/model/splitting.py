@@ -14,6 +14,7 @@ from torch import fx, nn
 from gpsl.errors import TaskError
 from gpsl.model.loading import convert_task_errors, find_shared_tensor
 from gpsl.model.randomness import encode_generator_states
+from gpsl.model.tensors import get_state_tensors
 
 _ROOT_PREFIX = "model."
 
@@ -51,7 +52,7 @@ def split_model(model: nn.Module, name: str) -> tuple[nn.Module, nn.Module]:
         raise TaskError(f"split_model: the model uses {shared_name!r} both before and after {name!r}")
     # Layers that `forward` never calls, such as an auxiliary head, still belong in an export.
     used_keys = {key for half in halves for key in half.state_dict()}
-    for key in model.state_dict():
+    for key in get_state_tensors(model):
         if key not in used_keys:
             _copy_member(root, _ROOT_PREFIX + key, halves[1])
     for half in halves:
@@ -151,8 +152,8 @@ def _copy_member(root: _Root, source_path: str, half: ModelPart) -> str:
     if isinstance(member, torch.Tensor) and not isinstance(member, nn.Parameter):
         owner = root.get_submodule(source_path.rpartition(".")[0])
         is_persistent = member_name in owner._buffers.keys() - owner._non_persistent_buffers_set
-        if not hasattr(parent, member_name):
-            parent.register_buffer(member_name, member, is_persistent)
+        if not hasattr(parent, member_name):  # Both halves may use a constant, so each gets a copy.
+            parent.register_buffer(member_name, member if is_persistent else member.clone(), is_persistent)
     else:
         setattr(parent, member_name, member)
     return path

@@ -1,0 +1,27 @@
+# Splitting a library's model by name
+
+The X-ray example carried its own ResNet because only a `Sequential` can be sliced. torchvision's and timm's models
+call `torch.flatten`, add class tokens and apply dropout in their own `forward`.
+
+| Option | Result |
+| --- | --- |
+| A table of layer orders for each architecture | Not built: every new model or library version needs an entry. |
+| A hook that aborts the forward pass at the cut | Not built: it gives the client half, but the server half cannot skip the first layers, and nothing says who owns `cls_token`. |
+| Trace the whole model with `torch.fx` | Not built: any block that branches on a tensor would fail, and BatchNorm subclasses would dissolve into functions. |
+| Trace only the modules that contain the cut | Chosen. Every other module stays a leaf with its own class, hooks and keys. |
+
+A trace fixes `self.training` (timm's ResNet passes it to `F.dropout`), so each half holds two traces. A trace would also
+fix a random draw without any error, so the generators' states are compared around it. The first version refused a
+constant buffer that both halves read; each now gets a copy.
+
+Outputs are bit-identical to the unsplit model's, in both modes, for ResNet-18, DenseNet-121 and a ViT from each of timm 1.1.0
+and torchvision 0.29.1. That ran on PyTorch 2.14.1. PyPI's torchvision 0.28.0 links against `libtorch_cuda.so` and does not import
+beside the pinned CPU build of PyTorch 2.13.0, and timm imports torchvision. So those six tests are skipped in `make test`, and
+the example keeps its ResNet.
+
+## Averaged weights
+
+The first version sent the averaged client half for validation. Unit tests passed, and the first real run stopped: a client
+refuses weights whose digest is not in its chain. Relaxing that check was rejected. The released weights now carry the average
+behind the trained values, which doubles their size while `ema_decay` is set. The average advances once per window, so both
+halves are sampled at the same steps, and the server-side step costs nothing more.
