@@ -5,6 +5,7 @@ from typing import Literal
 import msgspec
 
 from gpsl.transport.framing import Message
+from gpsl.transport.shared_buffer import Content
 
 MAX_PAYLOAD_BYTES = 128 * 2**20
 
@@ -34,7 +35,7 @@ class Propose(Message):
 
     term: int
     payload: bytes
-    added_blobs: list[tuple[bytes, memoryview]]
+    added_blobs: list[tuple[bytes, Content]]
     """Pairs of digest and content."""
     released_blobs: list[bytes]
 

@@ -41,23 +41,6 @@ class Keepalive(Message):
 _decoder: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(PeerMessage | Keepalive)
 
 
-class FlowControlledConnection(Connection):
-    """A connection that knows when its write buffer is full."""
-
-    is_paused = False
-    on_resume: Callable[[], None]
-
-    def can_send(self) -> bool:
-        return self.is_open and not self.is_paused
-
-    def pause_writing(self) -> None:
-        self.is_paused = True
-
-    def resume_writing(self) -> None:
-        self.is_paused = False
-        self.on_resume()
-
-
 class PeerNetwork:
     def __init__(
         self,
@@ -81,8 +64,8 @@ class PeerNetwork:
         self._loop = asyncio.get_running_loop()
         self._clock = Clock()
         self._keepalive_time = 0.0
-        self._control: dict[int, FlowControlledConnection] = {}
-        self._data: dict[int, FlowControlledConnection] = {}
+        self._control: dict[int, Connection] = {}
+        self._data: dict[int, Connection] = {}
         # For each open connection: its received byte count, and when that last changed.
         self._activity: dict[Connection, tuple[int, float]] = {}
         self._iteration_bytes = 0
@@ -143,8 +126,7 @@ class PeerNetwork:
             self._loop.call_soon(self._renew_budget)
         frame = encode_frames(message)
         self._iteration_bytes += len(frame)
-        if not (transport := self._data[peer_id].transport).is_closing():
-            transport.write(frame)
+        self._data[peer_id].send_frames(frame)
 
     def _renew_budget(self) -> None:
         was_exhausted = self._iteration_bytes >= DATA_BYTES_PER_ITERATION
@@ -152,7 +134,7 @@ class PeerNetwork:
         if was_exhausted:
             self._on_writable()
 
-    async def _dial_peer(self, peer_id: int, channel: dict[int, FlowControlledConnection]) -> None:
+    async def _dial_peer(self, peer_id: int, channel: dict[int, Connection]) -> None:
         host, port = self._addresses[peer_id]
         while True:
             closed = asyncio.Event()
@@ -176,7 +158,7 @@ class PeerNetwork:
 
     def _build_connection(
         self, dialed_id: int | None, on_close: Callable[[], None] = lambda: None
-    ) -> FlowControlledConnection:
+    ) -> Connection:
         peer_id: int | None = None
         has_messages = False
 
@@ -211,9 +193,7 @@ class PeerNetwork:
                 self._on_disconnect(peer_id)
             on_close()
 
-        connection = FlowControlledConnection(
-            _decoder, handle_message, handle_close, handle_open, MAX_PEER_FRAME_BYTES
-        )
+        connection = Connection(_decoder, handle_message, handle_close, handle_open, MAX_PEER_FRAME_BYTES)
         connection.on_resume = self._on_writable
         return connection
 

@@ -21,15 +21,16 @@ from gpsl.consensus.disk_queue import DiskQueue
 from gpsl.consensus.environment import Limits
 from gpsl.consensus.interface import ApplicationMessage, ConsensusOutput
 from gpsl.consensus.log_segments import LOG_DIRECTORY
-from gpsl.consensus.network import FlowControlledConnection, PeerNetwork
+from gpsl.consensus.network import PeerNetwork
 from gpsl.consensus.replica import Replica
 from gpsl.consensus.startup import Startup
 from gpsl.consensus.stored_state import StoredState
 from gpsl.processes import read_cpu_time
 from gpsl.storage.blobs import BLOB_DIRECTORY
 from gpsl.storage.files import LocalFileSystem, StorageError, create_directory, lock_directory
-from gpsl.transport.connection import attach_local_socket
+from gpsl.transport.connection import Connection, attach_local_socket
 from gpsl.transport.framing import FrameError
+from gpsl.transport.shared_buffer import BufferChannel
 from gpsl.transport.tls import Credentials
 
 logger = logging.getLogger(__name__)
@@ -49,6 +50,7 @@ class ConsensusConfig(msgspec.Struct):
     directory: str
     bundle_directory: str
     election_timeout_ms: int
+    buffer_descriptor: int = -1
 
 
 async def serve_consensus(config: ConsensusConfig, application_socket: socket.socket) -> None:
@@ -98,8 +100,8 @@ class _ReplicaDriver:
         self._schedule_processing = DeferredCall(lambda: self._call_handler(self._process_changes)).schedule
         self._unstarted_jobs: list[Job] = []
         self._election_timeout_s = config.election_timeout_ms / 1000
-        self._application = FlowControlledConnection(
-            msgspec.msgpack.Decoder(ApplicationMessage),
+        self._application = Connection(
+            BufferChannel(config.buffer_descriptor).build_decoder(ApplicationMessage),
             lambda message: self._run_event(self._replica.handle_application_message, message),
             lambda error: self._finish(error if isinstance(error, FrameError) else None),
         )

@@ -2,14 +2,20 @@
 
 import asyncio
 import socket
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Iterator
 from typing import Any, cast
 
 import msgspec
 
-from gpsl.transport.framing import MAX_FRAME_BYTES, FrameError, FrameSplitter, encode_frames
+from gpsl.transport.framing import DEFAULT_ENCODER, MAX_FRAME_BYTES, FrameError, FrameSplitter, encode_frames
 
 LOCAL_SOCKET_BUFFER_BYTES = 4 * 2**20
+MAX_WRITE_BYTES = 2**18
+"""OpenSSL's buffers never shrink, so each connection keeps the memory of its largest write."""
+WRITE_BUFFER_BYTES = 2**16
+MAX_BYTES_PER_ITERATION = 2**22
+"""Returns control to the event loop during a long transfer to a fast reader."""
 
 
 class Connection(asyncio.Protocol):
@@ -24,31 +30,50 @@ class Connection(asyncio.Protocol):
         max_frame_bytes: int = MAX_FRAME_BYTES,
     ) -> None:
         self.decoder = decoder
+        self.encoder = DEFAULT_ENCODER
         self.on_message = on_message
         self.on_close = on_close
         self.on_open = on_open
+        self.on_resume: Callable[[], None] = lambda: None
         self.splitter = FrameSplitter(max_frame_bytes)
         self.received_bytes = 0
+        self.written_bytes = 0
         self.is_open = False
         self.transport: asyncio.Transport
         self._frame_error: FrameError | None = None
+        self._is_paused = False
+        self._backlog: deque[memoryview | tuple[Iterator[msgspec.Struct], int]] = deque()
+        self._backlog_bytes = 0
 
     def send(self, *messages: msgspec.Struct) -> None:
-        """Queue `messages` as one write. A closed connection discards them."""
-        if self.is_open and not self.transport.is_closing():
-            self.transport.write(encode_frames(*messages))
+        """Queue `messages`. A closed connection discards them."""
+        if self.is_open:
+            self.send_frames(encode_frames(*messages, encoder=self.encoder))
+
+    def send_frames(self, frames: bytearray | memoryview) -> None:
+        self._queue_item(memoryview(frames), len(frames))
+
+    def send_lazily(self, messages: Iterator[msgspec.Struct], byte_count: int) -> None:
+        """Take each of `messages` only when it can be written. Together they have about `byte_count`."""
+        if self.is_open:
+            self._queue_item((messages, byte_count), byte_count)
+
+    def can_send(self) -> bool:
+        """If not, `on_resume` is called once it is true again."""
+        return self.is_open and not self._is_paused and not self._backlog
 
     def set_max_frame_bytes(self, max_frame_bytes: int) -> None:
         self.splitter.max_frame_bytes = max_frame_bytes
 
     def get_unsent_bytes(self) -> int:
-        return self.transport.get_write_buffer_size() if self.is_open else 0
+        return self._backlog_bytes + self.transport.get_write_buffer_size() if self.is_open else 0
 
     def close(self) -> None:
         """Close after the queued messages are written."""
         if self.is_open:
             self.is_open = False
-            self.transport.close()
+            if not self._backlog:
+                self.transport.close()
 
     def abort(self) -> None:
         """Close at once and discard the queued messages."""
@@ -57,6 +82,7 @@ class Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
+        self.transport.set_write_buffer_limits(WRITE_BUFFER_BYTES)
         self.is_open = True
         self.on_open()
 
@@ -79,7 +105,51 @@ class Connection(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.is_open = False
+        self._backlog.clear()
         self.on_close(self._frame_error or exc)
+
+    def pause_writing(self) -> None:
+        self._is_paused = True
+
+    def resume_writing(self) -> None:
+        self._is_paused = False
+        # The transport calls this in the middle of its own writing.
+        asyncio.get_running_loop().call_soon(self._continue_writing)
+
+    def _queue_item(self, item: memoryview | tuple[Iterator[msgspec.Struct], int], byte_count: int) -> None:
+        self._backlog.append(item)
+        self._backlog_bytes += byte_count
+        if len(self._backlog) == 1:
+            self._write_backlog()
+
+    def _continue_writing(self) -> None:
+        if self._backlog:
+            self._write_backlog()
+        if self.can_send():
+            self.on_resume()
+
+    def _write_backlog(self) -> None:
+        backlog, stop = self._backlog, self.written_bytes + MAX_BYTES_PER_ITERATION
+        while backlog and not self._is_paused and not self.transport.is_closing():
+            if self.written_bytes >= stop:
+                asyncio.get_running_loop().call_soon(self._continue_writing)
+                return
+            if isinstance(item := backlog[0], memoryview):
+                backlog.popleft()
+                if len(item) > MAX_WRITE_BYTES:
+                    backlog.appendleft(item[MAX_WRITE_BYTES:])
+                    item = item[:MAX_WRITE_BYTES]
+                self._backlog_bytes -= len(item)
+                self.written_bytes += len(item)
+                self.transport.write(item)
+            elif (message := next(item[0], None)) is None:
+                backlog.popleft()
+                self._backlog_bytes -= item[1]
+            else:
+                backlog.appendleft(frame := memoryview(encode_frames(message, encoder=self.encoder)))
+                self._backlog_bytes += len(frame)
+        if not backlog and not self.is_open:
+            self.transport.close()
 
     def _decode_payload(self, payload: memoryview) -> Any:
         try:

@@ -16,7 +16,7 @@ MAX_FRAME_BYTES = 2**32 - 1
 LARGE_FRAME_BYTES = 8 * 2**20
 """A larger frame is copied part by part on arrival, because joining it at the end would block heartbeats."""
 
-_encoder = msgspec.msgpack.Encoder()
+DEFAULT_ENCODER = msgspec.msgpack.Encoder()
 
 
 class Message(msgspec.Struct, tag=True, array_like=True):
@@ -27,11 +27,11 @@ class FrameError(Exception):
     """The peer sent an oversized or malformed frame."""
 
 
-def encode_frames(*messages: msgspec.Struct) -> bytearray:
+def encode_frames(*messages: msgspec.Struct, encoder: msgspec.msgpack.Encoder = DEFAULT_ENCODER) -> bytearray:
     frames = bytearray()
     for message in messages:
         start = len(frames)
-        _encoder.encode_into(message, frames, start + HEADER.size)
+        encoder.encode_into(message, frames, start + HEADER.size)
         HEADER.pack_into(frames, start, len(frames) - start - HEADER.size)
     return frames
 

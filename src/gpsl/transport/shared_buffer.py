@@ -1,0 +1,111 @@
+"""Large immutable values that move between the processes of one machine without a copy.
+
+Such a value is a sealed file without a name. A frame holds only a placeholder, and the file's descriptor
+travels ahead of it on a second socket. The kernel frees the value when the last process drops it.
+"""
+
+import contextlib
+import fcntl
+import hashlib
+import mmap
+import os
+import socket
+import threading
+from collections.abc import Iterable
+from typing import IO, Any, NamedTuple, Self
+
+import msgspec
+
+MAX_INLINE_BYTES = 2**20
+
+Content = Any
+"""The type of a message field that holds `bytes`, a `memoryview` or a `SharedBuffer`."""
+
+
+class Blob(NamedTuple):
+    digest: bytes
+    """The SHA-256 of `content`."""
+    content: Content
+
+
+class SharedBuffer(mmap.mmap):
+    """A read-only mapping of a whole file, whose descriptor it owns."""
+
+    descriptor: int
+
+    def __new__(cls, descriptor: int) -> Self:
+        buffer = super().__new__(cls, descriptor, 0, access=mmap.ACCESS_READ)
+        buffer.descriptor = descriptor
+        return buffer
+
+    def __del__(self) -> None:
+        """Freeing a gigabyte takes 0.1 s, which would delay an event loop's heartbeats."""
+        with contextlib.suppress(RuntimeError):  # No thread starts while the interpreter exits.
+            threading.Thread(target=self._release, daemon=True).start()
+
+    def _release(self) -> None:
+        self.close()
+        os.close(self.descriptor)
+
+
+class BlobBuilder:
+    """Hashes and stores a value part by part. A large one becomes a `SharedBuffer`."""
+
+    def __init__(self) -> None:
+        self.byte_count = 0
+        self._hash = hashlib.sha256()
+        self._inline_parts: list[bytes | memoryview] = []
+        self._file: IO[bytes] | None = None
+
+    def add_part(self, part: bytes | memoryview) -> None:
+        self._hash.update(part)
+        self.byte_count += len(part)
+        self._inline_parts.append(part)
+        if self.byte_count > MAX_INLINE_BYTES:
+            self._file = self._file or os.fdopen(os.memfd_create("gpsl-blob", os.MFD_ALLOW_SEALING), "wb")
+            self._file.writelines(self._inline_parts)
+            self._inline_parts.clear()
+
+    def finish_blob(self) -> Blob:
+        if self._file is None:
+            return Blob(self._hash.digest(), b"".join(self._inline_parts))
+        with self._file:
+            self._file.flush()
+            fcntl.fcntl(self._file, fcntl.F_ADD_SEALS, fcntl.F_SEAL_WRITE | fcntl.F_SEAL_SHRINK)
+            return Blob(self._hash.digest(), SharedBuffer(os.dup(self._file.fileno())))
+
+
+def build_blob(parts: Iterable[bytes | memoryview]) -> Blob:
+    builder = BlobBuilder()
+    for part in parts:
+        builder.add_part(part)
+    return builder.finish_blob()
+
+
+class BufferChannel:
+    """One end of the second socket of a local connection. Frames must be sent in their encoding order."""
+
+    def __init__(self, descriptor: int) -> None:
+        """With a negative `descriptor`, the connection carries only inline values."""
+        self._socket = socket.socket(fileno=descriptor) if descriptor >= 0 else None
+        self.encoder = msgspec.msgpack.Encoder(enc_hook=self._send_buffer)
+
+    @classmethod
+    def create_pair(cls) -> tuple[Self, socket.socket]:
+        """Return a channel, and the socket for the other process."""
+        own_end, other_end = socket.socketpair()
+        return cls(own_end.detach()), other_end
+
+    def build_decoder(self, message_type: Any) -> msgspec.msgpack.Decoder[Any]:
+        return msgspec.msgpack.Decoder(message_type, ext_hook=self._receive_buffer)
+
+    def _send_buffer(self, buffer: SharedBuffer) -> msgspec.msgpack.Ext:
+        assert self._socket
+        with contextlib.suppress(ConnectionError):  # The first socket reports that the peer has exited.
+            socket.send_fds(self._socket, [b"\0"], [buffer.descriptor])
+        return msgspec.msgpack.Ext(0, b"")
+
+    def _receive_buffer(self, _code: int, _data: memoryview) -> SharedBuffer:
+        assert self._socket
+        _, (descriptor,), _, _ = socket.recv_fds(self._socket, 1, 1)
+        return SharedBuffer(descriptor)

@@ -1,0 +1,36 @@
+import hashlib
+import os
+import time
+from pathlib import Path
+
+import pytest
+
+from gpsl.transport.framing import Message
+from gpsl.transport.shared_buffer import MAX_INLINE_BYTES, Blob, BufferChannel, build_blob
+
+
+class Blobs(Message):
+    blobs: list[Blob]
+
+
+def count_blob_descriptors():
+    return sum("gpsl-blob" in os.path.realpath(path) for path in Path("/proc/self/fd").iterdir())
+
+
+def test_large_values_travel_beside_the_frame_and_are_freed_with_their_last_reference():
+    initial_count = count_blob_descriptors()
+    contents = [os.urandom(size) for size in (MAX_INLINE_BYTES + 1, 0, 100, 2 * MAX_INLINE_BYTES)]
+    sender, other_end = BufferChannel.create_pair()
+    decoder = BufferChannel(other_end.detach()).build_decoder(Blobs)
+    frame = sender.encoder.encode(Blobs([build_blob([content[:9], content[9:]]) for content in contents]))
+    assert len(frame) < 400
+    blobs = decoder.decode(frame).blobs
+    assert [bytes(blob.content) for blob in blobs] == contents
+    assert [blob.digest for blob in blobs] == [hashlib.sha256(content).digest() for content in contents]
+    with pytest.raises(PermissionError):
+        os.pwrite(blobs[0].content.descriptor, b"x", 0)
+
+    assert count_blob_descriptors() > initial_count
+    del blobs
+    while count_blob_descriptors() > initial_count:
+        time.sleep(0.01)
