@@ -15,6 +15,7 @@ from tests.cluster_simulation.worker import HashWorker
 
 MAX_JOB_DELAY = 0.01
 HANG_POLL_INTERVAL = 0.2
+REDIAL_DELAY = 0.1
 
 
 class Client:
@@ -35,6 +36,7 @@ class Client:
         self.disturbed_until = 0.0
         """The end of the last fault that can have kept this client from answering."""
         self.process = None
+        self.unreachable_replicas = set()
 
     def start(self):
         if self.process is None and not self.has_failed_permanently:
@@ -49,6 +51,12 @@ class Client:
 
     def mark_disturbed(self, duration=0.0):
         self.disturbed_until = max(self.disturbed_until, self.simulation.cluster.scheduler.now + duration)
+
+    def cut_link(self, replica):
+        """Lose everything between this client and `replica`, while it is in `unreachable_replicas`."""
+        self.unreachable_replicas.add(replica)
+        if self.process and (endpoint := self.process.endpoints.get(replica)):
+            endpoint.is_discarding = endpoint.remote.is_discarding = True
 
     def check_writable(self):
         if self.is_disk_full:
@@ -101,6 +109,7 @@ class ClientProcess:
     def reconnect(self, replica):
         if endpoint := self.endpoints.get(replica):
             endpoint.abort()
+        self.schedule(REDIAL_DELAY, self._open_connection, replica)
 
     def schedule_job(self, priority, job):
         if not self._jobs:
@@ -133,7 +142,11 @@ class ClientProcess:
         self.schedule((1 + self._random()) / 2 * self._heartbeat_interval, self._open_connection, replica)
 
     def _open_connection(self, replica):
-        if (process := self._cluster.nodes[replica].process) is None:
+        if replica in self.endpoints:
+            return
+        if (
+            process := self._cluster.nodes[replica].process
+        ) is None or replica in self._client.unreachable_replicas:
             self._schedule_connection(replica)
             return
         identity = Identity("client", *self._client.certificate)

@@ -22,7 +22,12 @@ class ClusterFaultInjector(FaultInjector):
         self._scenario = simulation.scenario
         self._scheduler = simulation.cluster.scheduler
         self._mean_interval = random.choice([1.0, 2.5, 6.0])
-        self._faults += [self._wipe_majority_member, self._delay_local_stream, self._fail_trainer]
+        self._faults += [
+            self._wipe_majority_member,
+            self._delay_local_stream,
+            self._fail_trainer,
+            self._cut_off_clients,
+        ]
         faults = [
             self._crash_client,
             self._pause_client,
@@ -112,6 +117,13 @@ class ClusterFaultInjector(FaultInjector):
             replica.consensus_outputs.hold_for(self._random.uniform(0, 4))
         else:
             self._random.choice(streams).hold_for(self._random.random())
+
+    def _cut_off_clients(self, node):
+        clients, duration = self._simulation.clients, self._draw_duration()
+        for client in self._random.sample(clients, self._random.randint(1, len(clients))):
+            client.mark_disturbed(duration + self._scenario.departure_timeout / 2)
+            client.cut_link(node.replica_id)
+            self._scheduler.schedule(duration, client.unreachable_replicas.discard, node.replica_id)
 
     def _fail_trainer(self, node):
         if node.process is not None:

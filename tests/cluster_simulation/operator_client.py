@@ -5,6 +5,7 @@ from collections import deque
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import operator_messages as api
 from gpsl.transport.tls import Identity
+from tests.deterministic.checker import SafetyViolation
 
 POLL_INTERVAL = 0.25
 REQUEST_TIMEOUT = 2.0
@@ -30,6 +31,18 @@ class OperatorClient:
         if self._endpoint is None:
             self._send_request()
 
+    def check_status(self, node):
+        """A replica that answers as the leader must have applied everything committed before the request."""
+
+        def handle_reply(reply):
+            if isinstance(reply, api.ReplicaStatus):
+                endpoint.abort()
+                if reply.role == "leader" and reply.applied_index < index:
+                    raise SafetyViolation(f"stale read: {reply} after entry {index} had committed")
+
+        index = len(self._cluster.checker.committed_entries)
+        endpoint = self._open_connection(node, api.GetStatus(), handle_reply)
+
     def run_event(self, callback, arguments):
         callback(*arguments)
 
@@ -42,11 +55,16 @@ class OperatorClient:
 
     def _send_request(self):
         if self._requests and (leader := self._cluster.get_leader()):
-            identity = Identity("operator", "operator", 1)
-            self._endpoint = leader.process.application.open_connection(identity, self, MAX_DELAY)
-            self._endpoint.on_message = self._handle_reply
-            self._endpoint.send(wire.Hello(wire.PROTOCOL_VERSION), self._requests[0][0])
+            self._endpoint = self._open_connection(leader, self._requests[0][0], self._handle_reply)
             self._deadline = self._cluster.scheduler.now + REQUEST_TIMEOUT
+
+    def _open_connection(self, node, request, on_reply):
+        endpoint = node.process.application.open_connection(
+            Identity("operator", "operator", 1), self, MAX_DELAY
+        )
+        endpoint.on_message = on_reply
+        endpoint.send(wire.Hello(wire.PROTOCOL_VERSION), request)
+        return endpoint
 
     def _close_connection(self):
         self._endpoint.abort()

@@ -8,6 +8,7 @@ import msgspec
 from gpsl.consensus.interface import Propose
 from gpsl.consensus.log_segments import scan_log
 from gpsl.coordinator.core import TICK_INTERVAL_S, Coordinator
+from gpsl.errors import GpslError
 from gpsl.gateway.core import Gateway
 from gpsl.ledger.state import ClusterState
 from gpsl.protocol import client_messages as wire
@@ -15,8 +16,11 @@ from gpsl.protocol import gateway_messages as local
 from gpsl.protocol import operator_messages as api
 from gpsl.protocol.trainer_messages import TrainerHeartbeat
 from gpsl.storage.files import StorageError
+from gpsl.trainer.process import HEARTBEAT_INTERVAL_S
 from tests.cluster_simulation.trainer import HashTrainer
 from tests.cluster_simulation.transport import MemoryChain, Stream, build_connection, copy_message
+from tests.deterministic.file_system import SimulatedCrash
+from tests.deterministic.processes import Subprocess
 
 GATEWAY_COUNT = 2
 SNAPSHOT_PROBABILITY = 0.1
@@ -56,9 +60,9 @@ class DerivedFiles:
 
 class GatewayProcess:
     def __init__(self, replica, index, cluster):
-        process, max_delays = replica.process, [0.002, 0.02, 0.08]
-        self.commands = Stream(cluster, process, process.random.choice(max_delays))
-        self.events = Stream(cluster, process, process.random.choice(max_delays))
+        self.process, max_delays = replica.start_subprocess(f"gateway-{index}"), [0.002, 0.02, 0.08]
+        self.commands = Stream(cluster, self.process, cluster.random.choice(max_delays))
+        self.events = Stream(cluster, replica.process.coordinator, cluster.random.choice(max_delays))
         self.gateway = Gateway(self._emit_event, replica.open_chain)
         self._replica = replica
         self._index = index
@@ -82,11 +86,11 @@ class GatewayProcess:
         if self._timer_interval != self.gateway.heartbeat_interval_s:
             self._timer_interval = self.gateway.heartbeat_interval_s
             self._timer_generation += 1
-            self._replica.process.schedule(self._timer_interval, self._fire_timer, self._timer_generation)
+            self.process.schedule(self._timer_interval, self._fire_timer, self._timer_generation)
 
     def _fire_timer(self, generation):
         if generation == self._timer_generation:
-            self._replica.process.schedule(self._timer_interval, self._fire_timer, generation)
+            self.process.schedule(self._timer_interval, self._fire_timer, generation)
             self.gateway.handle_heartbeat_timer()
 
 
@@ -104,14 +108,8 @@ class ReplicaApplication:
         self._files = files
         self._endpoints = []
         self._is_advance_scheduled = False
-        self.gateways = [GatewayProcess(self, index, cluster) for index in range(GATEWAY_COUNT)]
-        self.consensus_outputs = Stream(cluster, process, 0.0)
-        self.trainer_requests = Stream(cluster, process, process.random.choice([0.002, 0.05]))
-        self.trainer_replies = Stream(cluster, process, process.random.choice([0.002, 0.05]))
-        self.trainer = HashTrainer(
-            lambda reply: self.trainer_replies.send(self._handle_trainer_reply, reply),
-            simulation.scenario.has_validation,
-        )
+        self.consensus_outputs = Stream(cluster, process.coordinator, 0.0)
+        self._start_workers()
         state = files.load_state(process.node.file_system, process.random)
         simulation.coverage["starts from a snapshot"] += state.applied_index > 0
         roster = [client.certificate for client in simulation.clients]
@@ -119,16 +117,21 @@ class ReplicaApplication:
             process.replica_id, state, roster[: simulation.scenario.initial_client_count], self
         )
         self._schedule_advance()
-        process.schedule(TICK_INTERVAL_S, self._handle_tick)
+        process.coordinator.schedule(TICK_INTERVAL_S, self._handle_tick)
+
+    def start_subprocess(self, name):
+        if previous := self.process.subprocesses.get(name):
+            previous.is_killed = True
+        self.process.subprocesses[name] = Subprocess(self.process, self._cluster.scheduler)
+        return self.process.subprocesses[name]
 
     def open_connection(self, identity, dialer, max_delay):
         """Return the dialer's end of a new connection to a random gateway."""
+        gateway = self.process.random.choice(self.gateways)
         endpoint, gateway_endpoint = build_connection(
-            self._cluster, max_delay, (dialer, self.process), _DECODERS[identity.role]
+            self._cluster, max_delay, (dialer, gateway.process), _DECODERS[identity.role]
         )
-        endpoint.outgoing.send(
-            self.process.random.choice(self.gateways).accept_connection, identity, gateway_endpoint
-        )
+        endpoint.outgoing.send(gateway.accept_connection, identity, gateway_endpoint)
         self._endpoints.append(gateway_endpoint)
         return endpoint
 
@@ -147,7 +150,7 @@ class ReplicaApplication:
         self._schedule_advance()
 
     def read_cpu_time(self, process_name):
-        return self.get_time()
+        return self.process.subprocesses[process_name].get_cpu_time()
 
     def get_time(self):
         return self._cluster.scheduler.now
@@ -173,6 +176,27 @@ class ReplicaApplication:
     def open_chain(self, run_id):
         return self._files.chains[run_id]
 
+    def _start_workers(self):
+        cluster, process, coordinator = (
+            self._cluster,
+            self.start_subprocess("trainer"),
+            self.process.coordinator,
+        )
+        self.gateways = [GatewayProcess(self, index, cluster) for index in range(GATEWAY_COUNT)]
+        self.trainer_requests = Stream(cluster, process, cluster.random.choice([0.002, 0.05]))
+        self.trainer_replies = Stream(cluster, coordinator, cluster.random.choice([0.002, 0.05]))
+        self.trainer = HashTrainer(
+            lambda reply: self.trainer_replies.send(self._handle_trainer_reply, reply),
+            self._simulation.scenario.has_validation,
+        )
+        self._send_trainer_heartbeat(process)
+
+    def _send_trainer_heartbeat(self, process):
+        """A held stream of requests stands for a long step."""
+        process.schedule(HEARTBEAT_INTERVAL_S, self._send_trainer_heartbeat, process)
+        operation = "ServerStep" if self.trainer_requests.is_held() else ""
+        self.trainer_replies.send(self._handle_trainer_reply, TrainerHeartbeat(operation, 1, 0.05))
+
     def _handle_consensus_output(self, output):
         self.coordinator.handle_consensus_output(output)
         self._schedule_advance()
@@ -182,9 +206,17 @@ class ReplicaApplication:
         self._schedule_advance()
 
     def _handle_tick(self):
-        self.process.schedule(TICK_INTERVAL_S, self._handle_tick)
-        self.trainer_replies.send(self._handle_trainer_reply, TrainerHeartbeat("", 0, None))
-        self.coordinator.handle_tick()
+        self.process.coordinator.schedule(TICK_INTERVAL_S, self._handle_tick)
+        try:
+            self.coordinator.handle_tick()
+        except GpslError as error:
+            if self.coordinator.health.consensus.is_hung:
+                raise SimulatedCrash from error
+            raise
+        if self.coordinator.health.needs_worker_restart:
+            self.reset_connections()
+            self._start_workers()
+            self.coordinator.handle_worker_restart()
         self._schedule_advance()
         if self.process.random.random() < SNAPSHOT_PROBABILITY and self.coordinator.state.applied_index:
             self._files.snapshot = self.coordinator.state.encode_snapshot()
@@ -197,7 +229,7 @@ class ReplicaApplication:
             self.coordinator.process_changes()
         else:
             self._is_advance_scheduled = True
-            self.process.schedule(self.process.random.random() * 0.01, self._advance)
+            self.process.coordinator.schedule(self.process.random.random() * 0.01, self._advance)
 
     def _advance(self):
         self._is_advance_scheduled = False

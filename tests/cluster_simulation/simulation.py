@@ -78,6 +78,9 @@ class Simulation:
 
     def _request_status(self):
         self.cluster.scheduler.schedule(STATUS_INTERVAL, self._request_status)
+        for node in self.cluster.nodes:
+            if node.get_role() == "leader" and node is not self.cluster.get_leader():
+                self.operator.check_status(node)
         if self.operator.is_idle:
             self.operator.submit_request(api.GetStatus(), self._handle_status)
 

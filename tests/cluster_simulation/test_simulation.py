@@ -1,5 +1,6 @@
 import contextlib
 import logging
+import re
 from collections import Counter
 
 import pytest
@@ -97,10 +98,15 @@ def test_seeds_replay_exactly(capsys):
     ],
 )
 def test_random_faults_detect_a_planted_bug(plant_bug, violation, message, monkeypatch):
+    """Another check may detect the bug in an earlier seed."""
     plant_bug(monkeypatch)
-    with pytest.raises(violation, match=message):
-        for seed in range(MAX_SEEDS_PER_BUG):
+    for seed in range(MAX_SEEDS_PER_BUG):
+        try:
             run_seed(seed)
+        except violation as error:
+            if re.search(message, str(error)):
+                return
+    pytest.fail(f"no seed raises {violation.__name__} with {message!r}")
 
 
 def test_random_faults_detect_an_acknowledgment_before_the_blob_write(monkeypatch):

@@ -2,8 +2,18 @@
 
 import hashlib
 
-from gpsl.consensus.interface import Committed, Propose, Subscribe
+from gpsl.consensus.interface import (
+    Committed,
+    ConfirmLeadership,
+    ConsensusStatus,
+    LeadershipConfirmed,
+    Propose,
+    ReportHealth,
+    Subscribe,
+)
 from tests.deterministic.checker import SafetyViolation
+
+REPORT_INTERVAL = 0.5
 
 
 class ManualApplication:
@@ -70,10 +80,42 @@ class BlobWorkload(ManualApplication):
             references += self.propose(b"%d" % number, contents, released_blobs)
             number += 1
         delay = random.expovariate(1 / self._mean_interval)
-        self.process.schedule(delay, self._propose_entries, term, number, references)
+        self.process.coordinator.schedule(delay, self._propose_entries, term, number, references)
 
     def _draw_content(self):
         random = self.process.random
         return (
             b"x" * random.randrange(3) if random.random() < 0.2 else random.randbytes(random.randint(8, 80))
         )
+
+
+class SupervisedWorkload(BlobWorkload):
+    """Also reports its health, and checks that a confirmed read sees every entry committed before it."""
+
+    def __init__(self, process, is_active):
+        super().__init__(process, is_active)
+        self._read_indices = [0]
+        self._applied_index = 0
+        process.coordinator.schedule(REPORT_INTERVAL, self._report_health)
+
+    def handle_output(self, output):
+        if isinstance(output, Committed | ConsensusStatus):
+            super().handle_output(output)
+        elif (
+            isinstance(output, LeadershipConfirmed)
+            and self._applied_index < self._read_indices[output.read_id]
+        ):
+            raise SafetyViolation(f"{self.process.name} confirms a stale read at index {self._applied_index}")
+
+    def _apply_entry(self, entry):
+        super()._apply_entry(entry)
+        self._applied_index, replica = entry.index, self.process.replica
+        if replica.raft.leader and entry.index == replica.log.commit_index:
+            self.process.node.cluster.checker.check_blobs(self.process, entry.added_blobs)
+
+    def _report_health(self):
+        self.process.coordinator.schedule(REPORT_INTERVAL, self._report_health)
+        self.process.send_message(ReportHealth(True))
+        if self._leader_term is not None:
+            self.process.send_message(ConfirmLeadership(len(self._read_indices)))
+            self._read_indices.append(len(self.process.node.cluster.checker.committed_entries))

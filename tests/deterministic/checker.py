@@ -60,10 +60,13 @@ class HistoryChecker:
         index = process.delivered_index
         if index == 0 or self.committed_entries[index - 1].term != term:
             raise SafetyViolation(f"{process.name} is ready before an entry of its term {term} was delivered")
+        self.check_blobs(process, self.get_referenced_blobs(index))
+
+    def check_blobs(self, process, digests):
         blob_files = process.node.file_system.directories.get(BLOB_DIRECTORY, {}).values()
         if not any(file.is_corrupt for file in blob_files):
-            for digest in self.get_referenced_blobs(index):
+            for digest in digests:
                 try:
                     load_blob(process.node.file_system, digest)
                 except BlobError as error:
-                    raise SafetyViolation(f"{process.name} leads term {term}, but {error}") from error
+                    raise SafetyViolation(f"{process.name} leads, but {error}") from error

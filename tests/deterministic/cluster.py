@@ -7,9 +7,12 @@ of `Process`:
 - `replica_id` and `random`;
 - `send_message(message)`, for `Subscribe`, `Propose` and `OverrideRecovery`;
 - `schedule(delay, callback, *arguments)`, for events that pause and die with the process;
+- `coordinator`, whose `schedule` is for events that also stop with the application's process alone;
+- `subprocesses`, to which the application adds further processes that a fault can stop;
 - `read_blob(digest)`, whose error stops the process if the simulation has corrupted its disk.
 """
 
+from functools import partial
 from random import Random
 
 from gpsl.consensus.disk_queue import DiskQueue
@@ -33,6 +36,7 @@ from gpsl.storage.records import RECORD_HEADER, iterate_records
 from tests.deterministic.checker import HistoryChecker, LivenessViolation
 from tests.deterministic.file_system import SimulatedCrash, SimulatedFileSystem
 from tests.deterministic.network import SimulatedNetwork
+from tests.deterministic.processes import Subprocess
 from tests.deterministic.scheduler import Scheduler
 
 TICK_INTERVAL = 0.1
@@ -69,6 +73,9 @@ class Process:
         self._pending_outputs = 0
         self._output_time = self._input_time = 0.0
         self._paused_events = None
+        self.consensus = Subprocess(self, cluster.scheduler)
+        self.coordinator = Subprocess(self, cluster.scheduler)
+        self.subprocesses = {"consensus": self.consensus, "coordinator": self.coordinator}
         self._disk = DiskQueue(self)
         self.replica = None
         """None while `Startup` fills a gap in the log."""
@@ -103,10 +110,10 @@ class Process:
         return self.replica
 
     def call_replica(self, method_name, *arguments):
-        getattr(self.replica or self._startup, method_name)(*arguments)
+        self.consensus.call(lambda: getattr(self.replica or self._startup, method_name)(*arguments))
 
     def start(self):
-        self.schedule(self.random.random() * TICK_INTERVAL, self._tick)
+        self.consensus.schedule(self.random.random() * TICK_INTERVAL, self._tick)
         self.application = self._cluster.build_application(self)
 
     def pause(self):
@@ -130,7 +137,8 @@ class Process:
             return
         try:
             callback(*arguments)
-            self.call_replica("process_changes")
+            if not self.consensus.is_stopped:
+                (self.replica or self._startup).process_changes()
         except SimulatedCrash:
             node.crash_and_restart()
         except StorageError:
@@ -156,7 +164,7 @@ class Process:
     # The replica's `Executor`, `Network` and `Application`.
 
     def submit(self, job, on_done):
-        self.schedule(self.node.draw_disk_delay(), self._run_job, job, on_done)
+        self.schedule(self.node.draw_disk_delay(), self._run_job, job, partial(self.consensus.call, on_done))
 
     def send_control(self, peer_id, message):
         self._cluster.network.send_message(self.replica_id, peer_id, message, False)
@@ -173,7 +181,9 @@ class Process:
             self._cluster.write_trace(self.name, output)
         self._pending_outputs += 1
         self._output_time = max(self._output_time, self._scheduler.now + self.random.random() * 0.005)
-        self._scheduler.schedule_at(self._output_time, self.run_event, self._deliver_output, (output,))
+        self._scheduler.schedule_at(
+            self._output_time, self.coordinator.run_event, self._deliver_output, (output,)
+        )
 
     def can_send_output(self):
         return self._pending_outputs < MAX_PENDING_OUTPUTS
@@ -185,8 +195,10 @@ class Process:
         self.application.handle_output(output)
 
     def _tick(self):
-        self.schedule(TICK_INTERVAL, self._tick)
+        self.consensus.schedule(TICK_INTERVAL, self._tick)
         self.call_replica("tick", TICK_INTERVAL)
+        if self.replica and self.replica.watch_application(self.coordinator.get_cpu_time(), TICK_INTERVAL):
+            raise SimulatedCrash
 
     def _run_job(self, job, on_done):
         try:

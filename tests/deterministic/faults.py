@@ -4,6 +4,8 @@ or every replica has lost other log records.
 
 import itertools
 
+from gpsl.transport.silence import INACTIVITY_TIMEOUT_S
+
 
 class FaultInjector:
     def __init__(self, cluster):
@@ -17,6 +19,7 @@ class FaultInjector:
             self._crash_at_write,
             self._cut_all_power,
             self._pause_replica,
+            self._stop_process,
             self._partition_network,
             self._block_links,
             self._replace_disk,
@@ -42,6 +45,8 @@ class FaultInjector:
             node.max_disk_delay = min(node.max_disk_delay, 0.05)
             if node.process is not None:
                 node.process.resume()
+                for subprocess in list(node.process.subprocesses.values()):
+                    subprocess.resume()
             node.start()
 
     def _inject_fault(self):
@@ -78,6 +83,15 @@ class FaultInjector:
         if node.process is not None:
             node.process.pause()
             self._schedule_undo(node.process.resume)
+
+    def _stop_process(self, node):
+        if node.process is not None:
+            name, subprocess = self._random.choice(list(node.process.subprocesses.items()))
+            self._cluster.write_trace(f"replica {node.replica_id}", "stops its", name)
+            subprocess.stop()
+            self._cluster.scheduler.schedule(
+                self._random.uniform(0, 2 * INACTIVITY_TIMEOUT_S), subprocess.resume
+            )
 
     def _partition_network(self, node):
         replica_ids = range(len(self._cluster.nodes))

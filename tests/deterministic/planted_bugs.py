@@ -80,3 +80,7 @@ def collect_blobs_before_checkpoint(monkeypatch):
         "collect_garbage",
         lambda self, _, *limits: collect_garbage(self, 2**62, *limits),
     )
+
+
+def confirm_reads_without_a_majority(monkeypatch):
+    monkeypatch.setattr(Leader, "take_confirmed_read", lambda self, _: self._reads and self._reads.pop()[0])

@@ -3,7 +3,7 @@
 from random import Random
 
 from gpsl.consensus.environment import Limits
-from tests.deterministic.applications import BlobWorkload
+from tests.deterministic.applications import SupervisedWorkload
 from tests.deterministic.cluster import Cluster
 from tests.deterministic.faults import FaultInjector
 
@@ -29,7 +29,9 @@ def run_seed(seed, is_tracing=False):
 
     def build_workload(process):
         # A leader may still step down over earlier corruption. The next one then reuses its indices.
-        return BlobWorkload(process, lambda: is_active or process.replica.log.last_index < cluster.max_index)
+        return SupervisedWorkload(
+            process, lambda: is_active or process.replica.log.last_index < cluster.max_index
+        )
 
     cluster = Cluster(seed, replica_count, build_workload, limits, is_tracing)
     faults = FaultInjector(cluster)

@@ -23,6 +23,7 @@ def test_a_seed_replays_exactly(capsys):
         planted_bugs.skip_blob_directory_fsync,
         planted_bugs.skip_pack_directory_fsync,
         planted_bugs.skip_recovery,
+        planted_bugs.confirm_reads_without_a_majority,
     ],
 )
 def test_random_faults_detect_a_planted_bug(plant_bug, monkeypatch):

@@ -1,0 +1,127 @@
+"""One fault of the leader at a time, which nothing but the cluster itself ends. Settings are the defaults."""
+
+import itertools
+import logging
+from dataclasses import replace
+
+import pytest
+
+from gpsl.coordinator.health import RESTART_DELAY_S
+from gpsl.coordinator.read_barrier import ReadBarrier
+from gpsl.ledger import commands
+from gpsl.settings import RunSettings, TrainingSettings
+from gpsl.transport.silence import RESTART_TIMEOUT_S
+from tests.cluster_simulation.scenario import draw_scenario
+from tests.cluster_simulation.simulation import run_scenario
+from tests.deterministic.checker import SafetyViolation
+
+FAULT_WINDOW = 5
+TAKEOVER_TIMEOUT_S = 15
+SCENARIO = replace(
+    draw_scenario(0),
+    replica_count=3,
+    sample_counts=[60, 60, 60, 60],
+    initial_client_count=4,
+    failing_clients=[],
+    unreadable_samples=[],
+    runs=[RunSettings(TrainingSettings(batch_size=4))],
+    has_validation=False,
+    max_client_delay=0.1,
+    fault_duration=400.0,
+)
+
+
+@pytest.fixture(autouse=True)
+def disable_logging():
+    logging.disable()
+    yield
+    logging.disable(logging.NOTSET)
+
+
+def run_with_fault(inject_fault, healing_time=0.0):
+    """Return the longest commit gap and the number of elections since the fault. The run must finish."""
+    term_counts = []
+
+    class SingleFaultInjector:
+        def __init__(self, simulation):
+            self._simulation, self._cluster = simulation, simulation.cluster
+
+        def handle_proposal(self, payload):
+            command = commands.decode_record(payload).command
+            if (
+                isinstance(command, commands.CommitWindow)
+                and command.window == FAULT_WINDOW
+                and not term_counts
+            ):
+                self._cluster.scheduler.schedule(0.0, self._inject_fault)
+
+        def heal(self):
+            self._cluster.scheduler.run_for(healing_time)
+
+        def _inject_fault(self):
+            term_counts.append(len(self._cluster.checker.leader_names))
+            inject_fault(self._simulation, self._cluster.get_leader())
+
+    simulation = run_scenario(1, SCENARIO, SingleFaultInjector)
+    checker = simulation.cluster.checker
+    records = [commands.decode_record(entry.payload) for entry in checker.committed_entries if entry.payload]
+    assert not any(isinstance(record.command, commands.DepartClients) for record in records)
+    assert not any(node.process.application.coordinator.health.problem for node in simulation.cluster.nodes)
+    times = [record.time for record in records if isinstance(record.command, commands.CommitWindow)]
+    return max(b - a for a, b in itertools.pairwise(times)), len(checker.leader_names) - term_counts[0]
+
+
+def cut_links(simulation, pairs, duration):
+    for client, replica in pairs:
+        simulation.clients[client].cut_link(replica)
+        simulation.cluster.scheduler.schedule(duration, simulation.clients[client].unreachable_replicas.clear)
+
+
+@pytest.mark.parametrize("name", ["consensus", "coordinator", "trainer", "gateway-0", "gateway-1"])
+def test_stopped_process_costs_one_election_and_is_restarted(name):
+    gap_s, election_count = run_with_fault(
+        lambda _, leader: leader.process.subprocesses[name].stop(), RESTART_TIMEOUT_S
+    )
+    assert gap_s < TAKEOVER_TIMEOUT_S and election_count == 1
+
+
+def test_long_step_causes_no_election():
+    gap_s, election_count = run_with_fault(
+        lambda _, leader: leader.process.application.trainer_requests.hold_for(50)
+    )
+    assert gap_s > 49 and election_count == 0
+
+
+def test_hung_step_misses_its_deadline():
+    gap_s, election_count = run_with_fault(
+        lambda _, leader: leader.process.application.trainer_requests.hold_for(1e9), RESTART_DELAY_S
+    )
+    assert 60 < gap_s < 60 + TAKEOVER_TIMEOUT_S and election_count == 1
+
+
+@pytest.mark.parametrize("clients", [[0, 1, 2, 3], [2]], ids=["all", "one"])
+def test_leader_that_misses_clients_is_replaced(clients):
+    gap_s, election_count = run_with_fault(
+        lambda simulation, leader: cut_links(simulation, [(c, leader.replica_id) for c in clients], 1e9)
+    )
+    assert gap_s < TAKEOVER_TIMEOUT_S and election_count == 1
+
+
+@pytest.mark.parametrize("duration", [5, 25, 47, 100])
+def test_outage_of_the_clients_causes_no_election(duration):
+    pairs = list(itertools.product(range(4), range(3)))
+    gap_s, election_count = run_with_fault(lambda simulation, _: cut_links(simulation, pairs, duration))
+    assert gap_s > duration - 1 and election_count == 0
+
+
+def test_leadership_does_not_circle_among_replicas_that_each_miss_a_client():
+    pairs = [(0, 0), (1, 1), (2, 2)]
+    _, election_count = run_with_fault(lambda simulation, _: cut_links(simulation, pairs, 150))
+    assert election_count <= 2
+
+
+def test_unconfirmed_read_of_a_deposed_leader_is_detected(monkeypatch):
+    monkeypatch.setattr(ReadBarrier, "call_when_confirmed", lambda self, callback: callback())
+    monkeypatch.setattr("gpsl.coordinator.health.SUSPICION_TIMEOUT_S", RESTART_TIMEOUT_S)
+    with pytest.raises(SafetyViolation, match="stale read"):
+        run_with_fault(lambda _, leader: leader.process.consensus.stop())
