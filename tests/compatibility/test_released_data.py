@@ -2,6 +2,8 @@
 
 Each directory here is named after a released commit, and holds a workload and the output that `gpsl simulate`
 wrote at that commit, without its logs and bundles. Add one whenever a release changes a stored format.
+In a directory with the suffix `-unfinished`, the simulation was killed in mid-run, and `continued/` holds the
+result with which that release finished a copy of it.
 """
 
 import json
@@ -14,10 +16,16 @@ import torch
 
 from gpsl.audit.run import audit_run
 from gpsl.client.sample_list import read_sample_ids
+from gpsl.deployment.bundle import read_bundle_file
+from gpsl.deployment.provision import reissue_cluster
 from gpsl.ledger.replica_files import ReplicaFiles
 from tests.end_to_end.command import Simulation
 
-RELEASES = sorted(path.parent for path in Path(__file__).parent.glob("*/workload.toml"))
+UNFINISHED_RUNS = sorted(Path(__file__).parent.glob("*-unfinished"))
+RELEASES = sorted(
+    {path.parent for path in Path(__file__).parent.glob("*/workload.toml")} - {*UNFINISHED_RUNS}
+)
+PRESERVED_KEYS = ("run_id", "committed_steps", "dropped_samples", "borrowed_samples", "membership_events")
 
 
 @pytest.mark.parametrize("release", RELEASES, ids=lambda path: path.name)
@@ -35,9 +43,26 @@ def test_released_simulation_exports_the_same_model_and_passes_its_audit(release
         (output / name).unlink()
     summary, _ = simulation.run_to_end()
     expected_summary = json.loads((release / "output" / "summary.json").read_text())
-    for key in ("run_id", "committed_steps", "dropped_samples", "borrowed_samples", "membership_events"):
+    for key in PRESERVED_KEYS:
         assert summary[key] == expected_summary[key]
     weights, expected_weights = (
         safetensors.torch.load_file(path / "model.safetensors") for path in (output, release / "output")
     )
     torch.testing.assert_close(weights, expected_weights, rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("release", UNFINISHED_RUNS, ids=lambda path: path.name)
+def test_unfinished_run_with_automatic_settings_continues_as_its_release_would(release, tmp_path):
+    simulation = Simulation(tmp_path)
+    shutil.copytree(release, tmp_path, dirs_exist_ok=True)
+    template = read_bundle_file(release)  # The keys are not kept, since they would expire.
+    reissue_cluster(simulation.output_directory / "bundles", template, template.clients, template.clients)
+    summary, result = simulation.run_to_end()
+    expected_summary = json.loads((release / "continued" / "summary.json").read_text())
+    for key in (*PRESERVED_KEYS, "max_staleness_steps"):
+        assert summary[key] == expected_summary[key]
+    (chain_path,) = release.glob("output/replicas/0/chains/*")
+    assert (tmp_path / chain_path.relative_to(release)).read_bytes().startswith(chain_path.read_bytes())
+    # Rounding differs between processors. Another window length or learning rate changes far more.
+    expected_weights = safetensors.torch.load_file(release / "continued" / "model.safetensors")
+    torch.testing.assert_close(result.weights, expected_weights, rtol=0, atol=1e-3)

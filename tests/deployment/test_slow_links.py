@@ -1,0 +1,64 @@
+"""The operator against a real gateway, over a link on which a transfer outlasts both sides' idle timeouts."""
+
+import asyncio
+import contextlib
+
+import pytest
+import uvloop
+
+from gpsl.deployment.bundle import ReplicaAddress, load_bundle
+from gpsl.deployment.operator import Operator
+from gpsl.deployment.provision import provision_cluster
+from gpsl.gateway.core import Gateway
+from gpsl.gateway.process import _accept_connection
+from gpsl.protocol import gateway_messages as local
+from gpsl.protocol import operator_messages as api
+from gpsl.transport.bandwidth import BandwidthLimiter
+from gpsl.transport.dialing import Connector
+from gpsl.transport.heartbeat import HeartbeatTimer
+from gpsl.transport.tls import Credentials, build_server_context
+
+LOOPBACK = "127.0.0.1"
+IDLE_TIMEOUT_S = 1.5
+MBIT_PER_S = 4
+CONTENT = bytes(int(2 * IDLE_TIMEOUT_S * MBIT_PER_S * 1e6 / 8))
+
+
+def call_gateway(directory, request, reply):
+    """Send `request` to a gateway whose coordinator answers with `reply`, unless that is None."""
+    provision_cluster(directory, [ReplicaAddress(LOOPBACK)], ["North"], "module:Task", 400)
+
+    async def serve_gateway():
+        def handle_event(event):
+            if reply is not None:
+                gateway.handle_command(local.ReplyToOperator(event.connection_id, reply))
+
+        gateway = Gateway(handle_event, None)
+        gateway.handle_command(local.Roster([], departure_timeout_s=IDLE_TIMEOUT_S))
+        HeartbeatTimer(gateway.heartbeat_interval_s, gateway.handle_heartbeat_timer)
+        context = build_server_context(Credentials.from_directory(directory / "replicas" / "0"))
+        server = await asyncio.get_running_loop().create_server(
+            lambda: _accept_connection(gateway), LOOPBACK, 0, ssl=context
+        )
+        with contextlib.closing(server):
+            operator = Operator(
+                load_bundle(directory / "operator", "operator"), [server.sockets[0].getsockname()]
+            )
+            operator._connector = Connector(limiter=BandwidthLimiter(MBIT_PER_S))
+            return await operator.call_replica(0, request, IDLE_TIMEOUT_S)
+
+    return uvloop.run(serve_gateway())
+
+
+def test_a_slow_upload_completes(tmp_path):
+    assert call_gateway(tmp_path, api.ReadBlob(CONTENT), api.Done()) == api.Done()
+
+
+def test_a_slow_download_completes(tmp_path):
+    reply = call_gateway(tmp_path, api.ReadBlob(b""), api.Blob(memoryview(CONTENT)))
+    assert reply.content == CONTENT
+
+
+def test_heartbeats_do_not_hide_a_coordinator_that_never_answers(tmp_path):
+    with pytest.raises(OSError):
+        call_gateway(tmp_path, api.GetStatus(), None)
