@@ -9,7 +9,6 @@ import msgspec
 import numpy as np
 import torch
 
-from benchmarks.timing_model import estimate_train_seconds
 from experiments.automatic_settings.problems import REFERENCE_WORKLOAD, build_task
 from experiments.automatic_settings.training import train_split_model
 from experiments.deferred_slots.model import ModelCluster
@@ -17,11 +16,12 @@ from experiments.deferred_slots.policy import CatchUpPool, Cluster, RedrawPool, 
 from experiments.deferred_slots.server import Server
 from gpsl.processes import run_event_loop
 from gpsl.sampling.schedule import rank_occurrences
-from gpsl.settings import PipelineSettings, load_toml
+from gpsl.settings import PipelineSettings, WindowSchedule, load_toml
 from gpsl.simulation.population import Population
 from gpsl.simulation.stalls import build_link_profiles
 from gpsl.simulation.synthetic import SyntheticTask, build_task_config, evaluate_accuracy
 from gpsl.simulation.workload import StallSettings, Workload
+from gpsl.tuning.timing import Costs, estimate_timing, plan_windows
 
 STEP_S, COMMIT_S = 0.0005, 0.002
 EXTRA_STALLS = {  # In addition to the reference stalls.
@@ -136,7 +136,10 @@ class Study:
 async def run_study(options: argparse.Namespace) -> dict:
     workload = load_workload(options)
     if options.design == "pipeline":
-        return {"minutes": round(estimate_train_seconds(workload, STEP_S, COMMIT_S) / 60, 1)}
+        schedule = WindowSchedule(workload.training.window_steps or 1, workload.training.pipeline_depth or 1)
+        windows = plan_windows(workload, lambda _: schedule)
+        timing = estimate_timing(workload, windows, Costs(step_s=STEP_S, commit_s=COMMIT_S))
+        return {"minutes": round(timing.train_s / 60, 1)}
     study = Study(options, workload)
     if options.hosts:
         return await study.run_system()

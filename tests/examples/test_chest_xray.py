@@ -2,13 +2,11 @@ import importlib
 import sys
 from pathlib import Path
 
-import numpy as np
 import pytest
 import safetensors.torch
 import torch
 
 import gpsl
-from gpsl.coordinator.memory import TensorSizes
 from gpsl.deployment.cluster_file import load_cluster_file, read_client_names
 from gpsl.errors import GpslError
 from gpsl.model.loading import build_client_model, build_server_model, load_task
@@ -124,8 +122,5 @@ def test_training_on_generated_dicom_and_png_files_reduces_the_loss(tmp_path):
     assert task.load_validation_dataset(clients[0]) is None
 
 
-def test_download_estimate_counts_weights_once_per_window_with_a_slot():
-    estimate = importlib.import_module("measure_cuts").estimate_download_bytes
-    sizes = TensorSizes(sample_bytes=10, client_weight_bytes=1000, client_gradient_bytes=1000, state_bytes=0)
-    download_bytes = estimate(np.array([999_999, 1]), 100, sizes)
-    assert download_bytes == pytest.approx([999_999 * 10 + 10_000 * 1000, 10 + 1000], rel=1e-3)
+def test_cluster_file_does_not_train_on_one_thread():
+    assert load_cluster_file(EXAMPLE_DIR / "cluster.toml").training.trainer_threads > 1

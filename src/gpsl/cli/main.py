@@ -11,6 +11,7 @@ from gpsl.cli.client import run_client
 from gpsl.cli.common import print_lines
 from gpsl.cli.export import run_export
 from gpsl.cli.init import run_init
+from gpsl.cli.plan import run_plan
 from gpsl.cli.reissue import run_reissue
 from gpsl.cli.simulate import run_simulate
 from gpsl.cli.status import run_status
@@ -24,6 +25,7 @@ app = typer.Typer(
     rich_markup_mode=None,
 )
 app.command("simulate")(run_simulate)
+app.command("plan")(run_plan)
 app.command("init")(run_init)
 app.command("reissue")(run_reissue)
 app.add_typer(coordinator.app, name="coordinator")

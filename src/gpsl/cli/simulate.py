@@ -1,17 +1,10 @@
 """`gpsl simulate`."""
 
 import time
-from collections.abc import Sized
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any, cast
+from typing import Annotated, Any
 
 import typer
-
-from gpsl.errors import ConfigurationError
-
-if TYPE_CHECKING:
-    from gpsl.settings import RunSettings
-    from gpsl.simulation.workload import Workload
 
 DEMO_WORKLOAD = Path(__file__).parents[1] / "simulation" / "demo.toml"
 
@@ -36,8 +29,10 @@ def run_simulate(
 ) -> None:
     """Train a workload on a replicated cluster on this machine, and audit it."""
     launched_at = time.time()
-    data_directories = _list_data_directories(data_dir) if data_dir else None
-    workload = _load_workload(workload_path or DEMO_WORKLOAD, overrides or [], data_directories)
+    from gpsl.simulation.workload_files import list_data_directories, load_workload
+
+    data_directories = list_data_directories(data_dir) if data_dir else None
+    workload = load_workload(workload_path or DEMO_WORKLOAD, overrides or [], data_directories)
 
     from gpsl.simulation.cluster import LaunchOptions
     from gpsl.simulation.launcher import run_simulation
@@ -47,60 +42,6 @@ def run_simulate(
     typer.echo(_format_summary(summary))
     typer.echo(f"Wrote {output_dir / 'model.safetensors'} and {output_dir / 'summary.json'}")
     raise typer.Exit(0 if summary["audit_passed"] else 1)
-
-
-def _list_data_directories(data_dir: Path) -> list[Path]:
-    try:
-        paths = sorted(
-            path for path in data_dir.resolve().iterdir() if path.is_dir() and not path.name.startswith(".")
-        )
-    except OSError as error:
-        raise ConfigurationError(f"cannot read --data-dir {data_dir}: {error.strerror}") from error
-    if not paths:
-        raise ConfigurationError(f"--data-dir {data_dir} has no subdirectories; expected one for each client")
-    return paths
-
-
-def _load_workload(path: Path, overrides: list[str], data_directories: list[Path] | None) -> "Workload":
-    """If `[population]` has no sample counts, take them from the datasets in `data_directories`."""
-    from gpsl.settings import load_toml
-    from gpsl.simulation.workload import PartialWorkload, Workload
-
-    partial = load_toml(path, PartialWorkload, overrides)
-    if partial.population.keys().isdisjoint(("sample_counts", "total_samples")):
-        if not data_directories:
-            raise ConfigurationError(
-                f"{path}: [population] needs sample_counts, or both clients and total_samples; "
-                "alternatively, pass --data-dir to count the samples of each subdirectory"
-            )
-        _check_client_count(data_directories, partial.population.get("clients", len(data_directories)))
-        overrides = [*overrides, f"population.sample_counts={_count_samples(partial, data_directories)}"]
-    workload = load_toml(path, Workload, overrides)
-    if data_directories:
-        _check_client_count(data_directories, workload.population.client_count)
-    return workload
-
-
-def _check_client_count(data_directories: list[Path], client_count: object) -> None:
-    if len(data_directories) != client_count:
-        raise ConfigurationError(
-            f"--data-dir {data_directories[0].parent} has {len(data_directories)} subdirectories "
-            f"for {client_count!r} clients"
-        )
-
-
-def _count_samples(settings: "RunSettings", data_directories: list[Path]) -> list[int]:
-    from gpsl.model.loading import convert_task_errors, load_task
-    from gpsl.model.task import ClientContext
-    from gpsl.settings import SYNTHETIC_TASK
-
-    if settings.training.task == SYNTHETIC_TASK:
-        raise ConfigurationError("the synthetic task does not read --data-dir; set training.task")
-    task, counts = load_task(settings), []
-    for index, directory in enumerate(data_directories):
-        with convert_task_errors(f"load_dataset for {directory}"):
-            counts.append(len(cast(Sized, task.load_dataset(ClientContext(str(index), 0, directory)))))
-    return counts
 
 
 def _format_summary(summary: dict[str, Any]) -> str:

@@ -12,7 +12,6 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-import msgspec
 import torch
 
 from gpsl.audit.ledger_file import write_ledger
@@ -23,7 +22,6 @@ from gpsl.model.export import export_weights, read_state_dicts
 from gpsl.model.loading import (
     build_client_model,
     build_server_model,
-    import_task_class,
     load_task,
     select_device,
 )
@@ -37,8 +35,9 @@ from gpsl.simulation.faults import FaultInjector
 from gpsl.simulation.population import build_population
 from gpsl.simulation.progress import ProgressDisplay
 from gpsl.simulation.summary import summarize_ledger
-from gpsl.simulation.synthetic import SyntheticTask, build_task_config, evaluate_accuracy
+from gpsl.simulation.synthetic import SyntheticTask, evaluate_accuracy
 from gpsl.simulation.workload import Workload
+from gpsl.simulation.workload_files import build_run_settings
 from gpsl.storage.files import lock_directory, write_file_atomically
 
 logger = logging.getLogger(__name__)
@@ -67,9 +66,7 @@ def run_simulation(
     """Run or resume `workload` and return its summary. `is_compared` adds centralized training's accuracy."""
     torch.set_num_threads(1)
     device, training = select_device(options.device), workload.training
-    settings = RunSettings(training, workload.cluster, workload.task)
-    if issubclass(import_task_class(training.task), SyntheticTask):
-        settings = msgspec.structs.replace(settings, task=build_task_config(workload) | workload.task)
+    settings = build_run_settings(workload)
     task = load_task(settings)
     models = (
         build_client_model(task, training.seed, device).cpu(),

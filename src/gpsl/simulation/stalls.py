@@ -96,6 +96,10 @@ class LinkProfile:
                 self._running_from_s, self._running_until_s = running_from_s, running_until_s
         return time_s
 
+    def get_running_period(self) -> tuple[float, float]:
+        """Return the start and end of the running period that contains the last resume time."""
+        return self._running_from_s, self._running_until_s
+
 
 def build_link_profiles(workload: Workload, population: Population) -> list[LinkProfile]:
     """Return one profile per client, as a function of the workload and its `training.seed`."""

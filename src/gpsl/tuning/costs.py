@@ -1,0 +1,164 @@
+"""Measures a Task's tensor sizes and computation times with the client's and the trainer's own code."""
+
+import itertools
+import statistics
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import msgspec
+import numpy as np
+import torch
+
+from gpsl.client.dataset_source import DatasetSource
+from gpsl.client.engine import ClientEngine
+from gpsl.client.sample_loader import SampleLoader
+from gpsl.errors import DataError, TaskError
+from gpsl.ledger.layout import Layout
+from gpsl.model.loading import convert_task_errors, select_device
+from gpsl.model.task import ClientContext
+from gpsl.model.tensors import encode_tensor
+from gpsl.protocol import trainer_messages as messages
+from gpsl.settings import PipelineSettings, RunSettings
+from gpsl.simulation.population import build_population
+from gpsl.simulation.workload import Workload
+from gpsl.simulation.workload_files import build_run_settings
+from gpsl.trainer.core import Trainer
+from gpsl.tuning.timing import Costs
+
+MEASUREMENT_S = 1.0
+MAX_WINDOW_STEPS = 256
+MAX_WINDOW_BYTES = 2**26
+TOTAL_STEPS = 10**6
+REQUEST_S = 40e-6
+COMMIT_S = 0.002
+STATE_BYTES_PER_S = 600e6
+"""These three are the same for every Task; see journal/timing-model.md."""
+
+
+class CostRequest(msgspec.Struct, frozen=True):
+    workload: Workload
+    data_directories: list[str]
+    device: str
+    leader_mbit_s: float
+    step_s: float | None
+    """Replaces the measured time of a server-side step."""
+
+
+class _Batch(NamedTuple):
+    activations: bytes
+    labels: bytes
+    weight_gradient: memoryview
+
+
+def open_dataset(request: CostRequest) -> tuple[ClientEngine, SampleLoader]:
+    """Load the dataset of the first client that has samples."""
+    workload = request.workload
+    engine = ClientEngine(build_run_settings(workload), select_device(request.device))
+    sample_counts = build_population(workload.population, workload.training.seed).sample_counts.tolist()
+    directories = list(map(Path, request.data_directories))
+    for index, directory in enumerate(directories or [None] * len(sample_counts)):
+        context = ClientContext(str(index), 0, directory, None if directory else sample_counts[index])
+        with convert_task_errors("load_dataset"):
+            loader = SampleLoader(DatasetSource(engine, context, index).load_training_dataset(0), engine)
+        if loader.layout:
+            return engine, loader
+    raise DataError("no client has a readable sample")
+
+
+def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoader) -> Costs:
+    settings = build_run_settings(request.workload)
+    assert loader.layout
+    layout, trainer = loader.layout, _TrainerProbe(settings, engine.device, loader.layout)
+    torch.set_num_threads(settings.training.client_threads)
+    with convert_task_errors("running the client model"):
+        batch, forward_s, backward_s = _measure_client(engine, loader, layout, trainer.initialized.weights)
+    torch.set_num_threads(settings.training.trainer_threads)
+    trainer.train_window(batch, 1)  # The first step also allocates the optimizer's state.
+    short_s = _measure_median_s(lambda: trainer.train_window(batch, 1))
+    step_limit = min(MAX_WINDOW_STEPS, MAX_WINDOW_BYTES // len(batch.activations), MEASUREMENT_S / short_s)
+    step_count = max(2, int(step_limit))
+    long_s = _measure_median_s(lambda: trainer.train_window(batch, step_count))
+    step_s = min(max(long_s - short_s, 0) / (step_count - 1), short_s)
+    return Costs(
+        step_s=step_s if request.step_s is None else request.step_s,
+        window_s=short_s - step_s,
+        commit_s=COMMIT_S + trainer.state_bytes / STATE_BYTES_PER_S,
+        request_s=REQUEST_S,
+        leader_s_per_byte=8e-6 / request.leader_mbit_s,
+        client_forward_s=forward_s,
+        client_backward_s=backward_s,
+        activation_bytes=layout.activation.row_bytes + layout.label.row_bytes,
+        activation_gradient_bytes=layout.activation_gradient.row_bytes,
+        weight_bytes=len(trainer.initialized.weights),
+        weight_gradient_bytes=len(batch.weight_gradient),
+        state_bytes=trainer.state_bytes,
+    )
+
+
+def _measure_client(
+    engine: ClientEngine, loader: SampleLoader, layout: Layout, weights: memoryview
+) -> tuple[_Batch, float, float]:
+    """Return one step's rows, and the seconds that one sample's forward and backward phases take."""
+    batch_size, key = engine.training.batch_size, (0, 0, 0)
+    rows = np.arange(min(batch_size, loader.chunk_size)) % loader.row_count
+
+    def run_forward() -> tuple[Any, torch.Tensor, memoryview]:
+        inputs, labels = loader.load_rows(rows, "probe")
+        return inputs, labels, engine.run_forward(weights, inputs, key)
+
+    inputs, labels, activations = run_forward()
+    gradients = memoryview(bytes(len(rows) * layout.activation_gradient.row_bytes))
+    weight_gradient = engine.run_backward(weights, inputs, key, gradients, layout)
+    forward_s = _measure_median_s(run_forward)
+    backward_s = _measure_median_s(lambda: engine.run_backward(weights, inputs, key, gradients, layout))
+
+    def fill_batch(data: memoryview) -> bytes:
+        return np.resize(np.frombuffer(data, np.uint8), len(data) // len(rows) * batch_size).tobytes()
+
+    batch = _Batch(
+        fill_batch(activations),
+        fill_batch(encode_tensor(labels)),
+        encode_tensor(1e-3 * torch.randn(weight_gradient.shape)),
+    )
+    return batch, forward_s / len(rows), backward_s / len(rows)
+
+
+def _measure_median_s(function: Callable[[], object]) -> float:
+    """Call `function` for MEASUREMENT_S, and at least once."""
+    times_s = [time.perf_counter()]
+    while times_s[-1] < times_s[0] + MEASUREMENT_S or len(times_s) == 1:
+        function()
+        times_s.append(time.perf_counter())
+    return statistics.median(end - start for start, end in itertools.pairwise(times_s))
+
+
+class _TrainerProbe:
+    def __init__(self, settings: RunSettings, device: torch.device, layout: Layout) -> None:
+        self._replies: list[messages.TrainerReply] = []
+        self._trainer = Trainer(device, self._replies.append)
+        self._window = self._completed_steps = 0
+        pipeline = PipelineSettings()
+        self._send_request(messages.Prepare(b"", settings))
+        self.initialized = self._send_request(messages.Initialize(0, pipeline, TOTAL_STEPS, None))
+        self._send_request(messages.Restore(0, pipeline, TOTAL_STEPS, layout, self.initialized.state))
+        self.state_bytes = len(self.initialized.state)
+
+    def train_window(self, batch: _Batch, step_count: int) -> None:
+        rows = memoryview(batch.activations * step_count), memoryview(batch.labels * step_count)
+        self._send_request(messages.TrainWindow(0, self._window, self._completed_steps, *rows, self._window))
+        finished = self._send_request(messages.ApplyGradient(0, self._window, batch.weight_gradient))
+        self.state_bytes = len(finished.state)
+        self._window += 1
+        self._completed_steps += step_count
+
+    def _send_request(self, request: messages.TrainerRequest) -> Any:
+        self._replies.clear()
+        self._trainer.handle_request(request)
+        while self._trainer.has_work:
+            self._trainer.run_next_step()
+        reply = self._replies[-1] if self._replies else None
+        if isinstance(reply, messages.TrainerFailed):
+            raise TaskError(reply.detail)
+        return reply

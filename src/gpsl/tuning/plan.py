@@ -1,0 +1,88 @@
+"""`gpsl plan`: a run's expected time, traffic and memory, from a few measured steps of its Task."""
+
+import msgspec
+import numpy as np
+import torch
+
+from gpsl.coordinator.memory import TensorSizes, estimate_in_flight_bytes
+from gpsl.coordinator.tuning import choose_pipeline_settings
+from gpsl.model.loading import build_client_model, build_server_model, convert_task_errors
+from gpsl.settings import WindowSchedule
+from gpsl.simulation.population import build_population
+from gpsl.tuning.costs import CostRequest, measure_costs, open_dataset
+from gpsl.tuning.cuts import Cut, list_cuts
+from gpsl.tuning.timing import Costs, count_total_steps, estimate_timing, plan_windows
+
+RECONSTRUCTION_SAMPLE_COUNT = 16
+WAITING = "round trips and stalls"
+
+
+class PlanRequest(CostRequest, frozen=True):
+    reconstruction_iterations: int
+
+
+class ClientTraffic(msgspec.Struct, frozen=True):
+    sample_count: int
+    upload_bytes: int
+    download_bytes: int
+
+
+class Plan(msgspec.Struct, frozen=True):
+    """Times and traffic are for the whole run, except `epoch_s`."""
+
+    total_steps: int
+    schedule: str
+    train_s: float
+    epoch_s: float
+    lower_bounds_s: dict[str, float]
+    """The run's time if nothing else cost any, in descending order. The first is the bottleneck."""
+    in_flight_bytes: int
+    costs: Costs
+    clients: list[ClientTraffic]
+    cuts: list[Cut]
+
+
+def build_plan(request: PlanRequest) -> Plan:
+    workload, training = request.workload, request.workload.training
+    sample_counts = build_population(workload.population, training.seed).sample_counts
+    engine, loader = open_dataset(request)
+    costs = measure_costs(request, engine, loader)
+    sizes = TensorSizes(
+        costs.activation_bytes, costs.weight_bytes, costs.weight_gradient_bytes, costs.state_bytes
+    )
+    total_steps = count_total_steps(workload)
+    pipeline = choose_pipeline_settings(training, total_steps, sample_counts, sizes, True)
+    windows = list(
+        plan_windows(
+            workload, lambda steps: WindowSchedule(pipeline.get_window_steps(steps), pipeline.pipeline_depth)
+        )
+    )
+    timing = estimate_timing(workload, windows, costs)
+    bounds_s = timing.busy_s | {WAITING: estimate_timing(workload, windows, Costs()).train_s}
+    widest = max(windows, key=lambda window: window.step_count * (window.delay_windows + 1))
+
+    cpu = torch.device("cpu")
+    rows = np.linspace(0, loader.row_count - 1, min(loader.row_count, RECONSTRUCTION_SAMPLE_COUNT), dtype=int)
+    with convert_task_errors("reconstructing an input"):
+        cuts = list_cuts(
+            build_client_model(engine.task, training.seed, cpu),
+            build_server_model(engine.task, training.seed, cpu),
+            loader.load_rows(rows, "probe")[0],
+            request.reconstruction_iterations,
+        )
+    return Plan(
+        total_steps,
+        f"up to {widest.step_count} x {widest.delay_windows + 1}",
+        timing.train_s,
+        timing.train_s * workload.population.pool_size / (total_steps * training.batch_size),
+        dict(sorted(bounds_s.items(), key=lambda item: -item[1])),
+        estimate_in_flight_bytes(
+            widest.step_count, widest.delay_windows + 1, training.batch_size, sample_counts, sizes
+        ),
+        costs,
+        [
+            ClientTraffic(*map(int, values))
+            for values in zip(sample_counts, timing.upload_bytes, timing.download_bytes, strict=True)
+        ],
+        cuts,
+    )

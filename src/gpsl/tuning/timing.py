@@ -1,0 +1,268 @@
+"""The timing model: a discrete-event simulation of the windows' forward, trainer, backward and commit phases.
+
+The population, links and stall traces are those that `gpsl simulate` injects for the same workload and seed.
+A window's participants are drawn from a multinomial. Each resource serves its work in order of arrival.
+"""
+
+import heapq
+import itertools
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gpsl.settings import WindowSchedule
+from gpsl.simulation.population import build_population
+from gpsl.simulation.stalls import build_link_profiles
+from gpsl.simulation.workload import Workload
+
+MAX_REPEATED_WINDOWS = 2000
+"""Of a longer series of equal windows, only this many are simulated, and their time is scaled."""
+
+Floats = NDArray[np.floating[Any]]
+Indices = NDArray[np.int64]
+
+
+class WindowPlan(NamedTuple):
+    step_count: int
+    delay_windows: int
+    """How many of the preceding windows need not have committed when this one is requested."""
+    trains_client: bool = True
+
+
+@dataclass(frozen=True, kw_only=True)
+class Costs:
+    """Seconds and bytes. With the defaults, only round trips and stalls cost time."""
+
+    step_s: float = 0.0
+    """The trainer's time for one step."""
+    window_s: float = 0.0
+    """The trainer's further time for one window: the snapshot and the client-side update."""
+    commit_s: float = 0.0
+    """The time to make one window's state durable."""
+    request_s: float = 0.0
+    """The leader's time for one request to a client, and again for the reply."""
+    leader_s_per_byte: float = 0.0
+    client_forward_s: float = 0.0
+    client_backward_s: float = 0.0
+    """Like `client_forward_s`, for one sample."""
+    activation_bytes: int = 0
+    """One sample's activations and label."""
+    activation_gradient_bytes: int = 0
+    weight_bytes: int = 0
+    weight_gradient_bytes: int = 0
+    state_bytes: int = 0
+
+
+@dataclass(frozen=True)
+class Timing:
+    train_s: float
+    """From the first request to the last commit."""
+    busy_s: dict[str, float]
+    """The time for which each resource works. Each is a lower bound on `train_s`."""
+    upload_bytes: Floats
+    download_bytes: Floats
+    """Like `upload_bytes`, by client."""
+
+
+def count_total_steps(workload: Workload) -> int:
+    training = workload.training
+    total_steps = -(-training.epochs * workload.population.pool_size // training.batch_size)
+    return min(total_steps, training.max_steps or total_steps)
+
+
+def plan_windows(workload: Workload, get_schedule: Callable[[int], WindowSchedule]) -> Iterator[WindowPlan]:
+    """Yield a run's windows. `get_schedule` receives the number of steps before a window.
+
+    The pipeline drains at the end of an epoch, and a step that spans two epochs is a window of its own.
+    """
+    batch_size, pool_size = workload.training.batch_size, workload.population.pool_size
+    total_steps, completed_steps = count_total_steps(workload), 0
+    delay_windows = -1
+    while completed_steps < total_steps:
+        schedule = get_schedule(completed_steps)
+        epoch_samples = completed_steps * batch_size % pool_size
+        remaining_steps = min((pool_size - epoch_samples) // batch_size, total_steps - completed_steps)
+        is_drained = remaining_steps == 0 or epoch_samples < batch_size
+        delay_windows = 0 if is_drained else min(delay_windows + 1, schedule.pipeline_depth - 1)
+        step_count = max(1, min(schedule.window_steps, remaining_steps))
+        yield WindowPlan(step_count, delay_windows, schedule.trains_client)
+        completed_steps += step_count
+
+
+def estimate_timing(workload: Workload, windows: Iterable[WindowPlan], costs: Costs) -> Timing:
+    simulated_windows: list[tuple[WindowPlan, float]] = []
+    for plan, series in itertools.groupby(windows):
+        window_count = sum(1 for _ in series)
+        simulated_count = min(window_count, max(MAX_REPEATED_WINDOWS, 16 * plan.delay_windows))
+        simulated_windows += [(plan, window_count / simulated_count)] * simulated_count
+    return _Simulation(workload, simulated_windows, costs).run_windows()
+
+
+class _Resource:
+    """One first-in, first-out server, or one for each client."""
+
+    def __init__(self, server_count: int = 1) -> None:
+        self.free_at_s = np.zeros(server_count)
+        self.busy_s = np.zeros(server_count)
+
+    def serve_work(self, ready_s: Any, duration_s: Any, weight: float, servers: Indices | int = 0) -> Any:
+        """Return when the work ends. It stands for `weight` pieces of work in `busy_s`."""
+        self.free_at_s[servers] = end_s = np.maximum(self.free_at_s[servers], ready_s) + duration_s
+        self.busy_s[servers] += weight * duration_s
+        return end_s
+
+
+class _Clients:
+    """The clients' links, stalls and processors, as arrays."""
+
+    def __init__(self, workload: Workload) -> None:
+        population = build_population(workload.population, workload.training.seed)
+        self.shares = population.sample_counts / workload.population.pool_size
+        self._links = build_link_profiles(workload, population)
+        self._delays_s = np.array([link.one_way_delay_s for link in self._links])
+        self._s_per_byte = np.array([1 / (link.bytes_per_s or np.inf) for link in self._links])
+        count = len(self._links)
+        self._running_periods_s = np.zeros((2, count))
+        self.downlinks, self.processors, self.uplinks = _Resource(count), _Resource(count), _Resource(count)
+        self.download_bytes, self.upload_bytes = np.zeros(count), np.zeros(count)
+
+    def answer_requests(
+        self,
+        sent_s: float,
+        clients: Indices,
+        request_bytes: Any,
+        work_s: Any,
+        reply_bytes: Any,
+        weight: float,
+    ) -> float:
+        """Return when the last reply arrives."""
+        self.download_bytes[clients] += weight * request_bytes
+        self.upload_bytes[clients] += weight * reply_bytes
+        delays_s, s_per_byte = self._delays_s[clients], self._s_per_byte[clients]
+        times_s = self.downlinks.serve_work(sent_s, request_bytes * s_per_byte, weight, clients) + delays_s
+        times_s = self.processors.serve_work(self._skip_stalls(times_s, clients), work_s, weight, clients)
+        times_s = self._skip_stalls(np.maximum(times_s, self.uplinks.free_at_s[clients]), clients)
+        times_s = self.uplinks.serve_work(times_s, reply_bytes * s_per_byte, weight, clients)
+        return float((times_s + delays_s).max())
+
+    def _skip_stalls(self, times_s: Floats, clients: Indices) -> Floats:
+        from_s, until_s = self._running_periods_s[:, clients]
+        for index in np.flatnonzero((times_s < from_s) | (times_s >= until_s)).tolist():
+            link = self._links[clients[index]]
+            times_s[index] = link.get_resume_time(float(times_s[index]))
+            self._running_periods_s[:, clients[index]] = link.get_running_period()
+        return times_s
+
+
+class _Simulation:
+    """An event is the time at which a window starts a phase. Windows train and commit in order."""
+
+    def __init__(self, workload: Workload, windows: list[tuple[WindowPlan, float]], costs: Costs) -> None:
+        self._windows, self._costs = windows, costs
+        self._batch_size, self._follower_count = workload.training.batch_size, workload.cluster.replicas - 1
+        self._rng = np.random.default_rng(workload.training.seed)
+        self._clients = _Clients(workload)
+        self._trainer, self._disk, self._egress, self._ingress = (_Resource() for _ in range(4))
+        self._events: list[tuple[float, int, Callable[[float, int], None]]] = []
+        self._participants: dict[int, tuple[Indices, Indices]] = {}
+        self._update_counts = list(
+            itertools.accumulate((plan.trains_client for plan, _ in windows), initial=0)
+        )
+        self._held_versions = np.full(len(self._clients.shares), -1)
+        self._requested_count = 0
+        self._last_activations_s = self._last_gradients_s = 0.0
+        self._commit_times_s = [0.0]
+
+    def run_windows(self) -> Timing:
+        self._request_windows(0.0)
+        while self._events:
+            time_s, window, start_phase = heapq.heappop(self._events)
+            start_phase(time_s, window)
+        clients = self._clients
+        resources = {
+            "the trainer": self._trainer,
+            "the replicas' disks": self._disk,
+            "the leader's uplink": self._egress,
+            "the leader's downlink": self._ingress,
+            "one client's uplink": clients.uplinks,
+            "one client's downlink": clients.downlinks,
+            "one client's computation": clients.processors,
+        }
+        return Timing(
+            float(np.diff(self._commit_times_s) @ [weight for _, weight in self._windows]),
+            {name: float(resource.busy_s.max()) for name, resource in resources.items()},
+            clients.upload_bytes,
+            clients.download_bytes,
+        )
+
+    def _request_windows(self, time_s: float) -> None:
+        costs = self._costs
+        while (window := self._requested_count) < len(self._windows):
+            plan = self._windows[window][0]
+            if (required_commits := max(0, window - plan.delay_windows)) >= len(self._commit_times_s):
+                return
+            self._requested_count += 1
+            quotas = self._rng.multinomial(plan.step_count * self._batch_size, self._clients.shares)
+            clients = np.flatnonzero(quotas)
+            self._participants[window] = clients, quotas = clients, quotas[clients]
+            version = self._update_counts[required_commits]  # Unchanged weights are sent once.
+            weight_bytes = costs.weight_bytes * (self._held_versions[clients] != version)
+            self._held_versions[clients] = version
+            replied_s = self._exchange_messages(
+                time_s, window, weight_bytes, quotas * costs.client_forward_s, quotas * costs.activation_bytes
+            )
+            self._last_activations_s = max(self._last_activations_s, replied_s)
+            heapq.heappush(self._events, (self._last_activations_s, window, self._train_window))
+
+    def _train_window(self, time_s: float, window: int) -> None:
+        plan, weight = self._windows[window]
+        work_s = plan.step_count * self._costs.step_s + self._costs.window_s
+        trained_s = self._trainer.serve_work(time_s, work_s, weight)
+        heapq.heappush(self._events, (trained_s, window, self._request_gradients))
+
+    def _request_gradients(self, time_s: float, window: int) -> None:
+        costs, (_, quotas) = self._costs, self._participants[window]
+        if self._windows[window][0].trains_client:
+            time_s = self._exchange_messages(
+                time_s,
+                window,
+                quotas * costs.activation_gradient_bytes,
+                quotas * costs.client_backward_s,
+                np.full(len(quotas), costs.weight_gradient_bytes),
+            )
+        del self._participants[window]
+        self._last_gradients_s = max(self._last_gradients_s, time_s)
+        heapq.heappush(self._events, (self._last_gradients_s, window, self._replicate_state))
+
+    def _replicate_state(self, time_s: float, window: int) -> None:
+        costs, weight = self._costs, self._windows[window][1]
+        transfer_s = self._follower_count * costs.state_bytes * costs.leader_s_per_byte
+        sent_s = self._egress.serve_work(time_s, transfer_s, weight)
+        durable_s = max(sent_s, self._disk.serve_work(time_s, costs.commit_s, weight))
+        heapq.heappush(self._events, (durable_s, window, self._commit_window))
+
+    def _commit_window(self, time_s: float, window: int) -> None:
+        self._commit_times_s.append(time_s)
+        self._request_windows(time_s)
+
+    def _exchange_messages(
+        self, time_s: float, window: int, request_bytes: Indices, work_s: Floats, reply_bytes: Indices
+    ) -> float:
+        """Return when every participant has replied. The leader's and the clients' transfers overlap."""
+        costs, weight, (clients, _) = self._costs, self._windows[window][1], self._participants[window]
+        overhead_s = len(clients) * costs.request_s
+        start_s = max(time_s, float(self._egress.free_at_s[0]))
+        return float(
+            max(
+                self._egress.serve_work(
+                    start_s, overhead_s + request_bytes.sum() * costs.leader_s_per_byte, weight
+                ),
+                self._ingress.serve_work(
+                    start_s, overhead_s + reply_bytes.sum() * costs.leader_s_per_byte, weight
+                ),
+                self._clients.answer_requests(start_s, clients, request_bytes, work_s, reply_bytes, weight),
+            )
+        )

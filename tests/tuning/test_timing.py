@@ -1,0 +1,83 @@
+import msgspec
+import pytest
+
+from gpsl.settings import WindowSchedule
+from gpsl.simulation.population import build_population
+from gpsl.simulation.stalls import build_link_profiles
+from gpsl.simulation.workload import Workload
+from gpsl.tuning import timing
+from gpsl.tuning.timing import Costs, WindowPlan, estimate_timing, plan_windows
+
+
+def build_workload(sample_counts=(1000,), epochs=1, stalls=(), **network):
+    document = {
+        "training": {"batch_size": 10, "epochs": epochs},
+        "population": {"sample_counts": list(sample_counts)},
+        "network": network,
+        "stalls": stalls,
+    }
+    return msgspec.convert(document, Workload)
+
+
+def estimate(workload, schedule, **costs):
+    return estimate_timing(workload, plan_windows(workload, lambda _: schedule), Costs(**costs))
+
+
+@pytest.mark.parametrize(
+    ("schedule", "costs", "expected_s"),
+    [
+        (WindowSchedule(1, 1), {}, 100 * 0.2),
+        (WindowSchedule(5, 4), {}, 5 * 0.2),
+        (WindowSchedule(1, 1, trains_client=False), {}, 100 * 0.1),
+        (WindowSchedule(5, 1), {"step_s": 0.01, "window_s": 0.02, "commit_s": 0.03}, 20 * 0.3),
+        (WindowSchedule(5, 4), {"step_s": 1}, 100 + 0.2),
+        (WindowSchedule(1, 1), {"client_forward_s": 0.01, "client_backward_s": 0.02}, 100 * 0.5),
+        (WindowSchedule(1, 8), {"leader_s_per_byte": 1, "state_bytes": 5}, 100 * 2 * 5 + 0.2),
+    ],
+)
+def test_time_of_one_client_has_its_closed_form(schedule, costs, expected_s):
+    actual_s = estimate(build_workload(round_trip_ms=100), schedule, **costs).train_s
+    assert actual_s == pytest.approx(expected_s, rel=0.003)
+
+
+def test_depth_overlaps_the_two_directions_of_a_link():
+    workload = build_workload(bandwidth_mbit_s=8)
+    costs = {"activation_bytes": 10**5, "activation_gradient_bytes": 10**5}
+    assert estimate(workload, WindowSchedule(1, 1), **costs).train_s == pytest.approx(200)
+    assert estimate(workload, WindowSchedule(1, 4), **costs).train_s == pytest.approx(100, rel=0.05)
+
+
+def test_stalls_are_those_of_the_simulation():
+    workload = build_workload(round_trip_ms=100, stalls=[{"fraction": 0.3}])
+    [link] = build_link_profiles(workload, build_population(workload.population, workload.training.seed))
+    expected_s = 0.0
+    for _ in range(200):
+        expected_s = link.get_resume_time(expected_s + 0.05) + 0.05
+    assert expected_s > 22
+    assert estimate(workload, WindowSchedule(1, 1)).train_s == pytest.approx(expected_s)
+
+
+def test_weights_travel_once_for_each_version_and_participant():
+    workload = build_workload([999, 1])
+    costs = {"activation_gradient_bytes": 1, "weight_bytes": 10**6, "weight_gradient_bytes": 7}
+    trained = estimate(workload, WindowSchedule(10, 1), **costs)
+    assert trained.download_bytes[0] == pytest.approx(10 * 10**6 + 999, abs=5)
+    assert trained.download_bytes[1] < 5 * 10**6
+    assert trained.upload_bytes[0] == 10 * 7
+    frozen = estimate(workload, WindowSchedule(10, 1, trains_client=False), **costs)
+    assert (frozen.download_bytes[0], frozen.upload_bytes[0]) == (10**6, 0)
+
+
+def test_scaled_series_gives_the_time_and_traffic_of_the_full_one(monkeypatch):
+    arguments = build_workload(round_trip_ms=100), WindowSchedule(1, 2)
+    expected = estimate(*arguments, activation_bytes=3)
+    monkeypatch.setattr(timing, "MAX_REPEATED_WINDOWS", 30)
+    actual = estimate(*arguments, activation_bytes=3)
+    assert actual.train_s == pytest.approx(expected.train_s, rel=0.05)
+    assert actual.upload_bytes == pytest.approx([3000])
+
+
+def test_pipeline_drains_around_the_step_that_spans_two_epochs():
+    windows = plan_windows(build_workload([55], epochs=2), lambda _: WindowSchedule(2, 3))
+    epoch = [WindowPlan(2, 0), WindowPlan(2, 1), WindowPlan(1, 2)]
+    assert list(windows) == [*epoch, WindowPlan(1, 0), *epoch]
