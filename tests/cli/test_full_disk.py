@@ -42,7 +42,7 @@ def test_a_replica_reports_failing_writes_and_then_continues(tmp_path):
     with Deployment(tmp_path, 1, ["North"]) as deployment:
         write_clinic(deployment.get_data_directory("North"), 40, 4, seed=0)
         deployment.start_replica(0)
-        deployment.start_client("North")
+        deployment.start_client("North", "--records-dir", tmp_path / "records" / "North")
         deployment.wait_for_leader()
         deployment.run_operator("run", "start", deployment.cluster_file, "--set", "training.epochs=100000")
         coordinator = psutil.Process(deployment.processes[0].pid)
@@ -57,6 +57,7 @@ def test_a_replica_reports_failing_writes_and_then_continues(tmp_path):
             process.rlimit(resource.RLIMIT_FSIZE, limits)
         wait_until(lambda: get_step() > step + 20 and not get_problem())
         deployment.run_operator("run", "stop")
-        records = deployment.get_state_directory("North") / "records"
-        deployment.run_operator("audit", "--bundle", deployment.bundles / "operator", "--records", records)
+        deployment.run_operator(
+            "audit", "--bundle", deployment.bundles / "operator", "--records", tmp_path / "records"
+        )
         deployment.terminate_nodes(0, "North")

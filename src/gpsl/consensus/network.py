@@ -7,6 +7,7 @@ that it dialed. The accepting side answers with keepalives, so either side detec
 import asyncio
 import logging
 import ssl
+from collections import deque
 from collections.abc import Callable
 from typing import Any
 
@@ -17,7 +18,9 @@ from gpsl.consensus.interface import MAX_PAYLOAD_BYTES
 from gpsl.consensus.messages import PeerMessage
 from gpsl.errors import GpslError
 from gpsl.transport.connection import Connection
+from gpsl.transport.dialing import Connector
 from gpsl.transport.framing import FrameError, Message, encode_frames
+from gpsl.transport.listening import open_listeners
 from gpsl.transport.tls import Credentials, build_client_context, build_server_context, get_peer_identity
 
 logger = logging.getLogger(__name__)
@@ -35,7 +38,10 @@ RECONNECT_DELAY = 0.1
 
 
 class Keepalive(Message):
-    protocol_version: int = PROTOCOL_VERSION
+    """The first message on a connection. Replicas with different `replica_count` refuse each other."""
+
+    protocol_version: int
+    replica_count: int = 0
 
 
 _decoder: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(PeerMessage | Keepalive)
@@ -55,6 +61,8 @@ class PeerNetwork:
         self._addresses = {
             peer_id: address for peer_id, address in enumerate(addresses) if peer_id != replica_id
         }
+        self._keepalive = Keepalive(PROTOCOL_VERSION, len(addresses))
+        self._connector = Connector()
         self._client_context = build_client_context(credentials)
         self._server_context = build_server_context(credentials)
         self._election_timeout_s = election_timeout_s
@@ -69,26 +77,24 @@ class PeerNetwork:
         # For each open connection: its received byte count, and when that last changed.
         self._activity: dict[Connection, tuple[int, float]] = {}
         self._iteration_bytes = 0
-        self._last_refusal = ""
-        self._server: asyncio.Server | None = None
+        self._recent_refusals: deque[str] = deque(maxlen=2 * len(addresses))
+        self._servers: list[asyncio.Server] = []
         self._dialers: list[asyncio.Task[None]] = []
 
     async def start(self, listen_address: tuple[str, int]) -> None:
-        host, port = listen_address
-        try:
-            self._server = await self._loop.create_server(
-                lambda: self._build_connection(None), host, port, ssl=self._server_context, reuse_address=True
+        for listener in open_listeners(*listen_address):
+            server = await self._loop.create_server(
+                lambda: self._build_connection(None), sock=listener, ssl=self._server_context
             )
-        except OSError as error:
-            raise GpslError(f"cannot listen for replicas on {host}:{port}: {error}") from error
+            self._servers.append(server)
         for channel in (self._control, self._data):
             self._dialers += [
                 self._loop.create_task(self._dial_peer(peer, channel)) for peer in self._addresses
             ]
 
     def close(self) -> None:
-        if self._server is not None:
-            self._server.close()
+        for server in self._servers:
+            server.close()
         for dialer in self._dialers:
             dialer.cancel()
         for connection in list(self._activity):
@@ -105,7 +111,7 @@ class PeerNetwork:
                 self._activity[connection] = connection.received_bytes, now
             elif now > activity_time + SILENCE_TIMEOUT:
                 connection.abort()
-            connection.send(Keepalive())
+            connection.send(self._keepalive)
 
     def send_control(self, peer_id: int, message: PeerMessage) -> None:
         connection = self._control.get(peer_id)
@@ -136,11 +142,14 @@ class PeerNetwork:
 
     async def _dial_peer(self, peer_id: int, channel: dict[int, Connection]) -> None:
         host, port = self._addresses[peer_id]
+        timeout_s = max(CONNECT_TIMEOUT * self._election_timeout_s, MIN_CONNECT_TIMEOUT_S)
         while True:
             closed = asyncio.Event()
             connection = self._build_connection(peer_id, closed.set)
             try:
-                await self._open_connection(connection, host, port)
+                await self._connector.open_connection(
+                    (host, port), connection, self._client_context, timeout_s
+                )
             except ssl.SSLError as error:
                 self._report_refusal(f"TLS handshake with replica {peer_id} at {host}:{port} failed: {error}")
             except OSError as error:
@@ -151,10 +160,6 @@ class PeerNetwork:
                 await closed.wait()
                 del channel[peer_id]
             await asyncio.sleep(RECONNECT_DELAY * self._election_timeout_s)
-
-    async def _open_connection(self, connection: Connection, host: str, port: int) -> None:
-        async with asyncio.timeout(max(CONNECT_TIMEOUT * self._election_timeout_s, MIN_CONNECT_TIMEOUT_S)):
-            await self._loop.create_connection(lambda: connection, host, port, ssl=self._client_context)
 
     def _build_connection(
         self, dialed_id: int | None, on_close: Callable[[], None] = lambda: None
@@ -171,7 +176,7 @@ class PeerNetwork:
                 connection.abort()
                 return
             self._activity[connection] = 0, self._clock.now
-            connection.send(Keepalive())
+            connection.send(self._keepalive)
 
         def handle_message(message: PeerMessage | Keepalive) -> None:
             nonlocal has_messages
@@ -182,6 +187,12 @@ class PeerNetwork:
             elif (version := message.protocol_version) != PROTOCOL_VERSION:
                 self._report_refusal(
                     f"replica {peer_id} has protocol version {version}, not {PROTOCOL_VERSION}"
+                )
+                connection.abort()
+            elif message != self._keepalive:
+                self._report_refusal(
+                    f"the bundle of replica {peer_id} lists {message.replica_count} replicas, and this one "
+                    f"{self._keepalive.replica_count}; finish `gpsl replicas change` on both hosts"
                 )
                 connection.abort()
 
@@ -208,6 +219,6 @@ class PeerNetwork:
         return int(identity.name)
 
     def _report_refusal(self, description: str) -> None:
-        if description != self._last_refusal:
-            self._last_refusal = description
+        if description not in self._recent_refusals:
+            self._recent_refusals.append(description)
             logger.warning("%s", description)
