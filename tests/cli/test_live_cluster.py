@@ -7,15 +7,22 @@ from unittest import mock
 
 import pytest
 import uvloop
+from torch.utils.data import random_split
 
 from gpsl.client.check import check_connections
+from gpsl.client.dataset_source import DatasetSource
+from gpsl.client.engine import ClientEngine
 from gpsl.deployment import certificates
 from gpsl.deployment.bundle import load_bundle
 from gpsl.deployment.operator import Operator, RequestFailedError
 from gpsl.deployment.provision import issue_client_bundle
+from gpsl.model.loading import select_device
+from gpsl.model.task import ClientContext
 from gpsl.protocol import operator_messages as api
+from gpsl.settings import RunSettings, TrainingSettings
 from gpsl.transport.tls import Credentials
 from tests.cli.harness import Deployment, run_gpsl, wait_until
+from tests.cli.image_task import CLASSES, ImageTask, write_clinic
 
 
 @pytest.fixture(scope="module")
@@ -43,6 +50,33 @@ def substitute_certificate(bundle_directory, source_directory, output_directory)
     for path in (source.certificate_path, source.key_path):
         shutil.copy(path, output_directory)
     return output_directory
+
+
+class RandomSplitTask(ImageTask):
+    def load_dataset(self, client):
+        return random_split(super().load_dataset(client), [0.5, 0.5])[0]
+
+
+def test_check_reads_the_samples_that_training_reads(deployment, tmp_path):
+    names = [row[0] for row in write_clinic(tmp_path, 24, 2, seed=0)]
+    task_name = f"{__name__}:RandomSplitTask"
+    engine = ClientEngine(
+        RunSettings(TrainingSettings(task=task_name), task={"classes": CLASSES}), select_device("cpu")
+    )
+    training_set = DatasetSource(engine, ClientContext("East", 0, tmp_path), 2).load_training_dataset(0)
+    for index in set(range(24)) - set(training_set.indices):
+        (tmp_path / names[index]).unlink()
+    arguments = [
+        "--bundle",
+        deployment.bundles / "clients" / "East",
+        "--data-dir",
+        tmp_path,
+        "--task",
+        task_name,
+    ]
+    assert (
+        "Training samples: 12, of which 0 are unreadable" in run_gpsl("client", "--check", *arguments).stdout
+    )
 
 
 def test_renew_revoke_and_readmit(deployment):

@@ -1,0 +1,51 @@
+# Ordinary PyTorch must train as it does unsplit
+
+Several ordinary Tasks trained wrongly while the audit passed, because the audit sees samples and not arithmetic. Assigning
+`parameter.data` left `WeightsCodec` holding aliases of the old storage. A restore stored tensors in row-major order, which a fused
+kernel reads as `channels_last`. Augmentation libraries draw from generators that gpsl did not seed.
+
+## Private generators
+
+| Option | Result |
+| --- | --- |
+| Call `set_random_state` or `set_random_seed` where it exists | Not built: it knows two libraries, and misses a user's own generator. |
+| Keep every input for the backward pass | Not built: the gradient would be right, but a restart would change the weights. |
+| Seed all generators with one value | Not built: two random flips would always coincide. |
+| Find the generators in the object graph, and key each by its attribute path | Chosen. An index instead of a path would shift when MONAI replaces a class-level generator with an instance's. |
+
+With MONAI 1.6.2 (`Compose`, `OneOf`, `ArrayDataset`), Albumentations 2.0.8 and schedulefree 1.4.1, a run with two restarts of all
+clients and one of the leader gave the same `model.safetensors` as an undisturbed one. A generator that `__getitem__` creates
+without a seed cannot be found. The dataset probe now loads up to 32 rows twice instead of 2, so it misses a flip with probability
+0.1 in 0.2% of the cases instead of 67%.
+
+## Agreement of the passes
+
+The forward pass records a CRC-32 of each chunk's activations. PyTorch picks some kernels by `requires_grad`, so the forward pass
+now builds a graph too. The checksum outlives a reconnection; otherwise a retry would skip the check. A restarted client has none,
+and may run on another CPU type, where the bits differ rightly.
+
+`torch.autograd.grad` skips a reentrant checkpoint, so gradients accumulate in `grad`. The public way without SymPy's import,
+`dot(outputs, gradients).backward()`, took 101 to 116 us for 36 rows of the synthetic task against 81 to 84 before. Calling the engine
+takes 85, and the forward pass 43 against 37 to 41.
+
+## The check before the first step
+
+Replicas have no samples, and a clinic should not build the server half or import the optimizers. So the check has two parts. The
+leader's part runs inside the first window, on real activations and labels, because zeros are not valid labels for every loss.
+
+- Comparing weights cannot see a counter that first matters at step 1,000, and refusing every changed attribute would refuse
+  `self.last_loss`. So numbers and small tensors in attributes are saved, and the check covers the rest.
+- The first version repeated the same 4 rows, and passed a layer that divides by the mean of a list of earlier values.
+- The check left a buffer behind that `forward` had registered, which changed the run. A restore now removes such buffers, as it must
+  after a discarded window anyway.
+
+| Model at 224 x 224, one core | Client | Leader |
+| --- | --- | --- |
+| ResNet-18 | 0.3 s | 3.1 s |
+| DenseNet-121 | 0.4 s | 5.6 s |
+| ViT-S/16 | 0.3 s | 11.1 s |
+
+## Refused instead of supported
+
+A client layer that changes its weights in `forward` (`Embedding(max_norm=...)`, an active max-norm constraint) would have to return
+the change, and the changes of different clients do not add up. A constraint that first applies late stops the run at that window.
