@@ -42,6 +42,11 @@ class TrainingSettings(Table, frozen=True):
     client_lr_power: Fraction | None = None
     max_in_flight_bytes: PositiveInt = 4 * 2**30
     activation_dtype: Literal["float32", "float16", "bfloat16"] = "float32"
+    gradient_dtype: Literal["float32", "bfloat16"] | None = None
+    mixed_precision: bool = False
+    """Off because it changes the rounding, and is slower without bfloat16 hardware. See journal/gpu.md."""
+    channels_last: bool = False
+    """Off because a model that calls `view` on its feature maps fails with it. See journal/gpu.md."""
     client_chunk_size: PositiveInt | None = None
     client_threads: PositiveInt = 1
     trainer_threads: PositiveInt = 1

@@ -143,6 +143,23 @@ def test_16_bit_activations_approximate_float32(activation_dtype):
     assert_weights_close(run.train_windows(), train_unsplit_on_device(config, run.batches), 2e-3)
 
 
+def test_mixed_precision_with_channels_last_is_bit_identical_after_a_restore():
+    config, options = (
+        {"variant": "cnn", "optimizer": "momentum"},
+        {"mixed_precision": True, "channels_last": True},
+    )
+    expected = DeviceRun(config, PipelineSettings(3, 2), **options).train_windows(WINDOW_LENGTHS)
+    actual = DeviceRun(config, PipelineSettings(3, 2), **options).train_windows(WINDOW_LENGTHS, fail_over)
+    assert_weights_close(actual, expected, 0)
+
+
+def test_long_window_equals_the_same_window_on_the_cpu():
+    """Within a window, the transfers of adjacent steps overlap."""
+    config, pipeline = {"variant": "cnn", "optimizer": "momentum"}, PipelineSettings(12, 1)
+    weights = DeviceRun(config, pipeline).train_windows([12])
+    assert_weights_close(weights, SplitRun(config, pipeline).train_windows([12]), 1e-4)
+
+
 def test_xray_example_is_bit_identical_after_a_leader_kill(tmp_path):
     subprocess.run([sys.executable, EXAMPLE_DIRECTORY / "generate_clinics.py", tmp_path / "data"], check=True)
     expected_summary, expected_weights = simulate_xray_example(tmp_path, "undisturbed")

@@ -9,8 +9,8 @@ import pytest
 from gpsl.model.direct_calls import IS_TESTED_VERSION
 from tests.cli.harness import REPOSITORY_ROOT
 
-# The emulation has no sparse tensors or fused LSTM cell, and takes minutes for the X-ray example.
-EXCLUDED_TESTS = "sparse_embedding or lstm or xray"
+# The emulation has no sparse tensors, fused LSTM cell or autocast, and takes minutes for the X-ray example.
+EXCLUDED_TESTS = "sparse_embedding or lstm or mixed_precision or xray"
 
 
 def run_on_emulated_device(directory, keywords):

@@ -17,7 +17,12 @@ from gpsl.model.gradients import compute_gradient
 from gpsl.model.loading import build_client_model, compute_fingerprint, get_trainable_parameters, load_task
 from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import seed_generators
-from gpsl.model.tensors import WeightsCodec, decode_rows, encode_tensor, get_row_type, get_torch_dtype
+from gpsl.model.tensors import (
+    WeightsCodec,
+    decode_rows,
+    encode_rows,
+    get_row_type,
+)
 from gpsl.settings import RunSettings
 
 INPUT_CACHE_BYTES = 512 * 2**20
@@ -102,7 +107,6 @@ class ClientEngine:
         self._initial_weights = memoryview(self._codec.encode_weights())
         self._model_generators = PrivateGenerators(self._model)
         self.is_model_checked = False
-        self._wire_dtype = get_torch_dtype(self.training.activation_dtype)
         self.fingerprint = compute_fingerprint(self.training.task, self._model)
 
     def measure_layout(self, inputs: Any, labels: torch.Tensor) -> Layout:
@@ -116,7 +120,10 @@ class ClientEngine:
             )
         row_type = get_row_type(outputs)
         return Layout(
-            RowType(self.training.activation_dtype, row_type.shape), get_row_type(labels), row_type.dtype
+            RowType(self.training.activation_dtype, row_type.shape),
+            get_row_type(labels),
+            row_type.dtype,
+            self.training.gradient_dtype,
         )
 
     def check_model(self, inputs: Any, other_inputs: Any) -> None:
@@ -182,7 +189,7 @@ class ClientEngine:
             raise build_mutation_error(name)
 
     def _encode_activations(self, outputs: torch.Tensor) -> memoryview:
-        return encode_tensor(outputs if outputs.dtype == self._wire_dtype else outputs.to(self._wire_dtype))
+        return encode_rows(outputs, self.training.activation_dtype)
 
     def _copy_to_device(self, inputs: Any) -> Any:
         """Copy even on the CPU: an in-place first layer must not change the inputs of the backward pass."""

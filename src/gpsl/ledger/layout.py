@@ -7,13 +7,19 @@ import msgspec
 import numpy as np
 
 ElementType = Literal[
-    "bool", "uint8", "int8", "int16", "int32", "int64", "float16", "bfloat16", "float32", "float64"
-]
+    "bool", "uint8", "int8", "int16", "int32", "int64", "float16", "bfloat16", "float32", "float64",
+    "qint8", "qint4",
+]  # fmt: skip
+QUANTIZED_BITS: dict[ElementType, int] = {"qint8": 8, "qint4": 4}
 _BFLOAT16_EXPONENT_MASK = 0x7F80
 
 
 class RowType(msgspec.Struct, frozen=True, array_like=True):
-    """The element type and shape of one sample's tensor."""
+    """The element type and shape of one sample's tensor.
+
+    A quantized row holds the channels' float32 scales, their uint8 zero points, and then the codes.
+    With 4 bits, the first half of the codes is in the low nibbles, and the second half in the high ones.
+    """
 
     dtype: ElementType
     shape: Annotated[tuple[Annotated[int, msgspec.Meta(ge=1, lt=2**31)], ...], msgspec.Meta(max_length=16)]
@@ -22,25 +28,38 @@ class RowType(msgspec.Struct, frozen=True, array_like=True):
         return f"{self.dtype}{list(self.shape)}"
 
     @property
+    def is_quantized(self) -> bool:
+        return self.dtype in QUANTIZED_BITS
+
+    @property
+    def channel_count(self) -> int:
+        """The first dimension of a row that has several. A vector is one channel."""
+        return self.shape[0] if len(self.shape) > 1 else 1
+
+    @property
     def row_bytes(self) -> int:
+        if bits := QUANTIZED_BITS.get(self.dtype):
+            return 5 * self.channel_count + (math.prod(self.shape) * bits + 7) // 8
         return math.prod(self.shape) * (2 if self.dtype == "bfloat16" else np.dtype(self.dtype).itemsize)
 
 
-class Layout(msgspec.Struct, frozen=True, array_like=True):
+class Layout(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """What a client sends for one sample."""
 
     activation: RowType
     label: RowType
     compute_dtype: ElementType
     """The element type of the client model's output, which the server model receives."""
+    gradient_dtype: ElementType | None = None
 
     def __str__(self) -> str:
         return f"activations {self.activation} and labels {self.label}"
 
     @property
     def activation_gradient(self) -> RowType:
-        """Gradients are too small for float16's exponent range, so both 16-bit settings use bfloat16."""
-        return RowType("float32" if self.activation.dtype == "float32" else "bfloat16", self.activation.shape)
+        """By default the activations' type, but gradients are too small for float16's exponent range."""
+        dtype = self.gradient_dtype or self.activation.dtype
+        return RowType("bfloat16" if dtype == "float16" else dtype, self.activation.shape)
 
 
 def is_finite(data: bytes | memoryview, dtype: ElementType) -> bool:

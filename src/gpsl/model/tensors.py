@@ -9,11 +9,12 @@ import numpy as np
 import torch
 
 from gpsl.errors import TaskError
-from gpsl.ledger.layout import ElementType, RowType
+from gpsl.ledger.layout import QUANTIZED_BITS, ElementType, RowType
+from gpsl.model.quantization import dequantize_rows, quantize_rows
 
 _ALIGNMENT_BYTES = 16
 _ELEMENT_TYPES: dict[torch.dtype, ElementType] = {
-    getattr(torch, name): name for name in get_args(ElementType)
+    getattr(torch, name): name for name in get_args(ElementType) if name not in QUANTIZED_BITS
 }
 
 
@@ -23,7 +24,8 @@ def get_torch_dtype(element_type: ElementType) -> torch.dtype:
 
 def get_row_type(rows: torch.Tensor) -> RowType:
     if rows.dtype not in _ELEMENT_TYPES:
-        raise TaskError(f"tensors of {rows.dtype} are not supported; use one of {get_args(ElementType)}")
+        names = tuple(_ELEMENT_TYPES.values())
+        raise TaskError(f"tensors of {rows.dtype} are not supported; use one of {names}")
     return RowType(_ELEMENT_TYPES[rows.dtype], tuple(rows.shape[1:]))
 
 
@@ -41,10 +43,19 @@ def decode_tensor(data: bytes | memoryview, dtype: torch.dtype, shape: Sequence[
     return tensor
 
 
+def encode_rows(rows: torch.Tensor, dtype: ElementType) -> memoryview:
+    if dtype in QUANTIZED_BITS:
+        return encode_tensor(quantize_rows(rows, RowType(dtype, tuple(rows.shape[1:]))))
+    torch_dtype = get_torch_dtype(dtype)
+    return encode_tensor(rows if rows.dtype == torch_dtype else rows.to(torch_dtype))
+
+
 def decode_rows(data: memoryview, row_type: RowType) -> torch.Tensor:
-    return decode_tensor(
-        data, get_torch_dtype(row_type.dtype), (len(data) // row_type.row_bytes, *row_type.shape)
-    )
+    """Return a new tensor, of float32 if the rows are quantized."""
+    row_count = len(data) // row_type.row_bytes
+    if row_type.is_quantized:
+        return dequantize_rows(decode_tensor(data, torch.uint8, (row_count, row_type.row_bytes)), row_type)
+    return decode_tensor(data, get_torch_dtype(row_type.dtype), (row_count, *row_type.shape))
 
 
 def get_state_tensors(model: torch.nn.Module) -> dict[str, torch.Tensor]:

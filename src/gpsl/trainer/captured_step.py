@@ -45,6 +45,8 @@ class _Replay:
         inputs: torch.Tensor,
         labels: torch.Tensor,
     ) -> None:
+        if not inputs.is_cpu:
+            raise CaptureError("it does not run on the CPU")
         if {t for t in guard.tensors if t.requires_grad} - set(parameters):
             raise CaptureError("a tensor outside the optimizer's parameters requires a gradient")
         # Record on other values than those of the comparison, so that a stale buffer cannot pass it.

@@ -1,21 +1,24 @@
 """The server-side steps of a window: forward pass, loss, backward pass, optimizer and scheduler."""
 
+import contextlib
 import functools
 import math
-import warnings
 from collections.abc import Callable, Generator
 
 import numpy as np
 import torch
 
 from gpsl.errors import TaskError
-from gpsl.ledger.layout import Layout, RowType
+from gpsl.ledger.layout import Layout
 from gpsl.model.direct_calls import run_fused_kernel
 from gpsl.model.randomness import derive_seed, seed_generators, seed_torch
 from gpsl.model.tensors import decode_rows, get_torch_dtype
 from gpsl.settings import TrainingSettings
 from gpsl.trainer.captured_step import CapturedPass, PassResult
 from gpsl.trainer.halves import SplitModel
+from gpsl.trainer.row_transfers import CudaRowTransfers, RowTransfers
+
+_CHANNELS_LAST_FORMATS = {4: torch.channels_last, 5: torch.channels_last_3d}
 
 
 class ServerTrainer:
@@ -54,39 +57,45 @@ class ServerTrainer:
         not computed. They are written into `gradients`, each step's after its activations have been read.
         """
         training, layout, device = self._training, self._layout, self._device
-        activation_batches = _view_rows(activations, layout.activation).split(training.batch_size)
-        label_batches = decode_rows(labels, layout.label).split(training.batch_size)
-        step_count = len(label_batches)
-        if send_gradients:
-            if gradients is None:
-                row_count = step_count * training.batch_size
-                gradients = np.empty(row_count * layout.activation_gradient.row_bytes, np.uint8).data
-            gradient_batches = _view_rows(gradients, layout.activation_gradient).split(training.batch_size)
+        label_rows = decode_rows(labels, layout.label).to(device)
+        assert len(label_rows) % training.batch_size == 0, "every step has exactly B samples"
+        assert len(activations) == len(label_rows) * layout.activation.row_bytes
+        if send_gradients and gradients is None:
+            gradients = np.empty(len(label_rows) * layout.activation_gradient.row_bytes, np.uint8).data
+        transfers = (CudaRowTransfers if device.type == "cuda" else RowTransfers)(
+            layout, training.batch_size, device, activations, gradients
+        )
+        label_batches = label_rows.split(training.batch_size)
+        # Reading a loss would wait for the device.
+        losses = torch.empty(len(label_batches), dtype=torch.float64, device=device)
         captured_pass = self._passes[send_gradients is not None]
-        losses = []
         seed_generators(device, training.seed, "server window", window)
         first_seed = derive_seed(training.seed, "server step") + completed_steps
-        for step, (batch, batch_labels) in enumerate(zip(activation_batches, label_batches, strict=True)):
+        for step, batch_labels in enumerate(label_batches):
             if step:
                 yield
-            assert len(batch) == len(batch_labels) == training.batch_size, "every step has exactly B samples"
             seed_torch(device, first_seed + step)
-            loss, input_gradient = captured_pass.run_pass(batch, batch_labels)
-            losses.append(loss.item())
-            if not math.isfinite(losses[-1]):
-                raise TaskError(f"the loss is not finite at step {completed_steps + step + 1}")
-            if send_gradients:
-                assert gradients is not None and input_gradient is not None
-                gradient_batches[step].copy_(input_gradient)
-                if step == step_count - 1:
+            losses[step], input_gradient = captured_pass.run_pass(
+                transfers.read_activations(step), batch_labels
+            )
+            if input_gradient is not None:
+                transfers.write_gradients(step, input_gradient)
+            if step < len(label_batches) - 1:
+                transfers.prefetch_activations(step + 1)
+            else:
+                loss_values = _read_losses(losses, completed_steps)
+                if send_gradients and gradients:
                     send_gradients(gradients)
             self._update_weights(captured_pass.is_replaying)
-        return losses
+        return loss_values
 
     def _prepare_batch(self, rows: torch.Tensor, labels: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
         """Copy the rows even without a conversion: results of BLAS kernels depend on alignment."""
-        compute_dtype = get_torch_dtype(self._layout.compute_dtype)
-        return rows.to(self._device, compute_dtype, copy=True), labels.to(self._device)
+        memory_format = torch.contiguous_format
+        if self._training.channels_last:  # A convolution's output follows the format of its input.
+            memory_format = _CHANNELS_LAST_FORMATS.get(rows.ndim, memory_format)
+        dtype = get_torch_dtype(self._layout.compute_dtype)
+        return rows.to(dtype, copy=True, memory_format=memory_format), labels
 
     def _run_eager_pass(
         self, needs_input_gradient: bool, inputs: torch.Tensor, labels: torch.Tensor
@@ -96,7 +105,9 @@ class ServerTrainer:
             parameter.grad = None
         # Autograd forbids an in-place first layer on a leaf and on its views, but not on this alias.
         alias = torch.ops.aten._unsafe_view(inputs.requires_grad_(needs_input_gradient), inputs.shape)
-        loss = self._compute_loss(server.model(alias), labels)
+        is_mixed = self._training.mixed_precision
+        with torch.autocast(self._device.type, torch.bfloat16) if is_mixed else contextlib.nullcontext():
+            loss = self._compute_loss(server.model(alias), labels)
         if not isinstance(loss, torch.Tensor) or loss.numel() != 1:
             raise TaskError("compute_loss must return a tensor with one value, the mean over the batch")
         if needs_input_gradient or server.parameters:
@@ -115,6 +126,9 @@ class ServerTrainer:
         server.advance_scheduler(1)
 
 
-def _view_rows(data: memoryview, row_type: RowType) -> torch.Tensor:
-    with warnings.catch_warnings(action="ignore"):  # PyTorch warns of a read-only buffer.
-        return torch.frombuffer(data, dtype=get_torch_dtype(row_type.dtype)).view(-1, *row_type.shape)
+def _read_losses(losses: torch.Tensor, completed_steps: int) -> list[float]:
+    values: list[float] = losses.cpu().tolist()
+    for step, value in enumerate(values, completed_steps + 1):
+        if not math.isfinite(value):
+            raise TaskError(f"the loss is not finite at step {step}")
+    return values

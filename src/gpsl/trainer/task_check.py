@@ -109,7 +109,9 @@ class TaskCheck:
         self, model: SplitModel, state: memoryview, row_count: int
     ) -> Generator[None, None, _Results]:
         self._restore_state(model, state)
-        training = replace(self.settings.training, batch_size=row_count)
+        training = replace(
+            self.settings.training, batch_size=row_count, mixed_precision=False, channels_last=False
+        )
         server_trainer, results = ServerTrainer(model, training, self.layout, self.device), {}
         for step in range(STEPS_BEFORE_RESTORE, STEP_COUNT):
             yield

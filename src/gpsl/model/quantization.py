@@ -1,0 +1,40 @@
+"""Converts rows to and from 8-bit or 4-bit codes, in the format that `RowType` describes.
+
+A code c stands for (c - zero point) x scale. Each channel's range includes zero, which is therefore exact.
+Rounding is to the nearest code, and a row's bytes depend on that row alone.
+"""
+
+import math
+
+import torch
+from torch.nn import functional
+
+from gpsl.ledger.layout import QUANTIZED_BITS, RowType
+
+
+def quantize_rows(rows: torch.Tensor, row_type: RowType) -> torch.Tensor:
+    """Return uint8 rows of `row_type.row_bytes`. A channel with NaN or infinity gets a non-finite scale."""
+    bits = QUANTIZED_BITS[row_type.dtype]
+    max_code = 2**bits - 1
+    values = rows.detach().float().reshape(len(rows), row_type.channel_count, -1)
+    low, high = values.amin(2, keepdim=True).clamp_(max=0), values.amax(2, keepdim=True).clamp_(min=0)
+    scales = (high / max_code - low / max_code).clamp_(min=torch.finfo(torch.float32).tiny)
+    zero_points = (-low / scales).round_()
+    codes = (values / scales).round_().add_(zero_points).clamp_(0, max_code).to(torch.uint8).flatten(1)
+    if bits == 4:
+        codes = functional.pad(codes, (0, codes.shape[1] % 2))
+        first_half, second_half = codes.chunk(2, dim=1)
+        codes = first_half | second_half << 4
+    scale_bytes = scales.flatten().view(torch.uint8).view(len(rows), -1)
+    return torch.cat([scale_bytes, zero_points.to(torch.uint8).flatten(1), codes], dim=1)
+
+
+def dequantize_rows(data: torch.Tensor, row_type: RowType) -> torch.Tensor:
+    """Return the float32 values of uint8 rows."""
+    channel_count = row_type.channel_count
+    scale_bytes, zero_points, codes = data.tensor_split([4 * channel_count, 5 * channel_count], dim=1)
+    if QUANTIZED_BITS[row_type.dtype] == 4:
+        codes = torch.cat([codes & 15, codes >> 4], dim=1)[:, : math.prod(row_type.shape)]
+    scales = scale_bytes.flatten().clone().view(torch.float32).view(len(data), channel_count, 1)
+    values = codes.float().view(len(data), channel_count, -1).sub_(zero_points.float().unsqueeze(2))
+    return values.mul_(scales).view(len(data), *row_type.shape)
