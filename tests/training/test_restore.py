@@ -174,6 +174,7 @@ VALID_CASES = {
     "counter": describe_case(lambda: Head(lambda head, inputs: inputs * (1 + head.call_count // 8))),
     "tensor_attribute": describe_case(lambda: Head(center_inputs, center=torch.zeros(CUT))),
     "extra_state": describe_case(lambda: ExtraStateHead(scale_by_history, history=[])),
+    "torchscript": describe_case(lambda: torch.jit.script(nn.BatchNorm1d(CUT))),
     "metadata": describe_case(lambda: VersionedHead(CUT, CLASSES)),
     "fixed_batch_size": describe_case(lambda: FixedBatchHead(CUT, CLASSES)),
     "spectral_norm": describe_case(lambda: parametrizations.spectral_norm(nn.Linear(CUT, CLASSES))),

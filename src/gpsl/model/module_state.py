@@ -35,10 +35,9 @@ def save_model_state(model: torch.nn.Module) -> dict[str, Any]:
 def load_model_state(model: torch.nn.Module, tree: dict[str, Any], device: torch.device) -> None:
     """Load the result of `save_model_state`. A buffer may have been created or resized since either call."""
     load_attributes(_list_namespaces(model), tree.get("attributes", {}), device)
-    for key, saved in tree["buffers"].items():
+    for key in sorted(tree["buffers"].keys() - _list_buffers(model).keys()):
         module_name, _, name = key.rpartition(".")
-        if name not in (module := model.get_submodule(module_name))._buffers:
-            module.register_buffer(name, saved, persistent=False)
+        model.get_submodule(module_name).register_buffer(name, None, persistent=False)
     saved_buffers = tree["model"] | tree["buffers"]
     for key, (module, name) in _list_buffers(model).items():
         if key not in saved_buffers:
@@ -93,7 +92,9 @@ def list_task_namespaces(task: object, *halves: torch.nn.Module) -> Namespaces:
     for attribute_name, value in vars(task).items():
         if isinstance(value, torch.nn.Module):
             for name, module in value.named_modules(visited, attribute_name):
-                namespaces[name], namespaces[f"{name}._buffers"] = vars(module), module._buffers
+                namespaces[name] = vars(module)
+                if not isinstance(module, torch.jit.ScriptModule):
+                    namespaces[f"{name}._buffers"] = module._buffers
     return namespaces
 
 
@@ -106,7 +107,7 @@ def _list_buffers(model: torch.nn.Module) -> dict[str, tuple[torch.nn.Module, st
     return {
         f"{prefix}.{name}".removeprefix("."): (module, name)
         for prefix, module in model.named_modules()
-        for name in module._buffers
+        for name, _ in module._buffers.items()  # That of a TorchScript module is not iterable.
     }
 
 
