@@ -20,6 +20,7 @@ from gpsl.ledger.layout import Layout, RowType
 from gpsl.model.loading import load_task
 from gpsl.model.tensors import encode_tensor
 from gpsl.protocol import trainer_messages as messages
+from gpsl.protocol.fixed_point import GradientFormat, encode_sum
 from gpsl.settings import PipelineSettings, RunSettings, load_toml
 from gpsl.simulation.synthetic import CUT_SIZE, SyntheticDataset, build_task_config
 from gpsl.simulation.workload import Workload
@@ -49,13 +50,15 @@ def measure_step_ms(thread_count: int) -> float:
     row_count = WINDOW_STEPS * workload.training.batch_size
     activations, labels = generate_rows(settings, row_count)
     gc.freeze()  # As in the trainer process.
-    gradient, durations_s = encode_tensor(torch.randn(replies[0].gradient_bytes // 4)), []
+    gradient_format = GradientFormat.from_layout(layout, replies[0].gradient_sizes)
+    gradient = encode_sum(encode_tensor(torch.randn(replies[0].gradient_bytes // 4)), gradient_format)
+    durations_s = []
     for window in range(WINDOW_COUNT):
         started_at = time.perf_counter()
         trainer.handle_request(messages.TrainWindow(2, window, window * WINDOW_STEPS, activations, labels))
         while trainer.has_work:
             trainer.run_next_step()
-        trainer.handle_request(messages.ApplyGradient(2, window, gradient))
+        trainer.handle_request(messages.ApplyGradient(2, window, *gradient))
         durations_s.append(time.perf_counter() - started_at)
         assert isinstance(replies[-1], messages.WindowFinished), replies[-1]
         replies.clear()

@@ -26,7 +26,7 @@ class Client:
     def __init__(self, leader_link_count=5):
         self.sent_messages, self.jobs, self.failures = [], [], []
         self.worker = Mock(fingerprint=bytes(32), chain=build_chain(SEEN_LINK_COUNT))
-        self.protocol = ClientProtocol("0", self)
+        self.protocol = ClientProtocol("0", self, Mock())
         self.receive_message(wire.Announcement(1, RUN_ID, RunSettings(), 0, leader_link_count))
 
     def receive_message(self, message):
@@ -121,6 +121,7 @@ def test_committed_weights_under_another_digest_are_refused():
 
 def test_run_of_another_task_is_refused_before_the_task_is_imported(monkeypatch, tmp_path):
     monkeypatch.setattr(runner, "build_client_context", Mock())
+    monkeypatch.setattr(runner, "KeyAgreement", Mock())
     config = runner.ClientConfig(ClientContext("0"), None, [], "clinic:Task", tmp_path, tmp_path)
     resources, send, failures = Mock(), Mock(), []
 

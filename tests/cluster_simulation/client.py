@@ -8,8 +8,10 @@ from functools import partial
 
 from gpsl.client.protocol import ClientProtocol
 from gpsl.protocol import client_messages as wire
+from gpsl.protocol.masking import GradientMasker
 from gpsl.transport.silence import SilenceTimer
 from gpsl.transport.tls import Identity
+from tests.cluster_simulation.keys import derive_key
 from tests.cluster_simulation.transport import MemoryChain
 from tests.cluster_simulation.worker import HashWorker
 
@@ -67,7 +69,8 @@ class ClientProcess:
     """Implements `gpsl.client.protocol.ClientEnvironment`."""
 
     def __init__(self, client):
-        self.protocol = ClientProtocol(client.name, self)
+        self._identity = Identity("client", *client.certificate)
+        self.protocol = ClientProtocol(client.name, self, GradientMasker(partial(derive_key, self._identity)))
         self.endpoints = {}
         self.paused_until = self.stalled_until = 0.0
         self.on_left = None
@@ -149,9 +152,10 @@ class ClientProcess:
         ) is None or replica in self._client.unreachable_replicas:
             self._schedule_connection(replica)
             return
-        identity = Identity("client", *self._client.certificate)
         max_delay = self._simulation.scenario.max_client_delay
-        self.endpoints[replica] = endpoint = process.application.open_connection(identity, self, max_delay)
+        self.endpoints[replica] = endpoint = process.application.open_connection(
+            self._identity, self, max_delay
+        )
         self._silence[replica] = SilenceTimer()
         self._simulation.history.observe_connection(self._client.index, endpoint)
         endpoint.on_message = partial(self._handle_message, replica)

@@ -1,6 +1,6 @@
 """A split model whose values are hashes, so that any wrong, stale, missing or doubled input changes them.
 
-Every value is an integer that float32 represents exactly, also after a window's gradients are summed. The
+Every value is one that float32 represents exactly, also after a window's gradients are summed. The
 state is the client-side weight followed by the server-side weight. A label identifies its sample.
 """
 
@@ -59,8 +59,11 @@ def step_server(server_weight, step, activations, labels):
 
 
 def compute_gradient(client_weight, labels, activation_gradients):
+    """The magnitude varies with the weights, so that the fixed-point unit has to change."""
     rows = zip(labels, activation_gradients, strict=True)
-    return sum(1 + _hash_values(6, client_weight, *row) % _GRADIENT_MODULUS for row in rows)
+    return (2.0**30 if client_weight % 16 == 0 else 2.0**-20) * sum(
+        1 + _hash_values(6, client_weight, *row) % _GRADIENT_MODULUS for row in rows
+    )
 
 
 def step_client(client_weight, mean_gradient, step_count, weights_version):

@@ -14,6 +14,10 @@ from gpsl.protocol.gateway_messages import ChainExtended
 from gpsl.sampling.schedule import EpochSchedule
 
 
+def encode_zeros(window):
+    return memoryview(bytes(window.gradient_format.encoded_bytes))
+
+
 def release_weights_before_commit(monkeypatch):
     """The pipeline and the gateways act on a window's proposal."""
     initialize, propose, extend_chain = RunLeader.__init__, Proposer.propose, RunState._extend_chain
@@ -68,7 +72,7 @@ def commit_without_one_gradient(monkeypatch):
         for window in self.windows.values():
             is_late = self._environment.get_time() > window.phase_started_at + 0.5
             if is_late and len(window.missing_clients) == 1:
-                window.add_reply(Phase.BACKWARD, min(window.missing_clients), memoryview(bytes(4)))
+                window.add_reply(Phase.BACKWARD, min(window.missing_clients), encode_zeros(window))
         advance(self)
 
     monkeypatch.setattr(Pipeline, "send_ready_requests", advance_without_last_gradient)
@@ -118,7 +122,7 @@ def commit_window_with_unreadable_backward_pass(monkeypatch):
     invalidate_window = Pipeline.invalidate_window
 
     def void_forward_pass_only(self, window, client):
-        if not window.add_reply(Phase.BACKWARD, client, memoryview(bytes(4))):
+        if not window.add_reply(Phase.BACKWARD, client, encode_zeros(window)):
             invalidate_window(self, window, client)
 
     monkeypatch.setattr(Pipeline, "invalidate_window", void_forward_pass_only)

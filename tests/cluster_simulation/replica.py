@@ -17,6 +17,7 @@ from gpsl.protocol import operator_messages as api
 from gpsl.protocol.trainer_messages import TrainerHeartbeat
 from gpsl.storage.files import StorageError
 from gpsl.trainer.process import HEARTBEAT_INTERVAL_S
+from tests.cluster_simulation.keys import encode_certificate
 from tests.cluster_simulation.trainer import HashTrainer
 from tests.cluster_simulation.transport import MemoryChain, Stream, build_connection, copy_message
 from tests.deterministic.file_system import SimulatedCrash
@@ -75,7 +76,9 @@ class GatewayProcess:
         self._update_timer()
 
     def accept_connection(self, identity, endpoint):
-        peer = self.gateway.add_peer(identity, datetime(2100, 1, 1, tzinfo=UTC), endpoint)
+        peer = self.gateway.add_peer(
+            identity, encode_certificate(identity), datetime(2100, 1, 1, tzinfo=UTC), endpoint
+        )
         endpoint.on_message = lambda message: self.gateway.handle_peer_message(peer, message)
         endpoint.on_close = lambda: self.gateway.remove_peer(peer)
 

@@ -2,8 +2,10 @@
 
 from collections import deque
 
+from gpsl.errors import GpslError
 from gpsl.ledger.commands import ClientMetrics, RecordEvaluation
 from gpsl.protocol import trainer_messages as messages
+from gpsl.protocol.fixed_point import GradientRangeError, decode_mean_gradient
 from tests.cluster_simulation import model
 from tests.deterministic.checker import SafetyViolation
 
@@ -23,7 +25,9 @@ class HashTrainer:
             case messages.Prepare():
                 self._attempt, self._training = None, request.settings.training
                 self._send(
-                    messages.Prepared(request.run_id, model.FINGERPRINT, 4, 4, 8, self._has_validation)
+                    messages.Prepared(
+                        request.run_id, model.FINGERPRINT, 4, 4, 8, self._has_validation, gradient_sizes=(1,)
+                    )
                 )
             case messages.Initialize():
                 self._attempt = None
@@ -43,7 +47,13 @@ class HashTrainer:
             case messages.TrainWindow() if request.attempt == self._attempt:
                 self._train_window(request)
             case messages.ApplyGradient() if request.attempt == self._attempt:
-                self._finish_window(request)
+                try:
+                    self._finish_window(request)
+                except GradientRangeError as error:
+                    self._send(messages.GradientOutOfRange(request.attempt, error.exponents))
+                    self._attempt = None
+                except GpslError as error:
+                    raise SafetyViolation(f"window {request.window}: {error}") from error
             case messages.BeginEvaluation():
                 self._evaluated_weight, self._rows = model.decode_values(request.state)[1], {}
                 self._send(messages.EvaluationBegun(request.evaluation_id, request.state[:4]))
@@ -74,7 +84,7 @@ class HashTrainer:
         if (window := trained.window) != request.window:
             raise SafetyViolation(f"window {request.window} is updated before window {window}")
         if trained.trains_client:
-            (gradient,) = model.decode_values(request.gradient)
+            (gradient,) = decode_mean_gradient(request.gradient, request.gradient_format).tolist()
             self._client_weight = model.step_client(
                 self._client_weight, gradient, step_count, trained.weights_version
             )

@@ -67,7 +67,7 @@ def build_join(link_count=LINK_COUNT, fork_index=None, **changes):
 
 
 def connect_client(gateway, join, name="0", protocol_version=wire.PROTOCOL_VERSION):
-    peer = gateway.add_peer(Identity("client", name, 1), EXPIRES_AT, RecordingChannel())
+    peer = gateway.add_peer(Identity("client", name, 1), b"certificate", EXPIRES_AT, RecordingChannel())
     gateway.handle_peer_message(peer, wire.Hello(protocol_version))
     if peer.channel.state == "open":
         gateway.handle_peer_message(peer, join)
@@ -85,7 +85,7 @@ def send_weights(gateway, window, byte_count):
 def test_client_with_a_prefix_of_the_chain_gets_a_session_and_the_rest(gateway, events, link_count):
     channel = connect_client(gateway, build_join(link_count))
     links = build_chain(LINK_COUNT).read_links(link_count - 1, LINK_COUNT)
-    assert events == [CERTIFICATE_IN_USE, local.SessionOpened(0)]
+    assert events == [CERTIFICATE_IN_USE, local.SessionOpened(0, b"certificate")]
     assert channel.messages[-1] == wire.ChainUpdate(link_count - 1, links)
 
 

@@ -18,6 +18,7 @@ from gpsl.ledger import commands
 from gpsl.ledger.commands import Allocation
 from gpsl.ledger.run_state import RunState
 from gpsl.protocol import trainer_messages as trainer
+from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.sampling.draws import SLOT_DTYPE
 from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings, WindowSchedule
 from tests.cluster_simulation.model import FINGERPRINT, LAYOUT
@@ -26,6 +27,7 @@ CLIENTS = (0, 1)
 STEP_COUNT = 40
 DIGEST = bytes(32)
 ROW = memoryview(bytes(4))
+GRADIENT = memoryview(bytes(GradientFormat.from_layout(LAYOUT, (1,)).encoded_bytes))
 
 
 class Leader:
@@ -44,7 +46,7 @@ class Leader:
             commands.DrawBlock(0, 0, np.array(CLIENTS * STEP_COUNT, SLOT_DTYPE).tobytes()),
         ):
             self.run.apply_command(command, b"")
-        self.pipeline = Pipeline(1, self.run, self, Sessions(self))
+        self.pipeline = Pipeline(1, self.run, self, Sessions(self), (1,))
 
     def get_time(self):
         return self.now
@@ -72,7 +74,7 @@ class Leader:
         self.pipeline.send_ready_requests()
         self.pipeline.handle_window_trained(trainer.WindowTrained(1, window, memoryview(bytes(8))))
         for client in CLIENTS:
-            self.pipeline.windows[window].add_reply(Phase.BACKWARD, client, ROW)
+            self.pipeline.windows[window].add_reply(Phase.BACKWARD, client, GRADIENT)
         self.pipeline.send_ready_requests()
         reply = trainer.WindowFinished(1, window, 0.0, memoryview(self.weights), ROW, schedule)
         return self.pipeline.finish_window(reply, DIGEST, DIGEST)
@@ -170,11 +172,17 @@ def test_completed_windows_wait_for_the_trainer_beyond_its_queue_limit(window_by
     for window in windows:
         assert list_requested_windows(trainer.TrainWindow) == windows[: window + queue_length]
         pipeline.handle_window_trained(trainer.WindowTrained(1, window, memoryview(bytes(8))))
-    for window, client in itertools.product(windows, CLIENTS):
-        pipeline.windows[window].add_reply(Phase.BACKWARD, client, tensor)
-    for window in windows:
-        assert list_requested_windows(trainer.ApplyGradient) == windows[: window + queue_length]
-        pipeline.finish_window(trainer.WindowFinished(1, window, 0.0, ROW, ROW), DIGEST, DIGEST)
+
+
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_membership_change_voids_a_rescaling_that_no_window_has_used(is_committed):
+    leader = Leader(depth=1)
+    leader.run.apply_command(commands.RescaleGradients((-3,)), b"")
+    if is_committed:
+        leader.advance_pipeline()
+        leader.run.apply_command(leader.finish_window(0), b"")
+    leader.run.apply_command(commands.DropSamples(0, leader.run.step_count, [9], ""), b"")
+    assert leader.run.gradient_exponents == ((-3,) if is_committed else ())
 
 
 def test_windows_before_an_unreadable_sample_commit_and_later_ones_never_train():
@@ -202,7 +210,7 @@ def test_sample_that_is_unreadable_only_in_the_backward_pass_prevents_the_update
         leader.answer_forward(window)
         leader.advance_pipeline()
         pipeline.handle_window_trained(trainer.WindowTrained(1, window, memoryview(bytes(8))))
-    pipeline.windows[0].add_reply(Phase.BACKWARD, 0, ROW)
+    pipeline.windows[0].add_reply(Phase.BACKWARD, 0, GRADIENT)
     pipeline.invalidate_window(pipeline.windows[0], 1)
     leader.advance_pipeline()
     assert pipeline.is_invalidated

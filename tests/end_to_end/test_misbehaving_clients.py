@@ -8,6 +8,7 @@ import pytest
 import torch
 
 import gpsl
+from gpsl.client.engine import ClientEngine
 from gpsl.client.runner import ClientConfig, ClientRunner, ComputeResources, Dialer
 from gpsl.protocol import client_messages as wire
 from gpsl.transport.connection import Connection
@@ -65,7 +66,6 @@ def stop_reading(connection, reply):
 
 INVALID_REPLIES = {
     "nan_activations": (replace_field("activations", set_last_value("nan")), "activations contain NaN"),
-    "infinite_gradient": (replace_field("gradient", set_last_value("inf")), "gradients contain NaN or inf"),
     "short_activations": (replace_field("activations", lambda data: data[4:]), "activations have the wrong"),
     "long_labels": (replace_field("labels", lambda data: bytes(data) * 2), "labels have the wrong shape"),
     "empty_gradient": (replace_field("gradient", lambda data: b""), "gradients have the wrong shape"),
@@ -135,6 +135,30 @@ def test_invalid_reply_is_named_and_never_used(expected, cluster, dialer, fault,
     assert problem in status.leader.client_problems[str(CLIENT)]
     assert status.run.committed_steps == 4
     dialer.fault = None
+    assert_same_result(cluster.finish_run(), expected)
+
+
+def test_infinite_gradient_is_named_and_never_used(expected, cluster, dialer, monkeypatch):
+    cluster.start_run(CONFIG, pause_step=4, **TRAINING)
+    run_backward = ClientEngine.run_backward
+    monkeypatch.setattr(ClientEngine, "run_backward", lambda *arguments: run_backward(*arguments) + np.inf)
+    cluster.resume_run()
+    status = cluster.wait_until(lambda status: status.leader.client_problems)
+    assert list(status.leader.client_problems) == [str(CLIENT)]
+    assert "gradients contain NaN or inf" in status.leader.client_problems[str(CLIENT)]
+    assert status.run.committed_steps == 4
+    monkeypatch.undo()
+    assert_same_result(cluster.finish_run(), expected)
+
+
+def test_gradient_that_is_corrupted_after_masking_pauses_the_run(expected, cluster, dialer):
+    cluster.start_run(CONFIG, pause_step=4, **TRAINING)
+    dialer.fault = replace_field("gradient", set_last_value("inf"))
+    cluster.resume_run()
+    status = cluster.wait_until(lambda status: status.run.error)
+    assert "do not add up" in status.run.error and status.run.committed_steps == 4
+    dialer.fault = None
+    cluster.resume_run()
     assert_same_result(cluster.finish_run(), expected)
 
 

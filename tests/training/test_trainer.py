@@ -13,6 +13,7 @@ from gpsl.model.state_codec import decode_state
 from gpsl.model.task import prefix_state_dicts
 from gpsl.model.tensors import encode_tensor
 from gpsl.protocol import trainer_messages as messages
+from gpsl.protocol.fixed_point import GradientFormat, encode_sum
 from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings
 from gpsl.trainer.core import Trainer
 from tests.training.reference import (
@@ -62,7 +63,8 @@ class SplitRun:
 
     def replace_trainer(self):
         self.trainer = Trainer(CPU, self.replies.append)
-        self.send_request(messages.Prepare(b"run", self.settings))
+        (prepared,) = self.send_request(messages.Prepare(b"run", self.settings))
+        self.sizes = prepared.gradient_sizes
 
     def restore_state(self):
         self.attempt += 1
@@ -86,9 +88,10 @@ class SplitRun:
     def train_window(self, batches):
         weights, chunks = self.train_server(batches)
         gradient = sum(self.engine.run_backward(weights, *chunk, self.layout) for chunk in chunks)
+        gradient_format = GradientFormat(self.sizes, 8, (0,) * len(self.sizes), len(batches))
         (reply,) = self.send_request(
             messages.ApplyGradient(
-                self.attempt, len(self.versions) - 1, encode_tensor(gradient / len(batches))
+                self.attempt, len(self.versions) - 1, *encode_sum(encode_tensor(gradient), gradient_format)
             )
         )
         self.versions.append(reply.weights)
@@ -198,7 +201,7 @@ def test_requests_of_a_discarded_attempt_are_ignored():
     run.train_server(run.batches[:1])
     run.restore_state()
     empty = memoryview(b"")
-    assert run.send_request(messages.ApplyGradient(run.attempt - 1, 0, empty)) == []
+    assert run.send_request(messages.ApplyGradient(run.attempt - 1, 0, empty, None)) == []
     assert run.send_request(messages.TrainWindow(run.attempt - 1, 1, 1, empty, empty)) == []
     assert_weights_close(run.train_windows(), train_unsplit(build_task({}), run.batches))
 

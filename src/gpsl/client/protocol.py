@@ -4,6 +4,7 @@ Rules:
 - The client serves one session: that of the connected replica with the highest announced term.
 - It accepts only links that extend its own chain, and only weights whose digest is in that chain.
 - Work belongs to an attempt. A request of a later attempt cancels all earlier work.
+- A weight gradient leaves the client only as fixed-point words, under the masks of its attempt and window.
 - It answers every request anew, so a lost reply or a restart costs nothing but time.
 - After a failure it tells the leader why, and joins again at the next heartbeat.
 """
@@ -23,6 +24,8 @@ from gpsl.errors import ConfigurationError, DataError, GpslError
 from gpsl.ledger.chain import LINK_BYTES, ChainError, ChainStore, count_valid_links, read_link
 from gpsl.ledger.commands import Allocation
 from gpsl.protocol import client_messages as wire
+from gpsl.protocol.fixed_point import encode_gradient
+from gpsl.protocol.masking import GradientMasker
 
 logger = logging.getLogger(__name__)
 
@@ -83,12 +86,14 @@ class ClientEnvironment(Protocol):
 
 
 class ClientProtocol:
-    def __init__(self, name: str, environment: ClientEnvironment) -> None:
+    def __init__(self, name: str, environment: ClientEnvironment, masker: GradientMasker) -> None:
         self.name = name
         self.announcement: wire.Announcement | None = None
         """The announcement behind the current or the last session."""
         self.has_left = False
         self._environment = environment
+        self._masker = masker
+        self._neighbor_certificates: dict[int, bytes] = {}
         self._announcements: dict[int, wire.Announcement] = {}
         self.leader: int | None = None
         """The replica with which the client has a session."""
@@ -236,15 +241,32 @@ class ClientProtocol:
         )
 
     def _begin_backward(self, worker: Worker, request: wire.BackwardRequest) -> None:
+        self._neighbor_certificates |= request.certificates
         job = self._work.get(request.window)
         if job is None or request.attempt != self._attempt or job.is_backward:
             return
         job.is_backward = True
+        certificates = [self._neighbor_certificates[neighbor] for neighbor in request.neighbors]
         self._schedule(
             Priority(request.window, False),
-            self._finish_job(job, worker.run_backward(job, request.activation_gradients)),
+            self._finish_job(job, self._run_masked_backward(worker, job, request, certificates)),
             lambda: self._work.get(request.window) is job,
         )
+
+    def _run_masked_backward(
+        self, worker: Worker, job: WindowJob, request: wire.BackwardRequest, certificates: list[bytes]
+    ) -> Generator[None, None, wire.ClientMessage]:
+        """The worker's reply holds the float32 gradient."""
+        reply = yield from worker.run_backward(job, request.activation_gradients)
+        if isinstance(reply, wire.BackwardReply):
+            assert self.announcement
+            words = encode_gradient(reply.gradient, request.gradient_format)
+            context = msgspec.msgpack.encode(
+                (self.announcement.run_id, job.request.spec, request.gradient_format)
+            )
+            self._masker.add_masks(words, certificates, context)
+            reply.gradient = words.data.cast("B")
+        return reply
 
     def _finish_job(
         self, job: WindowJob, computation: Generator[None, None, wire.ClientMessage]

@@ -23,10 +23,12 @@ from gpsl.client.worker import ClientWorker
 from gpsl.errors import ConfigurationError, GpslError
 from gpsl.model.task import ClientContext
 from gpsl.protocol import client_messages as wire
+from gpsl.protocol.masking import GradientMasker
 from gpsl.settings import ClusterSettings
 from gpsl.transport.connection import Connection
 from gpsl.transport.dialing import Connector
 from gpsl.transport.heartbeat import HeartbeatTimer
+from gpsl.transport.key_agreement import KeyAgreement
 from gpsl.transport.silence import SilenceTimer
 from gpsl.transport.tls import Credentials, build_client_context, get_peer_identity
 
@@ -124,7 +126,9 @@ class ClientRunner:
         dialer: Dialer | None = None,
         on_failure: Callable[[Exception], None] = lambda _: None,
     ) -> None:
-        self.protocol = ClientProtocol(config.context.client_id, self)
+        self._tls_context = build_client_context(config.credentials)
+        masker = GradientMasker(KeyAgreement(config.credentials).derive_key)
+        self.protocol = ClientProtocol(config.context.client_id, self, masker)
         self.has_left = asyncio.Event()
         """Set when the departure that `protocol.announce_departure` asked for has committed."""
         self._config = config
@@ -132,7 +136,6 @@ class ClientRunner:
         self._dialer = dialer or Dialer()
         self._on_failure = on_failure
         self._recent_failures: deque[str] = deque(maxlen=len(config.replica_addresses))
-        self._tls_context = build_client_context(config.credentials)
         self._last_upload_bytes = 0
         self._deferred_jobs: list[tuple[Priority, Iterator[None]]] = []
         self._links: dict[int, _ReplicaLink] = {}

@@ -21,6 +21,7 @@ from gpsl.ledger.run_state import RunState
 from gpsl.protocol import gateway_messages as local
 from gpsl.protocol import trainer_messages as trainer
 from gpsl.protocol.client_messages import WindowSpec
+from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.sampling.schedule import Selection
 
 MAX_UNANSWERED_WEIGHTS_BYTES = 16 * 2**20
@@ -41,7 +42,14 @@ the others wait for its next reply. See journal/reference-epoch.md."""
 
 
 class Pipeline:
-    def __init__(self, attempt: int, run: RunState, environment: Environment, sessions: Sessions) -> None:
+    def __init__(
+        self,
+        attempt: int,
+        run: RunState,
+        environment: Environment,
+        sessions: Sessions,
+        gradient_sizes: tuple[int, ...],
+    ) -> None:
         """Start from `run`, the committed state, which the caller keeps up to date."""
         assert run.epoch and run.initialization
         self.attempt = attempt
@@ -66,6 +74,9 @@ class Pipeline:
         self._new_sessions: set[int] = set()
 
         initialization = run.initialization
+        self._gradient_format = GradientFormat.from_layout(
+            initialization.layout, gradient_sizes, run.gradient_exponents
+        )
         state = memoryview(environment.read_blob(run.state_digest))
         environment.send_to_trainer(
             trainer.Restore(attempt, self._settings, initialization.total_steps, initialization.layout, state)
@@ -74,7 +85,10 @@ class Pipeline:
         broadcast_command(
             environment,
             local.BeginAttempt(
-                initialization.layout, initialization.gradient_bytes, run.epoch.allocations, head_allocations
+                initialization.layout,
+                self._gradient_format.encoded_bytes,
+                run.epoch.allocations,
+                head_allocations,
             ),
         )
 
@@ -141,7 +155,9 @@ class Pipeline:
         """Send every request whose inputs are ready."""
         while window := self._get_ready_window(self._next_to_update, Phase.BACKWARD, Phase.UPDATING):
             self._environment.send_to_trainer(
-                trainer.ApplyGradient(self.attempt, self._next_to_update, window.average_gradients())
+                trainer.ApplyGradient(
+                    self.attempt, self._next_to_update, window.take_gradient_sum(), window.gradient_format
+                )
             )
             self._next_to_update += 1
         while window := self._get_ready_window(self._next_to_train, Phase.FORWARD, Phase.TRAINING):
@@ -209,7 +225,14 @@ class Pipeline:
             digest,
             plan.trains_client,
         )
-        window = Window(spec, self._weights[digest], selection, step_count, self._environment.get_time())
+        window = Window(
+            spec,
+            self._weights[digest],
+            selection,
+            step_count,
+            self._gradient_format,
+            self._environment.get_time(),
+        )
         window.has_new_weights, self._last_weights_digest = digest != self._last_weights_digest, digest
         self.windows[spec.window] = window
         self._next_to_open += 1
@@ -256,8 +279,13 @@ class Pipeline:
             self._environment.send_to_gateway(gateway, batch)
 
     def _send_backward(self, window: Window, clients: Iterable[int]) -> None:
+        self._sessions.publish_certificates()
         for gateway, group in self._sessions.group_by_gateway(clients).items():
             batch = local.BackwardBatch(
-                self.attempt, window.spec.window, list(map(window.get_gradients, group))
+                self.attempt,
+                window.spec.window,
+                list(map(window.get_gradients, group)),
+                window.gradient_format,
+                window.participants,
             )
             self._environment.send_to_gateway(gateway, batch)

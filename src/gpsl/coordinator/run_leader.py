@@ -117,6 +117,8 @@ class RunLeader:
                 for client in event.clients:
                     timers.record_contact(client)
             case local.SessionOpened():
+                if self.sessions.record_certificate(event.client, event.certificate) and self.pipeline:
+                    self.discard_speculation()
                 self._open_session(gateway, event.client)
             case local.SessionClosed():
                 self.sessions.close_session(event.client, gateway)
@@ -140,6 +142,10 @@ class RunLeader:
                 weights, state = digest_blob(reply.weights), digest_blob(reply.state)
                 self._proposer.propose(pipeline.finish_window(reply, weights[0], state[0]), [weights, state])
                 pipeline.retain_weights([*self._committed.weights_digests, *self._run.weights_digests])
+            case trainer.GradientOutOfRange() if pipeline and reply.attempt == pipeline.attempt:
+                self.discard_speculation()
+                if not self._run.is_finished:
+                    self._proposer.propose(commands.RescaleGradients(reply.exponents))
             case trainer.Initialized():
                 self.opener.handle_initialized(reply)
             case trainer.TrainerFailed():
@@ -178,7 +184,13 @@ class RunLeader:
                     "the leader's Task builds a different client model than the one this run started with"
                 )
             elif phase is LeaderPhase.READY:
-                self.pipeline = Pipeline(next(self._ids), self._committed, self._environment, self.sessions)
+                self.pipeline = Pipeline(
+                    next(self._ids),
+                    self._committed,
+                    self._environment,
+                    self.sessions,
+                    self._prepared.gradient_sizes,
+                )
                 self.pipeline.send_ready_requests()
             else:
                 self.opener.begin_round(None)

@@ -3,9 +3,9 @@
 from collections import defaultdict
 from collections.abc import Iterable
 
-from gpsl.coordinator.environment import Environment
+from gpsl.coordinator.environment import Environment, broadcast_command
 from gpsl.protocol.client_messages import ControlRequest
-from gpsl.protocol.gateway_messages import CloseSession, SendToClient
+from gpsl.protocol.gateway_messages import ClientCertificates, CloseSession, SendToClient
 
 
 class Sessions:
@@ -14,6 +14,8 @@ class Sessions:
     def __init__(self, environment: Environment) -> None:
         self._environment = environment
         self._gateways: dict[int, int] = {}
+        self._certificates: dict[int, bytes] = {}
+        self._unpublished_certificates: dict[int, bytes] = {}
 
     def __contains__(self, client: int) -> bool:
         return client in self._gateways
@@ -26,6 +28,18 @@ class Sessions:
         if self._gateways.get(client, gateway) != gateway:
             self._environment.send_to_gateway(self._gateways[client], CloseSession(client))
         self._gateways[client] = gateway
+
+    def record_certificate(self, client: int, certificate: bytes) -> bool:
+        """Return whether `certificate` replaces another one, whose masks the client can no longer derive."""
+        previous = self._certificates.get(client)
+        if previous != certificate:
+            self._certificates[client] = self._unpublished_certificates[client] = certificate
+        return previous not in (None, certificate)
+
+    def publish_certificates(self) -> None:
+        if certificates := self._unpublished_certificates:
+            self._unpublished_certificates = {}
+            broadcast_command(self._environment, ClientCertificates(certificates))
 
     def close_session(self, client: int, gateway: int) -> None:
         if self._gateways.get(client) == gateway:

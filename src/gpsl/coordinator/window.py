@@ -2,10 +2,12 @@
 
 import enum
 
+import msgspec
 import numpy as np
 
 from gpsl.ledger.run_state import digest_samples
 from gpsl.protocol.client_messages import WindowSpec
+from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.sampling.draws import Array
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.sampling.schedule import Selection
@@ -29,6 +31,7 @@ class Window:
         weights: memoryview,
         selection: Selection,
         step_count: int,
+        gradient_format: GradientFormat,
         requested_at: float,
     ) -> None:
         self.spec = spec
@@ -36,6 +39,7 @@ class Window:
         self.has_new_weights = True
         """Whether they differ from the previous window's. A session gets unchanged weights once."""
         self.step_count = step_count
+        self.gradient_format = msgspec.structs.replace(gradient_format, step_count=step_count)
         self.requested_at = requested_at
         self.samples_digest = digest_samples(selection)
         self.phase = Phase.FORWARD
@@ -48,12 +52,14 @@ class Window:
         clients, stops = np.flatnonzero(quotas), np.cumsum(quotas)
         spans = zip((stops - quotas)[clients].tolist(), stops[clients].tolist(), strict=True)
         self._spans: dict[int, tuple[int, int]] = dict(zip(clients.tolist(), spans, strict=True))
+        self.participants = list(self._spans)
         self.client_count = len(self._spans)
         self.missing_clients = set(self._spans)
         self.reply_bytes = 0
         """The size of the replies that the last completed phase collected."""
         self._replies: dict[int, tuple[memoryview, ...]] = {}
         self._gradients = memoryview(b"")
+        self._gradient_sum = np.empty(0, gradient_format.word_dtype)
 
     def __contains__(self, client: int) -> bool:
         return client in self._spans
@@ -77,7 +83,10 @@ class Window:
         if self.phase is not phase or client not in self.missing_clients:
             return False
         self.missing_clients.remove(client)
-        self._replies[client] = tensors
+        if phase is Phase.FORWARD:
+            self._replies[client] = tensors
+        else:
+            self._gradient_sum += np.frombuffer(tensors[0], self._gradient_sum.dtype)
         return True
 
     def assemble_batches(self) -> tuple[memoryview, memoryview]:
@@ -92,21 +101,18 @@ class Window:
         if self.spec.trains_client:
             rows = np.frombuffer(activation_gradients, np.uint8).reshape(len(self._offsets), -1)
             self._gradients = _view_bytes(rows.take(self._offsets, axis=0))
+            self._gradient_sum = np.zeros(self.gradient_format.encoded_bytes, np.uint8).view(
+                self.gradient_format.word_dtype
+            )
             self.missing_clients = set(self._spans)
         self.phase, self.phase_started_at = Phase.BACKWARD, now
 
-    def average_gradients(self) -> memoryview:
-        """Return the mean over steps of the clients' gradients, summed in client order."""
+    def take_gradient_sum(self) -> memoryview:
+        """Return the modular sum of the clients' words, in which their masks have cancelled."""
         assert self.phase is Phase.BACKWARD and not self.missing_clients, "an update needs every gradient"
-        if not self.spec.trains_client:
-            self.phase = Phase.UPDATING
-            return memoryview(b"")
-        gradients = [np.frombuffer(gradient, np.float32) for (gradient,) in self._take_replies()]
-        total = np.zeros(len(gradients[0]), np.float64)
-        for gradient in gradients:
-            total += gradient
         self.phase, self._gradients = Phase.UPDATING, memoryview(b"")
-        return _view_bytes((total / self.step_count).astype(np.float32))
+        self.reply_bytes = self._gradient_sum.nbytes
+        return _view_bytes(self._gradient_sum)
 
     def _take_replies(self) -> list[tuple[memoryview, ...]]:
         replies = [self._replies.pop(client) for client in self._spans]

@@ -23,6 +23,7 @@ from gpsl.ledger.layout import ElementType, is_finite
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import gateway_messages as local
 from gpsl.protocol import operator_messages
+from gpsl.protocol.masking import find_neighbors
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.transport.silence import SilenceTimer
 from gpsl.transport.tls import Identity
@@ -56,6 +57,7 @@ class Peer:
 
     connection_id: int
     identity: Identity
+    certificate: bytes
     expires_at: datetime
     channel: Channel
     client: int | None = None
@@ -66,6 +68,8 @@ class Peer:
     link_count: int = 0
     weights_digest: bytes = b""
     """That of the session's last forward request."""
+    neighbor_certificates: dict[int, bytes] = dataclasses.field(default_factory=dict)
+    """Those that the session has been sent."""
     outstanding: dict[int, _Outstanding] = dataclasses.field(default_factory=dict)
     max_reply_bytes: int = 0
     silence: SilenceTimer = dataclasses.field(default_factory=SilenceTimer)
@@ -96,6 +100,7 @@ class Gateway:
         """Since the last `ObserveClients`. Their connections may have closed again."""
         self._roster = local.Roster([], departure_timeout_s=300.0)
         self._client_indices: dict[str, int] = {}
+        self._certificates: dict[int, bytes] = {}
         self._leadership: local.Leadership | None = None
         self._link_count = 0
         self._chain: ChainStore
@@ -105,8 +110,10 @@ class Gateway:
     def heartbeat_interval_s(self) -> float:
         return wire.get_heartbeat_interval_s(self._roster.departure_timeout_s)
 
-    def add_peer(self, identity: Identity, expires_at: datetime, channel: Channel) -> Peer:
-        peer = Peer(next(self._connection_ids), identity, expires_at, channel)
+    def add_peer(
+        self, identity: Identity, certificate: bytes, expires_at: datetime, channel: Channel
+    ) -> Peer:
+        peer = Peer(next(self._connection_ids), identity, certificate, expires_at, channel)
         self._peers[peer.connection_id] = peer
         return peer
 
@@ -171,6 +178,8 @@ class Gateway:
                 self._send_forward_requests(command)
             case local.BackwardBatch():
                 self._send_backward_requests(command)
+            case local.ClientCertificates():
+                self._certificates |= command.certificates
             case local.ChainExtended():
                 self._link_count = command.link_count
                 for peer in self._sessions.values() if command.is_final else ():
@@ -283,10 +292,10 @@ class Gateway:
                 self._abort_peer(previous)
             self._sessions[client] = peer
             peer.outstanding.clear()
-            peer.weights_digest = b""
+            peer.weights_digest, peer.neighbor_certificates = b"", {}
             peer.link_count = max(join.link_count - 1, 0)  # The client compares its last link too.
             peer.channel.send(*self._take_chain_updates(peer))
-            self._emit(local.SessionOpened(client))
+            self._emit(local.SessionOpened(client, peer.certificate))
 
     def _verify_links(self, run_id: bytes, first_index: int) -> None:
         """Raise if this replica's chain is damaged, so that no client is blamed. A restart rebuilds it."""
@@ -332,7 +341,18 @@ class Gateway:
             # A new session lacks the forward request. The coordinator repeats both after `SessionOpened`.
             if peer and (outstanding := peer.outstanding.get(batch.window)):
                 outstanding.is_backward = True
-                peer.channel.send(wire.BackwardRequest(batch.attempt, batch.window, gradients))
+                neighbors = find_neighbors(batch.participants, client)
+                certificates = {
+                    neighbor: self._certificates[neighbor]
+                    for neighbor in neighbors
+                    if peer.neighbor_certificates.get(neighbor) != self._certificates[neighbor]
+                }
+                peer.neighbor_certificates |= certificates
+                peer.channel.send(
+                    wire.BackwardRequest(
+                        batch.attempt, batch.window, gradients, batch.gradient_format, neighbors, certificates
+                    )
+                )
 
     def _handle_reply(
         self, peer: Peer, client: int, reply: wire.ForwardReply | wire.BackwardReply | wire.UnreadableSamples
@@ -371,7 +391,7 @@ class Gateway:
                 )
             )
         elif outstanding.is_backward:
-            _check_tensor("weight gradients", reply.gradient, self._attempt.gradient_bytes, "float32")
+            _check_tensor("weight gradients", reply.gradient, self._attempt.gradient_bytes, "uint8")
             del peer.outstanding[request_key.window]
             self._emit(local.BackwardResult(client, request_key.attempt, request_key.window, reply.gradient))
 

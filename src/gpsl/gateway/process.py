@@ -19,7 +19,13 @@ from gpsl.transport.connection import Connection, attach_local_socket
 from gpsl.transport.framing import MAX_FRAME_BYTES, FrameError
 from gpsl.transport.heartbeat import HeartbeatTimer
 from gpsl.transport.listening import LISTEN_BACKLOG
-from gpsl.transport.tls import Credentials, build_server_context, get_peer_expiry, get_peer_identity
+from gpsl.transport.tls import (
+    Credentials,
+    build_server_context,
+    get_peer_certificate,
+    get_peer_expiry,
+    get_peer_identity,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -89,7 +95,10 @@ def _accept_connection(gateway: Gateway) -> Connection:
         if identity.role == "operator":
             connection.decoder = _operator_decoder
             connection.set_max_frame_bytes(MAX_FRAME_BYTES)
-        peer = gateway.add_peer(identity, get_peer_expiry(connection.transport), connection)
+        transport = connection.transport
+        peer = gateway.add_peer(
+            identity, get_peer_certificate(transport), get_peer_expiry(transport), connection
+        )
         connection.on_message = functools.partial(gateway.handle_peer_message, peer)
 
     def handle_close(error: Exception | None) -> None:

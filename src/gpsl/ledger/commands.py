@@ -116,6 +116,15 @@ class CommitWindow(_Command, frozen=True, tag="CommitWindow"):
     """Replaces the schedule for the windows that are not planned yet. None leaves it unchanged."""
 
 
+class RescaleGradients(_Command, frozen=True, tag="RescaleGradients"):
+    """Sets the fixed-point units of the weight gradients, because the next window's sum was out of range.
+
+    A change of membership before that window commits voids it, since the window's samples then differ.
+    """
+
+    exponents: tuple[int, ...]
+
+
 class Departure(msgspec.Struct, frozen=True):
     client: int
     reason: DepartureReason
@@ -184,6 +193,7 @@ Command = (
     | VoidOpening
     | DrawBlock
     | CommitWindow
+    | RescaleGradients
     | DepartClients
     | ReadmitClient
     | DropSamples

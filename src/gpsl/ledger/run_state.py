@@ -80,6 +80,10 @@ class RunState(msgspec.Struct):
     schedule: WindowSchedule | None = None
     planned_windows: list[PlannedWindow] = []
     """The windows from index `window_count` on."""
+    gradient_exponents: tuple[int, ...] = ()
+    """The fixed-point units for the next window. Empty for the default ones."""
+    committed_gradient_exponents: tuple[int, ...] = ()
+    """Those of the last committed window."""
 
     def __post_init__(self) -> None:
         if self.initialization and not self.schedule:  # A snapshot of format 1 to 3.
@@ -175,6 +179,8 @@ class RunState(msgspec.Struct):
                 assert self.epoch and command.epoch == self.epoch.index
                 assert command.block == self.epoch.schedule.sequence.block_count
                 self.epoch.schedule.sequence.append_block(np.frombuffer(command.slots, SLOT_DTYPE))
+            case commands.RescaleGradients():
+                self.gradient_exponents = command.exponents
             case commands.PauseRun():
                 self.pause_step, self.error = command.step, command.error
             case commands.StopRun():
@@ -187,6 +193,7 @@ class RunState(msgspec.Struct):
 
     def _change_membership(self, command: commands.Command) -> None:
         self.opening = None
+        self.gradient_exponents = self.committed_gradient_exponents
         match command:
             case commands.DepartClients():
                 for departure in command.departures:
@@ -229,6 +236,7 @@ class RunState(msgspec.Struct):
         self.step_count += command.step_count
         self.window_count += 1
         self.mean_loss = command.mean_loss
+        self.committed_gradient_exponents = self.gradient_exponents
         self.state_digest = command.state_digest
         self.weights_digests.append(command.weights_digest)
         del self.planned_windows[0]

@@ -9,9 +9,9 @@ from collections.abc import Sequence
 
 import torch
 
+from gpsl.protocol.fixed_point import MAX_MARKER_SUM, UNUSED_MARKER
+
 _IS_TESTED_VERSION = torch.__version__.startswith("2.13.")
-_UNUSED_MARKER = 1e-30
-_MAX_MARKER_SUM = 1e-22
 
 
 def compute_gradient(
@@ -36,7 +36,7 @@ def split_gradients(
     """
     views: list[torch.Tensor | None] = []
     for parameter, values in zip(parameters, gradient.split([p.numel() for p in parameters]), strict=True):
-        is_marked = values.numel() > 0 and 0 < values[0].item() < _MAX_MARKER_SUM
+        is_marked = values.numel() > 0 and 0 < values[0].item() < MAX_MARKER_SUM
         if is_marked:
             values[0] = 0
         views.append(None if is_marked and not values.any() else values.view(parameter.shape))
@@ -59,5 +59,5 @@ def _accumulate_gradients(outputs: torch.Tensor, output_gradients: torch.Tensor)
 def _flatten_gradient(parameter: torch.nn.Parameter) -> torch.Tensor:
     if (gradient := parameter.grad) is None:
         gradient = parameter.new_zeros(parameter.numel(), dtype=torch.float32)
-        gradient[:1] = _UNUSED_MARKER
+        gradient[:1] = UNUSED_MARKER
     return (gradient.to_dense() if gradient.is_sparse else gradient).reshape(-1)

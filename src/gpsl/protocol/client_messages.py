@@ -12,6 +12,7 @@ from msgspec import Meta
 
 from gpsl.ledger.commands import Allocation
 from gpsl.ledger.layout import Layout
+from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.settings import RunSettings
 from gpsl.transport.framing import Message
 
@@ -84,7 +85,7 @@ class ForwardReply(Message):
 class BackwardReply(Message):
     request_key: RequestKey
     gradient: memoryview
-    """The float32 gradients of the trainable parameters, summed over the window and concatenated."""
+    """The gradients of the trainable parameters, summed over the window, as masked fixed-point words."""
 
 
 class UnreadableSamples(Message):
@@ -180,6 +181,11 @@ class BackwardRequest(Message):
     attempt: int
     window: int
     activation_gradients: memoryview
+    gradient_format: GradientFormat
+    neighbors: list[int]
+    """The clients that share a mask with this one."""
+    certificates: dict[int, bytes]
+    """The neighbors' certificates that this session has not been sent yet."""
 
 
 class ValidationRequest(Message):

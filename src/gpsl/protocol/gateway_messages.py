@@ -8,6 +8,7 @@ from gpsl.ledger.commands import Allocation
 from gpsl.ledger.layout import Layout
 from gpsl.ledger.state import ClientEntry
 from gpsl.protocol import client_messages as wire
+from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.protocol.operator_messages import OperatorReply, OperatorRequest
 from gpsl.settings import RunSettings
 from gpsl.transport.framing import Message
@@ -56,6 +57,15 @@ class BackwardBatch(Message):
     attempt: int
     window: int
     gradients: list[tuple[int, memoryview]]
+    gradient_format: GradientFormat
+    participants: list[int]
+    """All clients of the window, in order."""
+
+
+class ClientCertificates(Message):
+    """The certificates of the clients' latest sessions, from which their neighbors derive the masks."""
+
+    certificates: dict[int, bytes]
 
 
 class SendToClient(Message):
@@ -83,6 +93,7 @@ class ReplyToOperator(Message):
 
 class SessionOpened(Message):
     client: int
+    certificate: bytes
 
 
 class SessionClosed(Message):
@@ -148,6 +159,7 @@ GatewayCommand = (
     | BeginAttempt
     | ForwardBatch
     | BackwardBatch
+    | ClientCertificates
     | SendToClient
     | CloseSession
     | ObserveClients

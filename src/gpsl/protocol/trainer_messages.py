@@ -4,6 +4,7 @@ import msgspec
 
 from gpsl.ledger.commands import RecordEvaluation
 from gpsl.ledger.layout import Layout
+from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.settings import PipelineSettings, RunSettings, WindowSchedule
 from gpsl.transport.framing import Message
 
@@ -51,11 +52,12 @@ class TrainWindow(Message):
 
 
 class ApplyGradient(Message):
-    """Finish a window: run its client-side step, if any, with the float32 mean of its steps' gradients."""
+    """Finish a window: run its client-side step, if any, with the sum of its clients' gradients."""
 
     attempt: int
     window: int
     gradient: memoryview
+    gradient_format: GradientFormat
 
 
 class BeginEvaluation(Message):
@@ -86,6 +88,8 @@ class Prepared(Message):
     has_validation: bool
     is_scale_invariant: bool = False
     """Whether the client-side optimizer's step is independent of the gradient's scale."""
+    gradient_sizes: tuple[int, ...] = ()
+    """The element count of each trainable client-side parameter that is not empty."""
 
 
 class Initialized(Message):
@@ -122,6 +126,13 @@ class TrainerHeartbeat(Message):
     """Of this run's earlier operations with that name; None if they are too few."""
 
 
+class GradientOutOfRange(Message):
+    """The attempt has ended at an `ApplyGradient` whose sum needs other units."""
+
+    attempt: int
+    exponents: tuple[int, ...]
+
+
 class TrainerFailed(Message):
     attempt: int | None
     """None if `Prepare` failed."""
@@ -156,6 +167,7 @@ TrainerReply = (
     | Initialized
     | WindowTrained
     | WindowFinished
+    | GradientOutOfRange
     | TrainerFailed
     | TrainerHeartbeat
     | EvaluationReply

@@ -11,13 +11,14 @@ from typing import NamedTuple
 
 import torch
 
-from gpsl.ledger.layout import Layout, RowType
+from gpsl.ledger.layout import Layout
 from gpsl.model.loading import compute_fingerprint, describe_exception, load_task
 from gpsl.model.randomness import derive_seed, seed_torch
 from gpsl.model.state_codec import Snapshot
 from gpsl.model.task import Task
-from gpsl.model.tensors import decode_rows, get_state_tensors
+from gpsl.model.tensors import get_state_tensors
 from gpsl.protocol import trainer_messages as messages
+from gpsl.protocol.fixed_point import GradientRangeError, decode_mean_gradient
 from gpsl.settings import PipelineSettings, RunSettings, WindowSchedule
 from gpsl.trainer.evaluator import Evaluator
 from gpsl.trainer.halves import SplitModel
@@ -79,6 +80,10 @@ class Trainer:
                         self._finish_window(request)
                 case _:
                     self._send(self._evaluator.handle_request(request))
+        except GradientRangeError as error:
+            assert self._attempt is not None
+            self._send(messages.GradientOutOfRange(self._attempt, error.exponents))
+            self._begin_attempt(None)
         except (Exception, SystemExit) as error:
             self._fail_attempt(error)
 
@@ -119,6 +124,7 @@ class Trainer:
             gradient_bytes=4 * sum(parameter.numel() for parameter in model.client.parameters),
             state_bytes=(2 if training.ema_decay else 1) * model_bytes
             + _STATE_COPIES_PER_PARAMETER * parameter_bytes,
+            gradient_sizes=tuple(filter(None, map(torch.numel, model.client.parameters))),
             has_validation=type(task).load_validation_dataset is not Task.load_validation_dataset,
             is_scale_invariant=model.client.measure_scale_invariance(),
         )
@@ -175,7 +181,8 @@ class Trainer:
                 self._device, derive_seed(self._settings.training.seed, "client update", request.window)
             )
             self._model.step_client_optimizer(
-                decode_rows(request.gradient, RowType("float32", ())), trained.step_count
+                torch.from_numpy(decode_mean_gradient(request.gradient, request.gradient_format)),
+                trained.step_count,
             )
         else:
             self._model.client.advance_scheduler(trained.step_count)

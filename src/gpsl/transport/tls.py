@@ -68,6 +68,12 @@ def get_peer_expiry(transport: asyncio.BaseTransport) -> datetime:
     return datetime.fromtimestamp(ssl.cert_time_to_seconds(not_after), UTC)
 
 
+def get_peer_certificate(transport: asyncio.BaseTransport) -> bytes:
+    """Return the certificate that `get_peer_identity` has accepted, in DER."""
+    certificate: bytes = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
+    return certificate
+
+
 def _build_context(protocol: int, credentials: Credentials) -> ssl.SSLContext:
     context = ssl.SSLContext(protocol)
     context.minimum_version = ssl.TLSVersion.TLSv1_3

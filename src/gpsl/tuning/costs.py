@@ -20,6 +20,7 @@ from gpsl.model.loading import convert_task_errors, select_device
 from gpsl.model.task import ClientContext
 from gpsl.model.tensors import encode_tensor
 from gpsl.protocol import trainer_messages as messages
+from gpsl.protocol.fixed_point import GradientFormat, encode_sum
 from gpsl.settings import PipelineSettings, RunSettings
 from gpsl.simulation.population import build_population
 from gpsl.simulation.workload import Workload
@@ -92,7 +93,7 @@ def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoad
         activation_bytes=layout.activation.row_bytes + layout.label.row_bytes,
         activation_gradient_bytes=layout.activation_gradient.row_bytes,
         weight_bytes=len(trainer.initialized.weights),
-        weight_gradient_bytes=len(batch.weight_gradient),
+        weight_gradient_bytes=trainer.gradient_format.encoded_bytes,
         state_bytes=trainer.state_bytes,
     )
 
@@ -139,8 +140,10 @@ class _TrainerProbe:
         self._replies: list[messages.TrainerReply] = []
         self._trainer = Trainer(device, self._replies.append)
         self._window = self._completed_steps = 0
+        self._gradient: tuple[memoryview, GradientFormat] | None = None
         pipeline = PipelineSettings()
-        self._send_request(messages.Prepare(b"", settings))
+        prepared = self._send_request(messages.Prepare(b"", settings))
+        self.gradient_format = GradientFormat.from_layout(layout, prepared.gradient_sizes)
         self.initialized = self._send_request(messages.Initialize(0, pipeline, TOTAL_STEPS, None))
         self._send_request(messages.Restore(0, pipeline, TOTAL_STEPS, layout, self.initialized.state))
         self.state_bytes = len(self.initialized.state)
@@ -148,7 +151,8 @@ class _TrainerProbe:
     def train_window(self, batch: _Batch, step_count: int) -> None:
         rows = memoryview(batch.activations * step_count), memoryview(batch.labels * step_count)
         self._send_request(messages.TrainWindow(0, self._window, self._completed_steps, *rows, self._window))
-        finished = self._send_request(messages.ApplyGradient(0, self._window, batch.weight_gradient))
+        self._gradient = self._gradient or encode_sum(batch.weight_gradient, self.gradient_format)
+        finished = self._send_request(messages.ApplyGradient(0, self._window, *self._gradient))
         self.state_bytes = len(finished.state)
         self._window += 1
         self._completed_steps += step_count

@@ -1,0 +1,162 @@
+"""Weight gradients as fixed-point words, whose modular sum is exact and independent of the order.
+
+An encoded gradient has three parts, and so has the sum of a window's gradients:
+- The values. Each tensor has its own unit, a power of two. A value may wrap around: only the sum must fit.
+- Each tensor's largest magnitude, in a form that cannot overflow. Their sum bounds the sum of the values,
+  so it shows whether that has overflowed or is too coarse, and which unit is right.
+  One more word counts the clients whose passes did not use the tensor.
+- A checksum, which makes all words add up to zero. It shows that the masks have cancelled.
+
+See journal/secure-aggregation.md.
+"""
+
+import functools
+import itertools
+import math
+from typing import NamedTuple, Self
+
+import msgspec
+import numpy as np
+
+from gpsl.errors import DataError, GpslError
+from gpsl.ledger.layout import Layout
+from gpsl.sampling.draws import Array
+
+UNUSED_MARKER = 1e-30
+MAX_MARKER_SUM = 1e-22
+"""A float32 gradient has the marker, followed by zeros, for a tensor that no pass used."""
+
+_MAX_CLIENT_COUNT = 2**16
+_MIN_FLOAT32_EXPONENT = -148
+_MAGNITUDE_BITS = 15
+_BIN_BITS = 8
+_BIN_COUNT = 35
+"""A magnitude is rounded up to a mantissa of 8 to 15 bits, in the word of its exponent. `_MAX_CLIENT_COUNT`
+mantissas fit in any word, and the bins cover the 277 exponents of float32."""
+
+
+class _Range(NamedTuple):
+    """The sum of a tensor's magnitudes takes at least `min_bits` bits, and `target_bits` with a new unit."""
+
+    min_bits: int
+    target_bits: int
+    default_exponent: int
+
+
+_RANGES = {8: _Range(36, 52, -55), 4: _Range(19, 26, -28)}
+"""By word size in bytes."""
+
+
+class GradientFormat(msgspec.Struct, frozen=True, array_like=True, cache_hash=True):
+    tensor_sizes: tuple[int, ...]
+    word_bytes: int
+    exponents: tuple[int, ...]
+    """For each tensor, the binary exponent of its unit in a window of one step."""
+    step_count: int = 1
+
+    @classmethod
+    def from_layout(
+        cls, layout: Layout, tensor_sizes: tuple[int, ...], exponents: tuple[int, ...] = ()
+    ) -> Self:
+        """Activations of less than 32 bits have rounded the gradient by more than 32-bit words do."""
+        word_bytes = get_word_bytes(layout)
+        default_exponents = (_RANGES[word_bytes].default_exponent,) * len(tensor_sizes)
+        return cls(tensor_sizes, word_bytes, exponents or default_exponents)
+
+    @property
+    def word_dtype(self) -> np.dtype[np.unsignedinteger]:
+        return np.dtype(f"<u{self.word_bytes}")
+
+    @property
+    def encoded_bytes(self) -> int:
+        return (sum(self.tensor_sizes) + len(self.tensor_sizes) * (_BIN_COUNT + 1) + 1) * self.word_bytes
+
+    @property
+    def units(self) -> list[float]:
+        return [2.0 ** (exponent + (self.step_count - 1).bit_length()) for exponent in self.exponents]
+
+
+class GradientRangeError(Exception):
+    """The sum has overflowed or is too coarse. The same gradients fit with `exponents`."""
+
+    def __init__(self, exponents: tuple[int, ...]) -> None:
+        self.exponents = exponents
+
+
+def get_word_bytes(layout: Layout) -> int:
+    return 8 if layout.activation.dtype == "float32" else 4
+
+
+def encode_gradient(gradient: memoryview, gradient_format: GradientFormat) -> Array:
+    """Return the words of a float32 `gradient`. Raise `DataError` if it is not finite."""
+    values, modulus = np.frombuffer(gradient, np.float32), 2.0 ** (8 * gradient_format.word_bytes)
+    if len(values) != sum(gradient_format.tensor_sizes):
+        raise DataError(
+            f"its weight gradients have {len(values)} values, not {sum(gradient_format.tensor_sizes)}"
+        )
+    words = np.zeros(gradient_format.encoded_bytes // gradient_format.word_bytes, gradient_format.word_dtype)
+    tensors = _get_slices(gradient_format.tensor_sizes)
+    magnitudes = np.maximum.reduceat(np.abs(values), [tensor.start for tensor in tensors]).tolist()
+    scaled, bins = values.astype(np.float64), words[len(values) : -1].reshape(-1, _BIN_COUNT + 1)
+    for index, (magnitude, unit) in enumerate(zip(magnitudes, gradient_format.units, strict=True)):
+        if not math.isfinite(magnitude):
+            raise DataError(
+                "its weight gradients contain NaN or infinity (if training diverges, lower the rate)"
+            )
+        tensor = scaled[tensors[index]]
+        if 0 < magnitude < MAX_MARKER_SUM and tensor[0] > 0 and not tensor[1:].any():
+            tensor[0], bins[index, -1] = 0, 1
+            continue
+        tensor *= 1 / unit
+        if magnitude / unit >= modulus / 4:
+            # Clipping would reveal this client's part in the difference from the repeated window's sum.
+            tensor[:] = np.fmod(np.rint(tensor), modulus)
+            tensor -= modulus * (tensor >= modulus / 2) - modulus * (tensor < -modulus / 2)
+        if magnitude:
+            bin_index = (math.frexp(magnitude)[1] - _MIN_FLOAT32_EXPONENT) // _BIN_BITS
+            bins[index, bin_index] = math.ceil(magnitude / _BIN_UNITS[bin_index])
+    words[: len(values)].view(f"<i{words.itemsize}")[:] = np.rint(scaled, out=scaled)
+    words[-1] = -int(words.sum()) % int(modulus)
+    return words
+
+
+def decode_mean_gradient(total: memoryview, gradient_format: GradientFormat) -> Array:
+    """Return the float32 mean over the window's steps, from the sum of its clients' words."""
+    words, word_bits = np.frombuffer(total, gradient_format.word_dtype), 8 * gradient_format.word_bytes
+    if words.sum(dtype=words.dtype):
+        raise GpslError("the masked weight gradients do not add up: a client has sent a corrupt one")
+    value_count, word_range = sum(gradient_format.tensor_sizes), _RANGES[gradient_format.word_bytes]
+    units = gradient_format.units
+    bins = words[value_count:-1].reshape(-1, _BIN_COUNT + 1)
+    bounds = (bins[:, :-1] * _BIN_UNITS).sum(axis=1) / units
+    is_in_range = (bounds >= 2.0**word_range.min_bits) & (bounds < 2.0 ** (word_bits - 1) - _MAX_CLIENT_COUNT)
+    if not (is_in_range | (bounds == 0)).all():
+        shifts = np.where(bounds == 0, 0, np.frexp(bounds)[1] - word_range.target_bits)
+        raise GradientRangeError(tuple((gradient_format.exponents + shifts).tolist()))
+    values = words[:value_count].view(f"<i{words.itemsize}").astype(np.float64)
+    for index, tensor in enumerate(_get_slices(gradient_format.tensor_sizes)):
+        values[tensor] *= units[index]
+        if bins[index, -1] and not bounds[index]:
+            values[tensor.start] = UNUSED_MARKER
+    return (values / gradient_format.step_count).astype(np.float32)
+
+
+def encode_sum(gradient: memoryview, gradient_format: GradientFormat) -> tuple[memoryview, GradientFormat]:
+    """Return a window's float32 `gradient` as a trainer gets it, and the format with units that suit it."""
+    words = encode_gradient(gradient, gradient_format).data.cast("B")
+    try:
+        decode_mean_gradient(words, gradient_format)
+    except GradientRangeError as error:
+        return encode_sum(gradient, msgspec.structs.replace(gradient_format, exponents=error.exponents))
+    return words, gradient_format
+
+
+@functools.lru_cache(maxsize=1)
+def _get_slices(tensor_sizes: tuple[int, ...]) -> list[slice]:
+    return [slice(*pair) for pair in itertools.pairwise(itertools.accumulate(tensor_sizes, initial=0))]
+
+
+_BIN_UNITS = [
+    2.0 ** (_MIN_FLOAT32_EXPONENT + (index + 1) * _BIN_BITS - 1 - _MAGNITUDE_BITS)
+    for index in range(_BIN_COUNT)
+]

@@ -1,0 +1,56 @@
+"""Pairwise masks, which hide each client's weight gradient and cancel in the window's sum.
+
+A window's participants form a ring in client order, and each shares a key with its nearest neighbors. One
+of a pair adds the key's stream to its words, and the other subtracts it. Every participant must answer
+before a window commits, so no mask is ever recovered. docs/guarantees.md states the threat model.
+"""
+
+import bisect
+import hashlib
+from collections.abc import Callable, Iterable, Sequence
+
+import numpy as np
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from gpsl.sampling.draws import Array
+from gpsl.transport.key_agreement import PairwiseKey
+
+NEIGHBORS_PER_SIDE = 2
+"""The ring stays connected without any 3 of its clients, so 3 colluding ones reveal only the others' sum."""
+_CHUNK_BYTES = 2**18
+_ZEROS = memoryview(bytes(_CHUNK_BYTES))
+
+
+def find_neighbors(participants: Sequence[int], client: int) -> list[int]:
+    """Return the clients that share a mask with `client`. `participants` is sorted."""
+    index = bisect.bisect_left(participants, client)
+    offsets = range(-NEIGHBORS_PER_SIDE, NEIGHBORS_PER_SIDE + 1)
+    return sorted({participants[(index + offset) % len(participants)] for offset in offsets} - {client})
+
+
+class GradientMasker:
+    """One client's keys, and the masks that it derives from them."""
+
+    def __init__(self, derive_key: Callable[[bytes], PairwiseKey]) -> None:
+        self._derive_key = derive_key
+        self._ciphers: dict[bytes, tuple[AESGCM, bool]] = {}
+
+    def add_masks(self, words: Array, certificates: Iterable[bytes], context: bytes) -> None:
+        """Mask `words` in place. `context` names the run, the attempt and the window, so no mask repeats."""
+        ciphers = list(map(self._get_cipher, certificates))
+        chunk_length = _CHUNK_BYTES // words.itemsize
+        for start in range(0, len(words), chunk_length):
+            chunk = words[start : start + chunk_length]
+            nonce = hashlib.sha256(start.to_bytes(8) + context).digest()[:12]
+            for cipher, is_added in ciphers:
+                # This is AES-CTR's key stream and an unused tag, without a new cipher object for each nonce.
+                mask = np.frombuffer(
+                    cipher.encrypt(nonce, _ZEROS[: chunk.nbytes], None), words.dtype, len(chunk)
+                )
+                (np.add if is_added else np.subtract)(chunk, mask, out=chunk)
+
+    def _get_cipher(self, certificate: bytes) -> tuple[AESGCM, bool]:
+        if certificate not in self._ciphers:
+            key = self._derive_key(certificate)
+            self._ciphers[certificate] = AESGCM(key.secret), key.is_first
+        return self._ciphers[certificate]

@@ -1,0 +1,41 @@
+"""The leader of a real cluster learns a window's summed gradient, at any magnitude, and no client's own."""
+
+import numpy as np
+
+from gpsl.client.engine import ClientEngine
+from gpsl.protocol import client_messages as wire
+from gpsl.transport.framing import encode_frames
+from tests.end_to_end.test_misbehaving_clients import CLIENT, replace_client
+from tests.training.tasks import CUT, FEATURES, ClientDataset
+
+SAMPLE_COUNTS = [20, 1, 10, 9, 7, 1]
+
+
+def can_recover_input(data, dtype, features):
+    """One sample's gradient of a first Linear layer's row is its input times the gradient of that bias."""
+    values = np.frombuffer(data, dtype)
+    with np.errstate(all="ignore"):
+        return np.allclose(values[:FEATURES] / values[CUT * FEATURES], features, atol=1e-2)
+
+
+def test_input_of_a_single_sample_is_not_recoverable_from_the_reply(cluster, monkeypatch):
+    gradients, replies, run_backward = [], [], ClientEngine.run_backward
+
+    def record_gradient(*arguments):
+        gradients.append(run_backward(*arguments))
+        return gradients[-1]
+
+    def record_reply(_, reply):
+        if isinstance(reply, wire.BackwardReply):
+            replies.append(bytes(reply.gradient))
+        return encode_frames(reply)
+
+    monkeypatch.setattr(ClientEngine, "run_backward", record_gradient)
+    with replace_client(cluster) as dialer:
+        dialer.fault = record_reply
+        cluster.train({"sample_counts": SAMPLE_COUNTS}, window_steps=1, pipeline_depth=1)
+    (features,) = ClientDataset(CLIENT, 1, None, False, ()).features.numpy()
+    assert can_recover_input(gradients[0].numpy(), np.float32, features)
+    assert replies
+    for reply in replies:
+        assert not any(can_recover_input(reply, dtype, features) for dtype in (np.float32, np.int64))

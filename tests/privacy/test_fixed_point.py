@@ -1,0 +1,84 @@
+"""The fixed-point sum equals the float sum at every magnitude, or names the units with which it does."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from gpsl.errors import DataError, GpslError
+from gpsl.protocol.fixed_point import (
+    UNUSED_MARKER,
+    GradientFormat,
+    GradientRangeError,
+    decode_mean_gradient,
+    encode_gradient,
+)
+
+SIZES = (49, 2, 9)
+TOLERANCES = {8: 2.0**-23, 4: 2.0**-13}
+
+
+def add_gradients(gradients, gradient_format):
+    words = [encode_gradient(gradient.data, gradient_format) for gradient in gradients]
+    return np.sum(words, axis=0, dtype=gradient_format.word_dtype)
+
+
+def draw_gradients(seed, scales, client_count=20):
+    values = np.random.default_rng(seed).uniform(-1, 1, (client_count, sum(SIZES)))
+    return (values * np.repeat(scales, SIZES)).astype(np.float32)
+
+
+@pytest.mark.parametrize("word_bytes", [4, 8])
+def test_mean_is_accurate_after_one_rescaling_at_most(word_bytes):
+    random, rescaled_count = np.random.default_rng(0), 0
+    gradient_format = GradientFormat(SIZES, word_bytes, (0, 0, 0), step_count=3)
+    exponents = np.zeros(3)
+    for seed in range(400):
+        exponents = random.uniform(-150, 123, 3) if seed % 8 == 0 else exponents + random.uniform(-4, 4, 3)
+        gradients = draw_gradients(seed, 2.0 ** np.minimum(exponents, 123))
+        try:
+            mean = decode_mean_gradient(add_gradients(gradients, gradient_format).data, gradient_format)
+        except GradientRangeError as error:
+            rescaled_count += 1
+            gradient_format = msgspec.structs.replace(gradient_format, exponents=error.exponents)
+            mean = decode_mean_gradient(add_gradients(gradients, gradient_format).data, gradient_format)
+        magnitudes = np.repeat([np.abs(part).max() for part in np.split(gradients, [49, 51], axis=1)], SIZES)
+        errors = np.abs(mean - gradients.sum(axis=0, dtype=np.float64) / 3)
+        assert (errors <= 4 * TOLERANCES[word_bytes] * magnitudes.astype(np.float64) + 2.0**-149).all()
+    assert 50 <= rescaled_count < 200
+
+
+@pytest.mark.parametrize("word_bytes", [4, 8])
+def test_overflowed_sum_reveals_only_the_sum_modulo_the_word_size(word_bytes):
+    gradients = draw_gradients(1, [2.0 ** (8 * word_bytes + 3), 3e38, 0])
+    gradient_format = GradientFormat(SIZES, word_bytes, (0, 0, 0))
+    total = add_gradients(gradients, gradient_format)
+    expected = [sum(map(round, column)) % 256**word_bytes for column in gradients.T.tolist()]
+    assert total[: sum(SIZES)].tolist() == expected
+    with pytest.raises(GradientRangeError):
+        decode_mean_gradient(total.data, gradient_format)
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf])
+def test_gradient_that_is_not_finite_is_refused(value):
+    (gradient,) = draw_gradients(2, [1, 1, 1], client_count=1)
+    gradient[55] = value
+    with pytest.raises(DataError, match="NaN or infinity"):
+        encode_gradient(gradient.data, GradientFormat(SIZES, 8, (-55,) * 3))
+
+
+def test_marker_of_an_unused_tensor_survives_without_a_rescaling():
+    gradients = draw_gradients(4, [0, 1, 0])
+    gradients[:, 0] = gradients[1:, 51] = UNUSED_MARKER
+    gradients[0, 52] = 1
+    gradient_format = GradientFormat(SIZES, 8, (-55,) * 3)
+    mean = decode_mean_gradient(add_gradients(gradients, gradient_format).data, gradient_format)
+    assert mean[:2].tolist() == [np.float32(UNUSED_MARKER), 0]
+    assert mean[51:53].tolist() == [0, 1]
+
+
+def test_changed_word_is_detected():
+    gradient_format = GradientFormat(SIZES, 8, (-55,) * 3)
+    total = add_gradients(draw_gradients(3, [1, 1, 1]), gradient_format)
+    total[7] ^= 1
+    with pytest.raises(GpslError, match="do not add up"):
+        decode_mean_gradient(total.data, gradient_format)
