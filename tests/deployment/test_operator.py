@@ -39,12 +39,18 @@ def build_status(replica_id=0, removed_field=None, **run_fields):
 
 
 def run_against_replicas(bundles, status_replies, call, cluster="own"):
-    """Each replica answers `GetStatus` with its reply, and closes the connection on any other request."""
+    """Each replica answers `GetStatus` with its reply, and closes the connection on any other request.
+
+    A tuple is a reply and its delay.
+    """
 
     def accept_connection(reply):
         def handle_message(message):
             if isinstance(message, api.GetStatus):
-                connection.send(reply)
+                delay_s = reply[1] if isinstance(reply, tuple) else 0
+                asyncio.get_running_loop().call_later(
+                    delay_s, connection.send, reply[0] if delay_s else reply
+                )
             elif not isinstance(message, Hello):
                 connection.abort()
 
@@ -104,6 +110,15 @@ def test_unanswered_change_may_take_effect_or_need_newer_replicas(bundles):
 def test_replica_with_the_bundle_of_another_index_is_named(bundles):
     (problem,) = run_against_replicas(bundles, [build_status(2)], Operator.get_statuses)
     assert problem == "it runs with the bundle of replica 2 instead of replicas/0"
+
+
+def test_busy_leader_is_awaited_only_while_a_follower_names_it(bundles, monkeypatch):
+    monkeypatch.setattr("gpsl.deployment.operator.STATUS_TIMEOUT_S", 0.05)
+    monkeypatch.setattr("gpsl.deployment.operator.REPOLL_INTERVAL_S", 0.05)
+    follower = msgspec.structs.replace(build_status(1), role="follower", leader_id=0)
+    assert run_against_replicas(bundles, [(build_status(), 0.5), follower], Operator.get_leader_status)
+    follower.leader_id = None
+    assert not run_against_replicas(bundles, [(build_status(), 10), follower], Operator.get_leader_status)
 
 
 def test_replica_of_another_cluster_is_named(bundles):
