@@ -6,11 +6,14 @@ The public names load on first use, so that `gpsl.sampling` and the consensus pr
 import importlib
 from typing import TYPE_CHECKING, Any
 
+from gpsl.release import RELEASE
+
 if TYPE_CHECKING:
     from gpsl.model.batch_norm import freeze_batch_norm
     from gpsl.model.splitting import split_model
     from gpsl.model.task import ClientContext, Task
 
+__version__ = RELEASE
 __all__ = ["ClientContext", "Task", "freeze_batch_norm", "split_model"]
 
 _MODULE_BY_NAME = {

@@ -1,9 +1,11 @@
 """The operator learns of an expiring certificate from the status, the client list and the metrics."""
 
+import asyncio
 from datetime import UTC, datetime, timedelta
 from unittest import mock
 
 from gpsl.cli.status import format_expiries
+from gpsl.client import daemon
 from gpsl.deployment import certificates
 from gpsl.deployment.bundle import read_bundle_file
 from tests.cli.harness import Deployment, run_gpsl, scrape_metrics, wait_until
@@ -49,6 +51,19 @@ def test_expiry_is_reported_until_the_client_uses_its_renewed_bundle(tmp_path):
         deployment.run_operator("clients", "revoke", "North")
         wait_until(lambda: fetch_expiry_metric(deployment) == ca_expiry)
         deployment.terminate_nodes(0)
+
+
+def test_running_client_logs_that_its_certificate_has_expired(caplog, monkeypatch):
+    async def serve_until_logged():
+        expires_at = datetime.now(UTC) + timedelta(seconds=0.2)
+        serving = asyncio.create_task(daemon.serve_client(mock.Mock(), None, expires_at))
+        while "gpsl clients renew" not in caplog.text:
+            assert not serving.done()
+            await asyncio.sleep(0.01)
+        assert datetime.now(UTC) >= expires_at
+
+    monkeypatch.setattr(daemon, "_start_runner", mock.Mock())
+    asyncio.run(asyncio.wait_for(serve_until_logged(), 30))
 
 
 def test_expiring_ca_needs_a_reissue_instead_of_a_renewal():

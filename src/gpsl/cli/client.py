@@ -97,7 +97,7 @@ def run_client(
         run_event_loop(leave_run(client_config, select_device(device), timeout_s))
         print_lines("The departure has committed. Starting the client again requests its return.")
     else:
-        run_event_loop(serve_client(client_config, select_device(device)))
+        run_event_loop(serve_client(client_config, select_device(device), bundle.expires_at))
 
 
 def _load_check_settings(bundle: "Bundle", config: Path | None, task: str | None) -> "RunSettings":

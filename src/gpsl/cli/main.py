@@ -2,6 +2,7 @@
 
 import signal
 import sys
+from typing import Annotated
 
 import typer
 
@@ -16,6 +17,7 @@ from gpsl.cli.reissue import run_reissue
 from gpsl.cli.simulate import run_simulate
 from gpsl.cli.status import run_status
 from gpsl.errors import GpslError
+from gpsl.release import RELEASE
 
 app = typer.Typer(
     help="Parallel split learning with exact global batches.",
@@ -36,6 +38,21 @@ app.command("status")(run_status)
 app.command("export")(run_export)
 app.command("audit")(run_audit)
 app.command("report")(write_report)
+
+
+def _print_release(is_requested: bool) -> None:
+    if is_requested:
+        print_lines(f"gpsl {RELEASE}")
+        raise typer.Exit
+
+
+@app.callback()
+def _accept_options(
+    _: Annotated[
+        bool, typer.Option("--version", callback=_print_release, is_eager=True, help="Print the release.")
+    ] = False,
+) -> None:
+    pass
 
 
 def main() -> None:

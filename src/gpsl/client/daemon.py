@@ -5,6 +5,7 @@ import logging
 import signal
 import time
 from contextlib import ExitStack
+from datetime import datetime
 
 import torch
 
@@ -12,6 +13,7 @@ from gpsl.client.records import read_client_names
 from gpsl.client.runner import ClientConfig, ClientRunner, ComputeResources, Dialer
 from gpsl.errors import ConfigurationError, GpslError
 from gpsl.protocol import client_messages as wire
+from gpsl.release import RELEASE
 from gpsl.storage.files import create_directory, lock_directory
 from gpsl.transport.bandwidth import BandwidthLimiter
 from gpsl.transport.dialing import Connector
@@ -19,6 +21,7 @@ from gpsl.transport.dialing import Connector
 logger = logging.getLogger(__name__)
 
 PROGRESS_LOG_INTERVAL_S = 60.0
+EXPIRY_LOG_INTERVAL_S = 3600.0
 
 
 class _LoggingRunner(ClientRunner):
@@ -44,7 +47,7 @@ class _LoggingRunner(ClientRunner):
                 logger.info("sent the gradient of window %d", message.request_key.window)
 
 
-async def serve_client(config: ClientConfig, device: torch.device) -> None:
+async def serve_client(config: ClientConfig, device: torch.device, expires_at: datetime) -> None:
     """Serve until SIGTERM or SIGINT. The client stays a member of the run."""
     stopped = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
@@ -52,8 +55,12 @@ async def serve_client(config: ClientConfig, device: torch.device) -> None:
     with ExitStack() as stack:
         _start_runner(config, device, stack)
         logger.info(
-            "client %r started with task %s; waiting for a run", config.context.client_id, config.task_name
+            "client %r started with task %s and gpsl %s; waiting for a run",
+            config.context.client_id,
+            config.task_name,
+            RELEASE,
         )
+        stack.callback(asyncio.create_task(_report_expiry(expires_at)).cancel)
         await stopped.wait()
     logger.info("stopped without leaving the run")
 
@@ -72,6 +79,18 @@ async def leave_run(config: ClientConfig, device: torch.device, timeout_s: float
                 else "no leader announced a run"
             )
             raise GpslError(f"the departure is not confirmed after {timeout_s:g} s: {cause}") from None
+
+
+async def _report_expiry(expires_at: datetime) -> None:
+    """A replica only closes the connection of an expired certificate, so the client learns no cause."""
+    while True:
+        if (remaining_s := expires_at.timestamp() - time.time()) <= 0:
+            logger.error(
+                "this client's certificate expired on %s, so the replicas refuse its new connections; "
+                "ask the operator for a bundle from `gpsl clients renew`",
+                f"{expires_at:%Y-%m-%d}",
+            )
+        await asyncio.sleep(remaining_s if 0 < remaining_s < EXPIRY_LOG_INTERVAL_S else EXPIRY_LOG_INTERVAL_S)
 
 
 def _start_runner(config: ClientConfig, device: torch.device, stack: ExitStack) -> ClientRunner:

@@ -17,15 +17,17 @@ from gpsl.consensus.environment import Clock
 from gpsl.consensus.interface import MAX_PAYLOAD_BYTES
 from gpsl.consensus.messages import PeerMessage
 from gpsl.errors import GpslError
+from gpsl.release import FIRST_RELEASE, RELEASE, describe_mismatch
 from gpsl.transport.connection import Connection
 from gpsl.transport.dialing import Connector
 from gpsl.transport.framing import FrameError, Message, encode_frames
 from gpsl.transport.listening import open_listeners
+from gpsl.transport.silence import SilenceTimer
 from gpsl.transport.tls import Credentials, build_client_context, build_server_context, get_peer_identity
 
 logger = logging.getLogger(__name__)
 
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 MAX_PEER_FRAME_BYTES = 2 * MAX_PAYLOAD_BYTES
 MAX_CONTROL_BACKLOG_BYTES = 2**20
 DATA_BYTES_PER_ITERATION = 2**20
@@ -42,6 +44,7 @@ class Keepalive(Message):
 
     protocol_version: int
     replica_count: int = 0
+    release: str = FIRST_RELEASE
 
 
 _decoder: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(PeerMessage | Keepalive)
@@ -61,7 +64,7 @@ class PeerNetwork:
         self._addresses = {
             peer_id: address for peer_id, address in enumerate(addresses) if peer_id != replica_id
         }
-        self._keepalive = Keepalive(PROTOCOL_VERSION, len(addresses))
+        self._keepalive = Keepalive(PROTOCOL_VERSION, len(addresses), RELEASE)
         self._connector = Connector()
         self._client_context = build_client_context(credentials)
         self._server_context = build_server_context(credentials)
@@ -74,8 +77,8 @@ class PeerNetwork:
         self._keepalive_time = 0.0
         self._control: dict[int, Connection] = {}
         self._data: dict[int, Connection] = {}
-        # For each open connection: its received byte count, and when that last changed.
-        self._activity: dict[Connection, tuple[int, float]] = {}
+        self._silences: dict[Connection, SilenceTimer] = {}
+        """For each open connection."""
         self._iteration_bytes = 0
         self._recent_refusals: deque[str] = deque(maxlen=2 * len(addresses))
         self._servers: list[asyncio.Server] = []
@@ -97,7 +100,7 @@ class PeerNetwork:
             server.close()
         for dialer in self._dialers:
             dialer.cancel()
-        for connection in list(self._activity):
+        for connection in list(self._silences):
             connection.abort()
 
     def tick(self, elapsed_timeouts: float) -> None:
@@ -106,10 +109,8 @@ class PeerNetwork:
         if now < self._keepalive_time:
             return
         self._keepalive_time = now + KEEPALIVE_INTERVAL
-        for connection, (received_bytes, activity_time) in list(self._activity.items()):
-            if connection.received_bytes != received_bytes:
-                self._activity[connection] = connection.received_bytes, now
-            elif now > activity_time + SILENCE_TIMEOUT:
+        for connection, silence in list(self._silences.items()):
+            if silence.update_counter(connection.received_bytes, KEEPALIVE_INTERVAL) >= SILENCE_TIMEOUT:
                 connection.abort()
             connection.send(self._keepalive)
 
@@ -175,7 +176,7 @@ class PeerNetwork:
                 self._report_refusal(f"refused a peer connection: {error}")
                 connection.abort()
                 return
-            self._activity[connection] = 0, self._clock.now
+            self._silences[connection] = SilenceTimer()
             connection.send(self._keepalive)
 
         def handle_message(message: PeerMessage | Keepalive) -> None:
@@ -186,7 +187,7 @@ class PeerNetwork:
                 self._on_message(peer_id, message)
             elif (version := message.protocol_version) != PROTOCOL_VERSION:
                 self._report_refusal(
-                    f"replica {peer_id} has protocol version {version}, not {PROTOCOL_VERSION}"
+                    describe_mismatch(PROTOCOL_VERSION, version, message.release, f"replica {peer_id}")
                 )
                 connection.abort()
             elif message != self._keepalive:
@@ -197,7 +198,7 @@ class PeerNetwork:
                 connection.abort()
 
         def handle_close(error: Exception | None) -> None:
-            self._activity.pop(connection, None)
+            self._silences.pop(connection, None)
             if isinstance(error, FrameError):
                 self._report_refusal(f"closed a connection of replica {peer_id}: {error}")
             if peer_id is not None and has_messages:

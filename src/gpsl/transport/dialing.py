@@ -5,6 +5,7 @@ import contextlib
 import ipaddress
 import socket
 import ssl
+import sys
 import threading
 from concurrent.futures import Future
 
@@ -17,6 +18,10 @@ Address = tuple[str, int]
 
 HAPPY_EYEBALLS_DELAY_S = 0.25
 """The time after which the next address of a name is tried as well (RFC 8305)."""
+KEEPALIVE_INTERVAL_S = 3
+"""A host that lost power answers a TCP keepalive with a reset, which also ends a handshake that it cut."""
+KEEPALIVE_COUNT = 40
+"""Outlasts the protocols' own timeouts, which decide when a silent connection ends."""
 
 
 class Connector:
@@ -88,4 +93,9 @@ async def _connect_socket(candidates: list[AddrInfoType]) -> socket.socket:
     except RuntimeError as error:  # uvloop raises it for some socket errors.
         raise OSError(str(error)) from error
     stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    if sys.platform == "linux":
+        stream.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_INTERVAL_S)
+        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_S)
+        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, KEEPALIVE_COUNT)
     return stream

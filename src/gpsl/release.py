@@ -1,0 +1,14 @@
+"""The release of gpsl, and the message with which one host refuses another's protocol."""
+
+RELEASE = "0.2.0"
+FIRST_RELEASE = "0.1.0"
+"""Its handshakes name no release."""
+
+
+def describe_mismatch(own_version: int, peer_version: int, peer_release: str, peer: str) -> str:
+    """Operators of every release parse the first four words."""
+    older_side = peer if peer_version < own_version else "the replica that refuses it"
+    return (
+        f"expected protocol version {own_version} (gpsl {RELEASE}), but {peer} has version {peer_version} "
+        f"(gpsl {peer_release}); upgrade gpsl on {older_side}"
+    )

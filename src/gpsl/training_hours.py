@@ -1,0 +1,66 @@
+"""The weekly hours in which a run trains, such as `Mon-Fri 19:00-06:30, Sat-Sun 00:00-24:00`."""
+
+import re
+from datetime import datetime, time, timedelta
+from typing import NamedTuple
+from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
+
+from gpsl.errors import ConfigurationError
+
+_DAYS = ["mon", "tue", "wed", "thu", "fri", "sat", "sun"]
+_DAY = f"({'|'.join(_DAYS)})"
+_TIME = r"((?:[01]?\d|2[0-3])(?::[0-5]\d){1,2}|24:00)"
+_RANGE = re.compile(rf"(?:{_DAY}(?:\s*-\s*{_DAY})?\s+)?{_TIME}\s*-\s*{_TIME}", re.IGNORECASE | re.ASCII)
+
+
+class _Range(NamedTuple):
+    weekdays: set[int]
+    """The days on which the range starts."""
+    start: timedelta
+    end: timedelta
+    """Since the midnight before `start`, by the local clock."""
+
+
+class TrainingHours:
+    def __init__(self, text: str, time_zone: str) -> None:
+        """An empty `text` means all hours."""
+        self._ranges = [_parse_range(part.strip()) for part in text.split(",")] if text else []
+        try:
+            self._zone = ZoneInfo(time_zone) if text else None
+        except (ZoneInfoNotFoundError, ValueError, OSError) as error:
+            raise ConfigurationError(
+                f"cluster.training_hours needs a cluster.time_zone such as 'Europe/Berlin' or 'UTC', "
+                f"not {time_zone!r}"
+            ) from error
+
+    def find_next_start(self, now: float) -> datetime | None:
+        """Return None if the Unix time `now` is within the hours."""
+        if not self._ranges:
+            return None
+        today = datetime.combine(datetime.fromtimestamp(now, self._zone), time(), self._zone)
+        start = min(
+            midnight + hours.start
+            for midnight in (today + timedelta(days) for days in range(-1, len(_DAYS) + 1))
+            for hours in self._ranges
+            if midnight.weekday() in hours.weekdays and now < (midnight + hours.end).timestamp()
+        )
+        return start if now < start.timestamp() else None
+
+
+def _parse_range(text: str) -> _Range:
+    match = _RANGE.fullmatch(text)
+    if match is None or (start := _parse_time(match[3])) == (end := _parse_time(match[4])):
+        raise ConfigurationError(
+            f"cluster.training_hours: {text!r} must have the form '19:00-06:30', 'Sat 00:00-24:00' or "
+            "'Mon-Fri 19:00-06:30', with two different times"
+        )
+    first_day, last_day = (
+        _DAYS.index(name.lower()) for name in (match[1] or _DAYS[0], match[2] or match[1] or _DAYS[-1])
+    )
+    weekdays = {(first_day + offset) % 7 for offset in range((last_day - first_day) % 7 + 1)}
+    return _Range(weekdays, start, end if start < end else end + timedelta(days=1))
+
+
+def _parse_time(text: str) -> timedelta:
+    hours, minutes, seconds, *_ = map(int, f"{text}:0".split(":"))
+    return timedelta(hours=hours, minutes=minutes, seconds=seconds)

@@ -1,0 +1,40 @@
+from datetime import datetime
+
+import pytest
+
+from gpsl.errors import ConfigurationError
+from gpsl.training_hours import TrainingHours
+
+NIGHTS_AND_WEEKENDS = "Mon-Fri 19:00-06:30, sat-SUN 0:00 - 24:00"
+
+
+@pytest.mark.parametrize(
+    ("text", "now", "expected_start"),
+    [
+        ("", "2025-03-26T12:00+01:00", None),
+        (NIGHTS_AND_WEEKENDS, "2025-03-26T06:29:59+01:00", None),
+        (NIGHTS_AND_WEEKENDS, "2025-03-26T06:30+01:00", "2025-03-26T19:00+01:00"),
+        (NIGHTS_AND_WEEKENDS, "2025-03-26T18:00Z", None),
+        (NIGHTS_AND_WEEKENDS, "2025-03-29T06:30+01:00", None),
+        (NIGHTS_AND_WEEKENDS, "2025-03-31T00:00+02:00", "2025-03-31T19:00+02:00"),
+        ("Wed 10:00-11:00", "2025-03-26T11:00+01:00", "2025-04-02T10:00+02:00"),
+        ("Sun-Mon 10:00-11:00", "2025-03-24T10:30+01:00", None),
+        ("22:00-06:00", "2025-03-30T06:00+02:00", "2025-03-30T22:00+02:00"),
+        ("22:00-06:00", "2025-10-26T05:59+01:00", None),
+    ],
+)
+def test_next_start_follows_the_local_clock(text, now, expected_start):
+    start = TrainingHours(text, "Europe/Berlin").find_next_start(datetime.fromisoformat(now).timestamp())
+    assert start == (expected_start and datetime.fromisoformat(expected_start))
+
+
+@pytest.mark.parametrize("text", ["19-6", "10:00-10:00", "25:00-06:00", "Monday 1:00-2:00", "1:00-2:00,"])
+def test_malformed_hours_are_refused(text):
+    with pytest.raises(ConfigurationError, match="must have the form"):
+        TrainingHours(text, "UTC")
+
+
+@pytest.mark.parametrize("time_zone", ["", "Berlin", "Europe", "/UTC"])
+def test_hours_need_a_time_zone(time_zone):
+    with pytest.raises(ConfigurationError, match=r"needs a cluster\.time_zone"):
+        TrainingHours("19:00-06:00", time_zone)
