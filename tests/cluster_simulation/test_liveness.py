@@ -38,7 +38,7 @@ def disable_logging():
     logging.disable(logging.NOTSET)
 
 
-def run_with_fault(inject_fault, healing_time=0.0):
+def run_with_fault(inject_fault, healing_time=0.0, seed=1):
     """Return the longest commit gap and the number of elections since the fault. The run must finish."""
     term_counts = []
 
@@ -62,7 +62,7 @@ def run_with_fault(inject_fault, healing_time=0.0):
             term_counts.append(len(self._cluster.checker.leader_names))
             inject_fault(self._simulation, self._cluster.get_leader())
 
-    simulation = run_scenario(1, SCENARIO, SingleFaultInjector)
+    simulation = run_scenario(seed, SCENARIO, SingleFaultInjector)
     checker = simulation.cluster.checker
     records = [commands.decode_record(entry.payload) for entry in checker.committed_entries if entry.payload]
     assert not any(isinstance(record.command, commands.DepartClients) for record in records)
@@ -114,9 +114,10 @@ def test_outage_of_the_clients_causes_no_election(duration):
     assert gap_s > duration - 1 and election_count == 0
 
 
-def test_leadership_does_not_circle_among_replicas_that_each_miss_a_client():
+@pytest.mark.parametrize("seed", [1, 5, 6])
+def test_leadership_does_not_circle_among_replicas_that_each_miss_a_client(seed):
     pairs = [(0, 0), (1, 1), (2, 2)]
-    _, election_count = run_with_fault(lambda simulation, _: cut_links(simulation, pairs, 150))
+    _, election_count = run_with_fault(lambda simulation, _: cut_links(simulation, pairs, 150), seed=seed)
     assert election_count <= 2
 
 

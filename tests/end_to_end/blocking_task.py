@@ -16,7 +16,9 @@ class BlockingTask(ConfigurableTask):
         return torch.optim.lr_scheduler.LambdaLR(optimizer, self.block_once)
 
     def block_once(self, step):
-        """The file at `request_path` holds the seconds to block for."""
+        """The file at `request_path` holds the seconds to block for. Step 0 is the scheduler's creation."""
+        if step == 0:
+            return 1.0
         path = Path(self.config["request_path"])
         with contextlib.suppress(FileNotFoundError):
             duration_s = float(path.read_text())

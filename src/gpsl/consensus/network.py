@@ -190,7 +190,7 @@ class PeerNetwork:
                     describe_mismatch(PROTOCOL_VERSION, version, message.release, f"replica {peer_id}")
                 )
                 connection.abort()
-            elif message != self._keepalive:
+            elif message.replica_count != self._keepalive.replica_count:
                 self._report_refusal(
                     f"the bundle of replica {peer_id} lists {message.replica_count} replicas, and this one "
                     f"{self._keepalive.replica_count}; finish `gpsl replicas change` on both hosts"

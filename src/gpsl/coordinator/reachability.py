@@ -71,6 +71,8 @@ class ReachabilityMonitor:
             message.reconnecting_clients += self._request.reconnecting_clients
             self._request, self._request_expires_at = message, now + MESSAGE_LIFETIME_S
         else:
+            if message.missed_count < self._missed_counts.get(peer_id, 0):
+                self._evidence.clear()  # Its outage ends, so this replica's may too.
             self._missed_counts[peer_id] = message.missed_count
             self._report_times |= {(peer_id, client): now for client in message.heard_clients}
 
