@@ -61,6 +61,8 @@ def train_pipelined(task, windows, depth, client_lr_power, client_optimizer_step
         for _ in range(optimizer_steps):
             client_optimizer.step()
         versions.append(copy.deepcopy(model.client))
+    if len(window) > 1 or min(depth, len(windows)) > 1:
+        model.client = stale_client  # An export pairs the server half with the version that it trained on.
     return model.state_dict()
 
 

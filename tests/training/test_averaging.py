@@ -57,7 +57,7 @@ def test_export_and_validation_use_the_average_and_training_does_not(lengths):
     plain_run, history = SplitRun(config, pipeline), []
     for window in split_into_windows(plain_run.batches, lengths):
         plain_run.train_window(window)
-        history += [plain_run.get_weights()] * len(window)
+        history += [read_trained_weights(plain_run)] * len(window)
     shares = [decay**age for age in reversed(range(STEP_COUNT))]
     expected = {
         key: sum(share * weights[key] for share, weights in zip(shares, history, strict=True)) / sum(shares)

@@ -11,7 +11,7 @@ from gpsl.errors import TaskError
 from gpsl.model.export import read_state_dicts
 from gpsl.model.state_codec import decode_state
 from gpsl.model.task import prefix_state_dicts
-from gpsl.model.tensors import encode_tensor
+from gpsl.model.tensors import WeightsCodec, encode_tensor
 from gpsl.protocol import trainer_messages as messages
 from gpsl.protocol.fixed_point import GradientFormat, encode_sum
 from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings
@@ -73,13 +73,20 @@ class SplitRun:
     def train_server(self, batches):
         """Return the weights, and each batch's inputs, random key and activation gradients."""
         window = len(self.versions) - 1
-        weights = self.versions[self.pipeline.get_weights_version(window)]
+        version = self.pipeline.get_weights_version(window)
+        weights = self.versions[version]
         chunks = [(inputs, (window, 0, index)) for index, (inputs, _) in enumerate(batches)]
         activations = b"".join(self.engine.run_forward(weights, *chunk) for chunk in chunks)
         labels = b"".join(encode_tensor(labels) for _, labels in batches)
         (reply,) = self.send_request(
             messages.TrainWindow(
-                self.attempt, window, self.completed_steps, memoryview(activations), memoryview(labels)
+                self.attempt,
+                window,
+                self.completed_steps,
+                memoryview(activations),
+                memoryview(labels),
+                version,
+                weights=weights,
             )
         )
         parts = np.split(np.frombuffer(reply.activation_gradients, np.uint8), len(batches))
@@ -194,6 +201,22 @@ def test_16_bit_activations_halve_the_rows_and_approximate_float32(activation_dt
     assert run.layout.activation.row_bytes == run.layout.activation_gradient.row_bytes == 2 * 8
     expected = train_unsplit(build_task({"optimizer": "momentum"}), run.batches)
     assert_weights_close(run.train_windows(), expected, 2e-3)
+
+
+@pytest.mark.parametrize(
+    ("depth", "lengths", "expected_version"), [(1, [11, 1], 2), (1, [6, 6], 1), (3, [1] * 12, 9)]
+)
+def test_validation_and_export_use_the_client_half_that_the_server_half_trained_on(
+    depth, lengths, expected_version
+):
+    """After a synchronous step, that is the newest, as in ordinary training."""
+    run = SplitRun({}, PipelineSettings(11, depth))
+    run.train_windows(lengths, fail_over)
+    (model := build_task({}).build_client_model()).load_state_dict(read_state_dicts(run.state)[0])
+    assert WeightsCodec(model).encode_weights() == run.versions[expected_version]
+    (reply,) = run.send_request(messages.BeginEvaluation(1, run.layout, run.state))
+    assert reply.weights == run.versions[expected_version]
+    assert reply.weights_version == (None if expected_version == len(lengths) else expected_version)
 
 
 def test_requests_of_a_discarded_attempt_are_ignored():

@@ -45,6 +45,7 @@ class Evaluation:
         self._total_rows: dict[int, int] = {}
         self._clients_at_trainer: set[int] = set()
         self._weights: memoryview | None = None
+        self._weights_version = checkpoint.weights_version
         self._is_finishing = False
         self._row_bytes = self._layout.activation.row_bytes + self._layout.label.row_bytes
         reply_bytes = min(
@@ -58,7 +59,7 @@ class Evaluation:
         if self._weights is not None and client in self._next_rows and client not in self._clients_at_trainer:
             request = ValidationRequest(
                 self._id,
-                self._checkpoint.weights_version,
+                self._weights_version,
                 self._weights,
                 self._next_rows[client],
                 self._max_rows,
@@ -102,6 +103,8 @@ class Evaluation:
         match reply:
             case trainer.EvaluationBegun():
                 self._weights = reply.weights
+                if reply.weights_version is not None:
+                    self._weights_version = reply.weights_version
                 for client in self._next_rows:
                     self.request_rows(client)
             case trainer.RowsEvaluated():

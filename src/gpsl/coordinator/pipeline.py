@@ -169,6 +169,7 @@ class Pipeline:
                     *window.assemble_batches(),
                     window.spec.weights_version,
                     window.spec.trains_client,
+                    weights=window.weights,
                 )
             )
             self._next_to_train += 1

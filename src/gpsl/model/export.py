@@ -11,21 +11,31 @@ from gpsl.model.state_codec import decode_state
 from gpsl.model.task import Task, prefix_state_dicts
 from gpsl.storage.files import write_file_atomically
 
-
-def read_state_dicts(state: bytes | memoryview) -> tuple[dict[str, torch.Tensor], dict[str, torch.Tensor]]:
-    """Return the client-side and the server-side tensors of a state blob, averaged if it has an average."""
-    trees = decode_state(state)
-    return select_inference_weights(trees["client"]), select_inference_weights(trees["server"])
+_StateDicts = tuple[dict[str, torch.Tensor], dict[str, torch.Tensor]]
 
 
-def select_inference_weights(tree: dict[str, Any]) -> dict[str, torch.Tensor]:
-    """Return the tensors that validation and export use, from the state of one half."""
-    average = tree.get("average", {})
-    return {
-        key: average.get(key, tensor).to(tensor.dtype)
-        for key, tensor in tree["model"].items()
-        if isinstance(tensor, torch.Tensor)
-    }
+def read_state_dicts(state: bytes | memoryview) -> _StateDicts:
+    return select_inference_weights(decode_state(state))
+
+
+def select_inference_weights(trees: dict[str, Any]) -> _StateDicts:
+    """Return the client-side and the server-side tensors that validation and export use.
+
+    They are the averaged ones if the state has an average. Otherwise the client half is the version that the
+    server half last trained on.
+    """
+    client, server = trees["client"], trees["server"]
+    client_tensors = (
+        trees["paired_client"]["model"] if "paired_client" in trees else client.get("average", {})
+    )
+    return _replace_tensors(client["model"], client_tensors), _replace_tensors(
+        server["model"], server.get("average", {})
+    )
+
+
+def _replace_tensors(state: dict[str, Any], replacements: dict[str, torch.Tensor]) -> dict[str, torch.Tensor]:
+    tensors = {key: value for key, value in state.items() if isinstance(value, torch.Tensor)}
+    return {key: replacements.get(key, tensor).to(tensor.dtype) for key, tensor in tensors.items()}
 
 
 def export_weights(state: bytes | memoryview, step: int, path: Path, task: Task | None = None) -> None:
@@ -44,7 +54,7 @@ def export_weights(state: bytes | memoryview, step: int, path: Path, task: Task 
 
 def _combine_halves(trees: dict[str, Any], task: Task | None) -> dict[str, torch.Tensor]:
     halves = trees["client"], trees["server"]
-    client_state, server_state = map(select_inference_weights, halves)
+    client_state, server_state = select_inference_weights(trees)
     if task is None:
         return prefix_state_dicts(client_state, server_state)
     is_default = type(task).export_state_dict is Task.export_state_dict

@@ -92,6 +92,11 @@ class WeightsCodec:
                 view.copy_(average[key])
         return weights + self._staging
 
+    def decode_weights(self, weights: bytes | memoryview) -> dict[str, torch.Tensor]:
+        """Return the tensors of `weights` by key, without loading them. The next call overwrites them."""
+        memoryview(self._staging)[:] = weights[: len(self._staging)]
+        return {key: view for key, (view, _) in zip(self._tensors, self._pairs, strict=True)}
+
     def get_validation_weights(self, weights: memoryview) -> memoryview:
         """Return the averaged part of `weights`, or all of it if it has none."""
         return weights[len(weights) - len(self._staging) :]

@@ -48,6 +48,8 @@ class TrainWindow(Message):
     weights_version: int = 0
     """The count of windows that the client-side weights behind `activations` include."""
     trains_client: bool = True
+    weights: memoryview | None = None
+    """The client-side weights of `weights_version`, which computed the activations."""
     """If False, `WindowTrained` and `ApplyGradient` carry no gradients."""
 
 
@@ -142,6 +144,8 @@ class TrainerFailed(Message):
 class EvaluationBegun(Message):
     evaluation_id: int
     weights: memoryview
+    weights_version: int | None = None
+    """None if `weights` are the newest of the state."""
 
 
 class RowsEvaluated(Message):

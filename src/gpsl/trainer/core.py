@@ -168,6 +168,8 @@ class Trainer:
         self._model.server.update_average(len(losses))
         snapshot = Snapshot()
         self._model.server.save_state(snapshot)
+        if request.weights is not None and (len(losses) > 1 or request.weights_version < request.window):
+            self._model.save_paired_weights(snapshot, request.weights, request.weights_version)
         self._trained[request.window] = _TrainedWindow(
             snapshot, len(losses), statistics.fmean(losses), request.weights_version, request.trains_client
         )

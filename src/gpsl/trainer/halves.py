@@ -130,6 +130,10 @@ class ModelHalf:
         if self._has_moving_average:
             self._average.add_weights(self.model, step_count)
 
+    @property
+    def has_average(self) -> bool:
+        return self._has_moving_average or is_schedule_free(self.optimizer)
+
     def read_average(self) -> dict[str, torch.Tensor]:
         """Return the tensors that replace the trained ones in validation and export, if any."""
         if is_schedule_free(self.optimizer):
@@ -205,6 +209,15 @@ class SplitModel:
 
     def encode_client_weights(self) -> bytes:
         return self.weights_codec.encode_weights(self.client.read_average())
+
+    def save_paired_weights(self, snapshot: Snapshot, weights: memoryview, version: int) -> None:
+        """Add the client-side weights that the server half trained on, for validation and export.
+
+        The newest ones are ahead by updates to which it has not adapted. Averaged halves need no pairing.
+        """
+        if self.client.parameters and not self.client.has_average:
+            tree = {"version": version, "model": self.weights_codec.decode_weights(weights)}
+            snapshot.add_tree("paired_client", tree)
 
     def encode_state(self) -> memoryview:
         snapshot = Snapshot()
