@@ -45,8 +45,11 @@ def run_simulate(
 
 
 def _format_summary(summary: dict[str, Any]) -> str:
+    from gpsl.simulation.eta import format_rate
+
     rows = {
-        "Steps": "{committed_steps:,} in {train_seconds:.1f} s ({steps_per_second:,.1f} steps/s)",
+        "Steps": "{committed_steps:,} in {train_seconds:.1f} s"
+        + f" ({format_rate(summary['steps_per_second'])})",
         "Staleness": "up to {max_staleness_steps:,} steps",
         "Client layers": "trained in {client_training_fraction:.0%} of the steps",
         "Leader changes": "{leader_changes} (longest commit gap {max_commit_gap_seconds:.2f} s)",

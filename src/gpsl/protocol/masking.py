@@ -2,7 +2,7 @@
 
 A window's participants form a ring in client order, and each shares a key with its nearest neighbors. One
 of a pair adds the key's stream to its words, and the other subtracts it. Every participant must answer
-before a window commits, so no mask is ever recovered. docs/guarantees.md states the threat model.
+before a window commits, so no mask is ever recovered. docs/secure-aggregation.md states the threat model.
 """
 
 import bisect

@@ -2,7 +2,7 @@
 
 import logging
 import time
-from collections import deque
+from datetime import timedelta
 from typing import Self
 
 from rich.console import Console
@@ -10,10 +10,10 @@ from rich.live import Live
 from rich.text import Text
 
 from gpsl.protocol.operator_messages import ReplicaStatus
+from gpsl.simulation.eta import EtaEstimator, format_rate
 
 logger = logging.getLogger(__name__)
 
-RATE_SPAN_S = 20.0
 LINE_INTERVAL_S = 5.0
 
 
@@ -24,7 +24,7 @@ class ProgressDisplay(logging.Handler):
         super().__init__(logging.INFO)
         self._console = Console(highlight=False, markup=False, soft_wrap=True)
         self._live = Live(console=self._console, transient=True, auto_refresh=False)
-        self._history: deque[tuple[float, int]] = deque()
+        self._estimator: EtaEstimator | None = None
         self._printed_at = time.monotonic()
         self._is_blocked = False
         self._events: set[str] = set()
@@ -81,16 +81,16 @@ class ProgressDisplay(logging.Handler):
             return "waiting for a leader"
         run, now = status.run, time.monotonic()
         parts = [f"step {run.committed_steps:,}/{run.total_steps:,}" if run.total_steps else "starting"]
-        if run.total_steps and run.mean_loss is not None:
-            self._history.append((now, run.committed_steps))
-            while now - self._history[0][0] > RATE_SPAN_S:
-                self._history.popleft()
-            first_time, first_step = self._history[0]
-            parts.append(f"loss {run.mean_loss:.4f}")
-            if run.committed_steps > first_step:
-                rate = (run.committed_steps - first_step) / (now - first_time)
-                minutes, seconds = divmod(round(max(0, run.total_steps - run.committed_steps) / rate), 60)
-                parts += [f"{rate:,.1f} steps/s", f"ETA {minutes}:{seconds:02}"]
+        if run.pipeline and run.schedule and run.total_steps and run.mean_loss is not None:
+            self._estimator = self._estimator or EtaEstimator(run.pipeline, run.total_steps)
+            parts += [
+                f"loss {run.mean_loss:.4f}",
+                f"{run.schedule.window_steps} x {run.schedule.pipeline_depth}",
+            ]
+            estimate = self._estimator.update_estimate(now, run.committed_steps, run.schedule)
+            if estimate and run.phase == "training":
+                eta = timedelta(seconds=round(estimate.remaining_s))
+                parts += [format_rate(estimate.steps_per_second), f"ETA {eta}"]
         if (leader := status.leader) and leader.awaited:
             others = f" and {leader.awaited_count - 1} more" if leader.awaited_count > 1 else ""
             parts.append(
