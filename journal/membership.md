@@ -20,7 +20,8 @@ found were here, and nearly all dropped a healthy client. None broke P1 to P3.
 Before the first epoch the guard cannot weigh a silent client, so the one with half of the pool can time out. Waiting
 for the operator whenever any client is silent would block nearly every start at 900 clinics, and the operator's drop
 excludes a clinic for the whole run, while a timeout lets it enter the next epoch. So that stays, and the departure says
-that its samples were not counted.
+that its samples were not counted. That was wrong, and [one guard for every loss](drop-guard.md) replaced it, as well as
+the rule for unreadable datasets below.
 
 ## Returns
 

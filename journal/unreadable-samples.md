@@ -79,4 +79,5 @@ includes those slots, and does not test the heads once a run has met an unreadab
 
 - A client that hangs, and has samples only in the later void windows, gets its progress timer in the next attempt.
 - A stopped run may have dropped unreadable samples beyond its last step, so that count depends on timing.
-- These drops are outside the drop guard. A half-written CSV at a restart cost one clinic 237 of 650 samples, on record.
+- These drops were outside the drop guard until [it covered every loss](drop-guard.md). A half-written CSV at a restart
+  cost one clinic 237 of 650 samples, on record.

@@ -61,6 +61,7 @@ class ClusterSettings(Table, frozen=True):
     replicas: Annotated[int, Meta(ge=1, le=9)] = 3
     departure_timeout_s: PositiveFloat = 300.0
     max_drop_fraction: Fraction = 0.05
+    max_input_ratio: Annotated[float, Meta(ge=1, le=1e30)] = 100.0
     election_timeout_ms: Annotated[int, Meta(ge=50, le=600_000)] = 400
 
 

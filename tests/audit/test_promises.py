@@ -91,12 +91,57 @@ def test_departures_returns_and_unreadable_samples_are_accounted(tmp_path):
         ("return", "clinic-3", 16),
         ("departure", "clinic-4", 28),
     ]
-    assert result.dropped_samples == run.state.get_dropped_samples() == lost_samples + 2
+    assert result.dropped_samples == lost_samples + 2
+    assert result.epoch_losses == run.state.get_epoch_losses()
     assert [(epoch.used + epoch.dropped, epoch.is_closed) for epoch in result.epochs[:2]] == [
         (2573, True)
     ] * 2
     assert [decile.dropped for decile in result.deciles] == [0, 0, 0, 0, lost_samples, 2]
     assert "departure (no_contact), client 'clinic-3'" in format_audit(result)
+
+
+def test_epochs_that_a_client_misses_or_shrinks_in_are_reported_against_its_holdings(tmp_path):
+    run = RecordedRun([100, 300, 400], batch_size=8, window_steps=200, epochs=3).commit_windows(1)
+    run.depart_client(0)
+    run.open_epoch(absent_clients=[0])
+    run.commit_windows(1)
+    run.sample_counts[2] = 200
+    run.open_epoch(absent_clients=[0])
+    run.commit_windows(2)
+    result = run.audit(tmp_path)
+
+    assert result.passed and result.epoch_losses == run.state.get_epoch_losses()
+    assert [(epoch.registered, epoch.dropped) for epoch in result.epochs] == [
+        (800, 0),
+        (800, 100),
+        (800, 300),
+    ]
+    assert result.dropped_samples == 400
+    assert (
+        "epoch index 2 lacks 300 of 800 registered samples (37.5%); "
+        "by client size decile (1 is the smallest): 2: 100%, 9: 50%"
+    ) in format_audit(result)
+
+
+def test_class_that_becomes_unreadable_in_mid_epoch_passes(tmp_path):
+    """Client 0 loses the storage of its odd samples, which are all of class 1."""
+    run = RecordedRun(
+        [20_000, 20_000], 64, get_labels=lambda client, indices: indices.astype("<i8") % 2 * (1 - client)
+    )
+    run.commit_windows(60)
+    order = run.get_order(0, run.state.epoch.allocations[0])
+    unused_positions = range(run.state.epoch.schedule.positions[0], len(order))
+    run.drop_samples(0, [position for position in unused_positions if order[position] % 2])
+    result = run.commit_windows().audit(tmp_path)
+    assert result.passed, format_audit(result)
+    assert any(entry.family == "class" for entry in result.statistics)
+
+
+def test_run_whose_clients_all_departed_is_unfinished(tmp_path):
+    run = RecordedRun([100, 300], batch_size=8).commit_windows(2)
+    run.depart_client(0)
+    run.depart_client(1)
+    assert not run.state.is_finished and not run.audit(tmp_path).is_finished
 
 
 def test_overlapping_returns_across_many_blocks_pass(tmp_path):

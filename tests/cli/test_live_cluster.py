@@ -179,7 +179,8 @@ def test_run_reports_a_task_that_the_replica_cannot_import(deployment):
     deployment.run_operator("run", "stop")
 
 
-def test_drop_guard_waits_for_the_operator(deployment, tmp_path):
+@pytest.mark.parametrize("accept_command", [("run", "accept-loss"), ("clients", "drop", "--timed-out")])
+def test_drop_guard_waits_for_the_operator(deployment, tmp_path, accept_command):
     run_operator = deployment.run_operator
     run_operator(
         "run", "start", deployment.cluster_file, "--set", "cluster.departure_timeout_s=0.5", "--no-check"
@@ -187,11 +188,13 @@ def test_drop_guard_waits_for_the_operator(deployment, tmp_path):
     wait_until(lambda: "Timed out (3):\n  North\n  South\n  East" in run_operator("status").stdout)
     assert "Blocked: drop guard" in run_operator("status").stdout
     assert "no committed state" in run_operator("export", "--output", tmp_path / "x", exit_code=1).stderr
-    run_operator("clients", "drop", "--timed-out")
+    assert "would drop (3):\n  North: all samples, until it returns" in run_operator("status").stdout
+    run_operator(*accept_command)
+    assert "holds nothing" in run_operator("run", "accept-loss", exit_code=1).stderr
+    run_operator("clients", "drop", "East")
     departures = deployment.get_status()["run"]["departures"]
-    assert {d["client"]: d["reason"] for d in departures} == dict.fromkeys(
-        ["North", "South", "East"], "operator"
-    )
+    assert [d["reason"] for d in departures] == ["accepted", "accepted", "operator"]
+    assert "Accepted the inputs of 'North'" in run_operator("clients", "accept-inputs", "north").stdout
     assert "readmits" in run_operator("clients", "renew", "East", exit_code=1).stderr
     assert "Readmitted 'East'" in run_operator("clients", "add", "East").stdout
     run_operator("run", "pause")

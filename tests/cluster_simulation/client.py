@@ -33,7 +33,10 @@ class Client:
         self.saved_sample_counts = set()
         self.chains = defaultdict(lambda: MemoryChain(self.check_writable))
         self.is_disk_full = False
+        self.has_outage = self.has_had_outage = False
+        self.input_magnitude = 1.0
         self.defect = None
+        self.process_ids = itertools.count()
         self.has_failed_permanently = False
         self.disturbed_until = 0.0
         """The end of the last fault that can have kept this client from answering."""
@@ -70,7 +73,9 @@ class ClientProcess:
 
     def __init__(self, client):
         self._identity = Identity("client", *client.certificate)
-        self.protocol = ClientProtocol(client.name, self, GradientMasker(partial(derive_key, self._identity)))
+        self.protocol = ClientProtocol(
+            client.name, self, GradientMasker(partial(derive_key, self._identity)), next(client.process_ids)
+        )
         self.endpoints = {}
         self.paused_until = self.stalled_until = 0.0
         self.on_left = None

@@ -39,6 +39,9 @@ class ClusterFaultInjector(FaultInjector):
             self._add_defect,
             self._fill_client_disk,
             self._add_samples,
+            self._remove_samples,
+            self._interrupt_storage,
+            self._scale_inputs,
             self._corrupt_samples,
             self._fail_permanently,
             self._pause_run,
@@ -199,6 +202,20 @@ class ClusterFaultInjector(FaultInjector):
 
     def _add_samples(self, client, _):
         client.sample_count += 1
+
+    def _remove_samples(self, client, _):
+        if client.index in self._scenario.failing_clients:
+            client.sample_count //= 2
+
+    def _interrupt_storage(self, client, duration):
+        """A burst of unreadable samples that is shorter than the timeout, so it must drop none."""
+        if not client.has_had_outage:
+            client.has_outage = client.has_had_outage = True
+            duration = min(duration, self._scenario.departure_timeout / 2)
+            self._scheduler.schedule(duration, setattr, client, "has_outage", False)
+
+    def _scale_inputs(self, client, _):
+        client.input_magnitude = 1e6
 
     def _corrupt_samples(self, *_):
         for client, index in self._scenario.unreadable_samples:

@@ -161,6 +161,17 @@ class History:
             case api.DropClients():
                 clients = set(map(int, request.names))
                 is_committed = any(clients <= run.ever_departed_clients for run in self.runs.values())
+            case api.AcceptLoss():
+                loss = request.loss
+                is_committed = any(
+                    set(map(int, loss.absent_clients)) <= run.ever_departed_clients
+                    for run in self.runs.values()
+                ) and (
+                    any(isinstance(c, commands.AcceptLoss) for c in new_commands)
+                    or not (loss.shortfalls or loss.unreadable_clients)
+                )
+            case api.AcceptInputs():
+                is_committed = commands.AcceptInputs(list(map(int, request.names))) in new_commands
             case api.StopRun():
                 is_committed = any(run.is_finished for run in self.runs.values())
         require(is_committed, f"{request} is confirmed before its commit")

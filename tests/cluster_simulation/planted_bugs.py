@@ -2,7 +2,7 @@
 
 import sys
 
-from gpsl.coordinator import membership
+from gpsl.coordinator import epoch_opener, membership, sample_reports
 from gpsl.coordinator.environment import broadcast_command
 from gpsl.coordinator.pipeline import Pipeline
 from gpsl.coordinator.proposer import Proposer
@@ -79,7 +79,19 @@ def commit_without_one_gradient(monkeypatch):
 
 
 def disable_drop_guard(monkeypatch):
-    monkeypatch.setattr(membership, "check_drop_guard", lambda *_: "")
+    monkeypatch.setattr(membership, "check_departures", lambda *_: None)
+
+
+def open_epochs_without_drop_guard(monkeypatch):
+    monkeypatch.setattr(epoch_opener, "check_opening", lambda *_: None)
+
+
+def drop_samples_without_drop_guard(monkeypatch):
+    monkeypatch.setattr(sample_reports, "check_unreadable_samples", lambda *_: None)
+
+
+def drop_samples_in_an_outage(monkeypatch):
+    monkeypatch.setattr(sample_reports.SampleReports, "_is_outage", lambda *_: False)
 
 
 def append_returned_slots(monkeypatch):
@@ -110,9 +122,9 @@ def keep_sample_errors_of_earlier_attempts(monkeypatch):
     discard_speculation = RunLeader.discard_speculation
 
     def discard_without_sample_errors(self):
-        errors = self._sample_errors
+        errors = self.reports.errors
         discard_speculation(self)
-        self._sample_errors = errors
+        self.reports.errors = errors
 
     monkeypatch.setattr(RunLeader, "discard_speculation", discard_without_sample_errors)
 

@@ -31,7 +31,7 @@ class ReferenceEpoch:
         counts, eligible_counts = np.zeros((2, max(shares) + 1), np.int64)
         unreadable = set()
         for client, (sample_count, excluded) in shares.items():
-            tail = [sample.index for sample in tails.get(client, ())]
+            tail = [sample.index for sample in tails.get(client, ()) if sample.index < sample_count]
             counts[client], eligible_counts[client] = sample_count, sample_count - len(tail)
             candidates = build_sample_order(sample_count, seed, index, client, sample_count - len(tail), tail)
             unreadable |= {

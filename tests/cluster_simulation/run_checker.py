@@ -8,6 +8,7 @@ from copy import deepcopy
 from gpsl.ledger import commands
 from gpsl.sampling import iterate_batches
 from tests.cluster_simulation import model
+from tests.cluster_simulation.guard_checker import GUARDED_REASONS, GuardChecker
 from tests.cluster_simulation.reference import ReferenceEpoch, ReferenceModel, Sample
 from tests.cluster_simulation.trainer import INJECTED_ERROR
 from tests.deterministic.checker import SafetyViolation
@@ -43,7 +44,7 @@ class RunChecker:
         self.evaluated_step = None
         self.epoch = self.opening = None
         self._training = start.settings.training
-        self._max_drop_fraction = start.settings.cluster.max_drop_fraction
+        self._guard = GuardChecker(start.settings.cluster.max_drop_fraction)
         self._replies = replies
         self._roster = roster
         self._scenario = scenario
@@ -64,7 +65,20 @@ class RunChecker:
             return True
         if self.epoch is None:
             return False
-        return self.epoch.index + (self.epoch.count_remaining_samples() == 0) >= self._training.epochs
+        return self.epoch.index >= self._training.epochs or (self.is_exhausted and self._has_pool())
+
+    @property
+    def is_exhausted(self):
+        """Whether the last epoch has no samples left."""
+        epoch = self.epoch
+        return epoch and epoch.index == self._training.epochs - 1 and epoch.count_remaining_samples() == 0
+
+    def _has_pool(self):
+        counts = Counter(self.epoch.sample_counts) - self._count_unreadable_samples()
+        return sum(n for c, n in counts.items() if c not in self.departures) >= self._training.batch_size
+
+    def _count_unreadable_samples(self):
+        return Counter(sample.client for sample in self.epoch.unreadable_samples)
 
     def check_command(self, command, entry):
         self._check_drop_group(command, entry)
@@ -91,6 +105,10 @@ class RunChecker:
                 self._check_return(command.client)
             case commands.DropSamples():
                 self._check_unreadable_samples(command)
+                self._check_current_loss()
+            case commands.AcceptLoss():
+                self._guard.accepted_shortfalls |= command.shortfalls
+                self._guard.accepted_unreadable_counts |= command.unreadable_counts
             case commands.PauseRun():
                 require(command.error in ("", INJECTED_ERROR), f"the run failed: {command.error}")
                 self._pause_step = command.step
@@ -150,6 +168,10 @@ class RunChecker:
             -tail_count % self._training.batch_size,
             {c: self.epoch.get_remaining_samples(c) for c in self.epoch.orders} if self.epoch else {},
         )
+        counts = self.opening.sample_counts
+        self._guard.record_sample_counts(counts)
+        if command.epoch < self._training.epochs:
+            self._check_loss(counts, {c: d for c, d in self.departures.items() if c not in counts}, {})
         self._first_sample_counts = self._first_sample_counts or self.opening.sample_counts
         self._has_membership_events |= self.opening.sample_counts != self._first_sample_counts
         if tail_count == 0:
@@ -162,6 +184,10 @@ class RunChecker:
                 self.opening.sample_counts.keys() - self.epoch.sample_counts.keys() - self.departures.keys()
             )
         self.epoch, self.opening = self.opening, None
+        if self.epoch.index < self._training.epochs:
+            missing_count = self._guard.holdings.total() - sum(self.epoch.sample_counts.values())
+            self.dropped_count += missing_count
+            self._coverage["epochs that open without known samples"] += missing_count > 0
         self._coverage["returns at an epoch"] += len(self.departures.keys() & self.epoch.sample_counts.keys())
         self.departures = {c: d for c, d in self.departures.items() if c not in self.epoch.sample_counts}
 
@@ -179,6 +205,7 @@ class RunChecker:
                 f"{used_counts[client]}, and the ledger drops {dropped_count}",
             )
         self._recorded_drops.clear()
+        self._guard.close_epoch(self._count_unreadable_samples())
 
     def _check_window(self, command, entry):
         batch_size, step = self._training.batch_size, self.reference.step_count
@@ -241,17 +268,25 @@ class RunChecker:
             self.ever_departed_clients.add(client)
             if departure.reason in ("operator", "revoked"):
                 self.barred_clients.add(client)
-        holdings = members or dict.fromkeys(self._roster, 0)
-        if any(d.reason in TIMEOUT_REASONS and d.client in holdings for d in departures):
-            self._check_drop_guard(holdings)
+            if departure.sample_count is not None:
+                self._guard.record_sample_counts({client: departure.sample_count})
+        guarded_clients = {d.client for d in departures if d.reason in GUARDED_REASONS}
+        unknown_clients = guarded_clients - self._guard.holdings.keys()
+        is_last_epoch = self.epoch and self.epoch.index == self._training.epochs - 1
+        require(is_last_epoch or not unknown_clients, f"drop guard: {unknown_clients} have no known size")
+        # The next opening answers for a wrong layout, because the round before it found that.
+        if any(
+            d.reason != "wrong_layout" for d in departures if d.client in guarded_clients - unknown_clients
+        ):
+            self._check_current_loss()
 
-    def _check_drop_guard(self, holdings):
-        clients = [c for c, d in self.departures.items() if d.reason in TIMEOUT_REASONS and c in holdings]
-        require(
-            len(clients) <= max(1, self._max_drop_fraction * len(holdings))
-            and sum(holdings[c] for c in clients) <= self._max_drop_fraction * sum(holdings.values()),
-            f"drop guard: clients {clients} of {holdings} timed out; the limit is {self._max_drop_fraction}",
-        )
+    def _check_current_loss(self):
+        if self.epoch:
+            self._check_loss(self.epoch.sample_counts, self.departures, self._count_unreadable_samples())
+
+    def _check_loss(self, *loss):
+        violation = self._guard.find_violation(*loss)
+        require(violation is None, f"drop guard: {violation}")
 
     def _check_return(self, client):
         epoch = self.epoch

@@ -96,8 +96,21 @@ class Simulation:
             self.operator.submit_request(api.ResumeRun())
         elif leader.timed_out_clients:
             self.coverage["status replies with the drop guard"] += 1
-            if names := [name for name in leader.timed_out_clients if self._is_unavailable(int(name))]:
-                self.operator.submit_request(api.DropClients(names))
+            changed_names = [name for name, text in leader.client_problems.items() if "sample list" in text]
+            if names := [
+                n for n in leader.timed_out_clients if n in changed_names or self._is_unavailable(int(n))
+            ]:
+                requests = [api.DropClients(names), api.AcceptLoss(api.GuardedLoss(names))]
+                self.operator.submit_request(self.cluster.random.choice(requests))
+        elif leader.guarded_loss:
+            self.coverage["status replies with guarded shortfalls"] += bool(leader.guarded_loss.shortfalls)
+            self.operator.submit_request(api.AcceptLoss(leader.guarded_loss))
+        elif "max_input_ratio" in leader.blocked_reason:
+            names = [client.name for client in self.clients if repr(client.name) in leader.blocked_reason]
+            self.operator.submit_request(api.AcceptInputs(names))
+        elif run.is_exhausted and leader.blocked_reason and self.cluster.random.random() < 0.2:
+            self.coverage["runs stopped after losing their pool"] += 1
+            self.operator.submit_request(api.StopRun())
         elif leader.blocked_reason:
             self.coverage["status replies with too small a pool"] += 1
             for index, is_valid in self.history.roster.items():

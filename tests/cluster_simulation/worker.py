@@ -34,20 +34,27 @@ class HashWorker:
         unreadable, tail = self._unreadable_heads.get(request.epoch, set()), []
         if request.tail_positions:
             order = self._get_order(request.previous_allocation)
-            tail = [order[position] for position in request.tail_positions]
+            tail = [order[position] for position in request.tail_positions if order[position] < sample_count]
+        unreadable = {index for index in unreadable if index < sample_count}
         excluded = tuple(sorted(unreadable.union(tail)))
         ranks = find_head_ranks(sample_count, self._seed, request.epoch, self._index, tail, unreadable)
         digest = hashlib.sha256(b"%d" % sample_count).digest()
         layout = model.LAYOUT if sample_count else None
         if layout and request.epoch and self._client.defect == "wrong layout":
             layout = model.WRONG_LAYOUT
-        return wire.Inventory(request.request_id, sample_count, digest, excluded, layout, ranks)
+        return wire.Inventory(request.request_id, sample_count, digest, excluded, layout, ranks, b"", 1.0)
 
     def check_allocation(self, allocation):
         self._get_order(allocation)
 
     def run_forward(self, job):
         yield
+        if self._client.has_outage:
+            return wire.UnreadableSamples(job.request_key, [0], "FileNotFoundError", burst_size=100)
+        spec, magnitude = job.request.spec, self._client.input_magnitude
+        limit = (job.request.allocation or job.request.head_allocation).max_input_magnitude
+        if limit and magnitude > limit:
+            return wire.InputOutlier(spec.attempt, spec.window, magnitude, limit)
         labels = self._load_labels(job.request)
         if None in labels:
             return self._report_unreadable(job, labels)

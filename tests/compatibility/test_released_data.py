@@ -25,7 +25,16 @@ UNFINISHED_RUNS = sorted(Path(__file__).parent.glob("*-unfinished"))
 RELEASES = sorted(
     {path.parent for path in Path(__file__).parent.glob("*/workload.toml")} - {*UNFINISHED_RUNS}
 )
-PRESERVED_KEYS = ("run_id", "committed_steps", "dropped_samples", "borrowed_samples", "membership_events")
+SAMPLE_COUNTS = [41, 30, 12]
+PRESERVED_KEYS = ("run_id", "committed_steps", "borrowed_samples", "membership_events")
+
+
+def assert_same_summary(summary, expected_summary, keys):
+    """The releases did not count the later epochs that a departed client missed."""
+    assert {key: summary[key] for key in keys} == {key: expected_summary[key] for key in keys}
+    departures = [event for event in summary["membership_events"] if event["event"] == "departure"]
+    missed_count = sum(SAMPLE_COUNTS[int(event["client"])] for event in departures)
+    assert summary["dropped_samples"] == expected_summary["dropped_samples"] + missed_count
 
 
 @pytest.mark.parametrize("release", RELEASES, ids=lambda path: path.name)
@@ -37,14 +46,13 @@ def test_released_simulation_exports_the_same_model_and_passes_its_audit(release
     assert ReplicaFiles(output / "replicas" / "0").load_state().run.step_count > 0
     sample_lists = sorted(output.glob("clients/*/sample-lists/*"))
     sample_counts = [len(read_sample_ids(path.parent, bytes.fromhex(path.name))) for path in sample_lists]
-    assert sample_counts == [41, 30, 12]
+    assert sample_counts == SAMPLE_COUNTS
 
     for name in ("summary.json", "model.safetensors", "ledger"):
         (output / name).unlink()
     summary, _ = simulation.run_to_end()
     expected_summary = json.loads((release / "output" / "summary.json").read_text())
-    for key in PRESERVED_KEYS:
-        assert summary[key] == expected_summary[key]
+    assert_same_summary(summary, expected_summary, PRESERVED_KEYS)
     weights, expected_weights = (
         safetensors.torch.load_file(path / "model.safetensors") for path in (output, release / "output")
     )
@@ -59,8 +67,7 @@ def test_unfinished_run_with_automatic_settings_continues_as_its_release_would(r
     reissue_cluster(simulation.output_directory / "bundles", template, template.clients, template.clients)
     summary, result = simulation.run_to_end()
     expected_summary = json.loads((release / "continued" / "summary.json").read_text())
-    for key in (*PRESERVED_KEYS, "max_staleness_steps"):
-        assert summary[key] == expected_summary[key]
+    assert_same_summary(summary, expected_summary, (*PRESERVED_KEYS, "max_staleness_steps"))
     (chain_path,) = release.glob("output/replicas/0/chains/*")
     assert (tmp_path / chain_path.relative_to(release)).read_bytes().startswith(chain_path.read_bytes())
     # Rounding differs between processors. Another window length or learning rate changes far more.

@@ -2,7 +2,6 @@
 
 import itertools
 
-import msgspec
 import numpy as np
 import pytest
 
@@ -127,15 +126,6 @@ def test_schedule_change_applies_to_the_windows_that_are_not_planned():
     assert leader.advance_pipeline() == [4, 5, 6, 7]
     windows = leader.pipeline.windows.values()
     assert {(w.step_count, w.spec.weights_version, w.spec.trains_client) for w in windows} == {(3, 4, False)}
-
-
-def test_snapshot_without_planned_windows_continues_the_fixed_pipeline():
-    leader = Leader(depth=3)
-    for window in range(5):
-        leader.advance_pipeline()
-        leader.run.apply_command(leader.finish_window(window), b"")
-        fields = msgspec.structs.asdict(leader.run) | {"schedule": None, "planned_windows": []}
-        assert RunState(**fields).planned_windows == leader.run.planned_windows
 
 
 def test_replies_after_the_first_commit_open_a_paced_window_without_delay(paced_leader):

@@ -101,7 +101,8 @@ def test_guide_from_init_to_second_run(tmp_path):
         run = deployment.get_status()["run"]
         used_samples = west["used_samples"] + 3 * (100 + 61) + 2 * 30
         assert (run["phase"], run["committed_steps"]) == ("finished", -(-used_samples // 8))
-        assert run["dropped_samples"] == west["dropped_samples"]
+        dropped_samples = west["dropped_samples"] + 2 * 40
+        assert run["dropped_samples"] == dropped_samples
         wait_until(
             lambda: all(r["role"] in ("leader", "follower") for r in deployment.get_status()["replicas"])
         )
@@ -109,7 +110,7 @@ def test_guide_from_init_to_second_run(tmp_path):
             wait_until(
                 lambda port=port: scrape_metrics(port).get("gpsl_committed_steps") == run["committed_steps"]
             )
-            assert scrape_metrics(port)["gpsl_dropped_samples"] == west["dropped_samples"]
+            assert scrape_metrics(port)["gpsl_dropped_samples"] == dropped_samples
 
         # Evaluate and export. Plain PyTorch reproduces the pooled and the per-clinic metrics.
         evaluation = json.loads(run_operator("run", "metrics", "--json").stdout)
@@ -140,7 +141,7 @@ def test_guide_from_init_to_second_run(tmp_path):
 
         # Audit from copies of the clinics' records, and write the report.
         audit = audit_records(deployment, sample_counts)
-        assert (audit["run_id"], audit["dropped_samples"]) == (first_run_id, west["dropped_samples"])
+        assert (audit["run_id"], audit["dropped_samples"]) == (first_run_id, dropped_samples)
         sources = ["--bundle", deployment.bundles / "operator", "--records", tmp_path / "records"]
         run_gpsl("report", *sources, "--output", tmp_path / "report.html")
         assert "West" in (tmp_path / "report.html").read_text()
@@ -264,7 +265,9 @@ def test_operator_sees_every_omitted_sample(tmp_path):
         (decile,) = [entry["decile"] for entry in audit["deciles"] if entry["dropped"]]
         assert run["dropped_by_size_decile"][decile - 1] == 1
         status = run_operator("status").stdout
-        assert "Dropped samples: 2, of which 1 in earlier epochs" in status
+        assert (
+            "Dropped samples: 2\nIncomplete epochs (2):\n  epoch index 1 lacks 1 of 63 registered" in status
+        )
         assert "2 unreadable samples" in status
         evaluation = json.loads(run_operator("run", "metrics", "--json").stdout)
         assert (evaluation["sample_count"], evaluation["unreadable_samples"]) == (22, {"North": 2})

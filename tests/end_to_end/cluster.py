@@ -9,20 +9,23 @@ from dataclasses import dataclass
 
 import msgspec
 import numpy as np
+import torch
 import uvloop
 
 from gpsl.audit.result import AuditResult
 from gpsl.audit.run import audit_entries, format_audit
 from gpsl.client.records import read_sample_records
+from gpsl.client.runner import ClientConfig, ClientRunner, ComputeResources
 from gpsl.ledger import commands
 from gpsl.model.export import read_state_dicts
-from gpsl.model.task import prefix_state_dicts
+from gpsl.model.task import ClientContext, prefix_state_dicts
 from gpsl.protocol import operator_messages as api
 from gpsl.settings import RunSettings
 from gpsl.simulation.cluster import LaunchOptions, LocalCluster
 from gpsl.simulation.directory import SimulationDirectory
 from gpsl.simulation.population import build_population
 from gpsl.simulation.workload import Workload
+from gpsl.transport.tls import Credentials
 from tests.training.tasks import TASK_NAME
 
 CLIENT_COUNT = 6
@@ -140,8 +143,29 @@ class Cluster:
         finally:
             self.act_on_clients("unfreeze", clients)
 
-    def start_run(self, task=None, pause_step=None, cluster=None, **training):
-        """Start a run. With `pause_step`, return the status when it has paused there."""
+    @contextlib.contextmanager
+    def run_client_here(self, client, state_directory, records_directory, dialer=None):
+        """Run `client` in this process, beside any other process with its bundle."""
+        config = ClientConfig(
+            ClientContext(str(client)),
+            Credentials.from_directory(self.directory.bundles / "clients" / str(client)),
+            self.operator.addresses,
+            TASK_NAME,
+            state_directory,
+            records_directory,
+        )
+
+        async def start_runner():
+            return ClientRunner(config, ComputeResources(torch.device("cpu")), dialer)
+
+        runner = self.run(start_runner())
+        try:
+            yield
+        finally:
+            runner.stop()
+
+    def start_run(self, task=None, pause_step=None, cluster=None, is_awaited=True, **training):
+        """Start a run. With `pause_step` and `is_awaited`, return the status when it has paused there."""
         document = {
             "training": {"task": TASK_NAME, "batch_size": BATCH_SIZE, "window_steps": 2, "pipeline_depth": 2}
             | training,
@@ -150,7 +174,7 @@ class Cluster:
         }
         self.run_id = os.urandom(16)
         self.call_leader(api.StartRun(self.run_id, msgspec.convert(document, RunSettings), None, pause_step))
-        return self.wait_for_pause() if pause_step else None
+        return self.wait_for_pause() if pause_step and is_awaited else None
 
     def resume_run(self, pause_step=None):
         self.call_leader(api.PauseRun(pause_step) if pause_step else api.ResumeRun())
@@ -187,6 +211,19 @@ class Cluster:
 
         return self.poll_until(get_matching_status)
 
+    def wait_for_block(self):
+        status = self.wait_until(
+            lambda status: status.leader.blocked_reason or status.run.phase == "finished"
+        )
+        assert status.leader.blocked_reason, status.run
+        return status
+
+    def accept_loss(self):
+        """Accept what the drop guard holds, and return it."""
+        loss = self.wait_for_block().leader.guarded_loss
+        self.call_leader(api.AcceptLoss(loss))
+        return loss
+
     def finish_run(self):
         """Wait for the end of the run, and assert that its audit passes."""
         status = self.wait_until(lambda status: status.run.phase == "finished")
@@ -199,6 +236,7 @@ class Cluster:
         result.audit, _ = audit_entries(entries, self.directory.records, self.run_id.hex())
         assert result.audit.passed, format_audit(result.audit)
         assert result.audit.dropped_samples == status.run.dropped_samples
+        assert result.audit.epoch_losses == status.run.epoch_losses
         assert len(result.steps) == status.run.committed_steps
         for epoch in result.audit.epochs:
             assert epoch.used == sum(row[0] == epoch.epoch for step in result.steps for row in step)

@@ -36,7 +36,11 @@ def test_departure_drops_only_that_client_and_is_independent_of_restarts(cluster
         results.append(result := cluster.finish_run())
         assert (departure.reason, departure.step) == ("announced", 10)
         assert len(result.list_indices(0, 1)) + departure.dropped_samples == SAMPLE_COUNTS[1]
-        assert result.audit.dropped_samples == departure.dropped_samples > 0
+        assert [epoch.dropped for epoch in result.audit.epochs[:2]] == [
+            departure.dropped_samples,
+            SAMPLE_COUNTS[1],
+        ]
+        assert departure.dropped_samples > 0
         assert not any(client == 1 for step in result.steps[10:] for _, client, _ in step)
         for epoch in (0, 1):
             assert_complete(result, epoch, [0, 2, 3, 4, 5])
@@ -213,7 +217,7 @@ def test_client_whose_only_sample_is_unreadable_costs_that_sample(cluster, defec
 def test_added_samples_enter_at_the_next_epoch(cluster, overrides_path, has_ids):
     """Without ids, the restarted client cannot reproduce its committed list, so it departs on record."""
     config = {"overrides_path": str(overrides_path), "has_ids": has_ids, "scheduler": "one_cycle"}
-    cluster.start_run(config, pause_step=10, epochs=2)
+    cluster.start_run(config, pause_step=10, epochs=2, cluster={"max_drop_fraction": 0.2})
     new_counts = [240, 160, *SAMPLE_COUNTS[2:]]
     overrides_path.write_text(json.dumps({"sample_counts": new_counts}))
     cluster.act_on_clients("start", [1])

@@ -5,17 +5,13 @@ import contextlib
 import msgspec
 import numpy as np
 import pytest
-import torch
 
-import gpsl
 from gpsl.client.engine import ClientEngine
-from gpsl.client.runner import ClientConfig, ClientRunner, ComputeResources, Dialer
+from gpsl.client.runner import Dialer
 from gpsl.protocol import client_messages as wire
 from gpsl.transport.connection import Connection
 from gpsl.transport.framing import HEADER, encode_frames
-from gpsl.transport.tls import Credentials
 from tests.end_to_end.cluster import SAMPLE_COUNTS, assert_same_result
-from tests.training.tasks import TASK_NAME
 
 CLIENT = 1
 CONFIG = {"is_random": True, "optimizer": "adamw"}
@@ -92,25 +88,12 @@ MISSING_REPLIES = {
 @contextlib.contextmanager
 def replace_client(cluster):
     """Run `CLIENT` in this process, and yield its dialer."""
-    directory, name, dialer = cluster.directory, str(CLIENT), FaultyDialer()
-    config = ClientConfig(
-        gpsl.ClientContext(name),
-        Credentials.from_directory(directory.bundles / "clients" / name),
-        cluster.operator.addresses,
-        TASK_NAME,
-        directory.get_client_state(CLIENT),
-        directory.records / name,
-    )
-
-    async def start_runner():
-        return ClientRunner(config, ComputeResources(torch.device("cpu")), dialer)
-
+    directory, dialer = cluster.directory, FaultyDialer()
     cluster.act_on_clients("kill", [CLIENT])
-    runner = cluster.run(start_runner())
-    try:
+    with cluster.run_client_here(
+        CLIENT, directory.get_client_state(CLIENT), directory.records / str(CLIENT), dialer
+    ):
         yield dialer
-    finally:
-        runner.stop()
 
 
 @pytest.fixture(scope="module")

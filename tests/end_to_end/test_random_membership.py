@@ -22,6 +22,7 @@ def test_every_sample_is_used_once_or_dropped_on_record(cluster, seed):
     cluster.start_run(
         {"sample_counts": sample_counts, "unreadable": unreadable, "has_ids": generator.random() < 0.5},
         pause_step=1,
+        cluster={"max_drop_fraction": 1},
         epochs=EPOCHS,
         seed=seed,
         window_steps=generator.randint(1, 4),

@@ -145,7 +145,8 @@ def test_membership_faults_appear_in_the_output_and_the_summary(tmp_path):
     dropped_samples = SAMPLE_COUNTS[1] - len(result.list_indices(0, 1))
     (event,) = summary["membership_events"]
     assert (event["client"], event["step"], event["dropped_samples"]) == ("1", 10, dropped_samples)
-    assert summary["dropped_samples"] == dropped_samples > 0
+    assert summary["dropped_samples"] == dropped_samples + SAMPLE_COUNTS[1] > SAMPLE_COUNTS[1]
+    assert "epoch index 1 lacks 60 of" in simulation.output
     assert f"{dropped_samples} samples dropped" in simulation.output
     assert result.list_indices(0, 2) == result.list_indices(1, 1) == []
     assert result.list_indices(1, 2) == list(range(SAMPLE_COUNTS[2]))

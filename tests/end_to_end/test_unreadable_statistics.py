@@ -20,6 +20,7 @@ def test_audit_accepts_many_epoch_boundaries_with_unreadable_samples(tmp_path):
     summary, result = Simulation(
         tmp_path,
         training={"batch_size": BATCH_SIZE, "epochs": EPOCH_COUNT, "window_steps": 1, "pipeline_depth": 1},
+        cluster={"max_drop_fraction": 1, "departure_timeout_s": 6},
         population={"sample_counts": SAMPLE_COUNTS},
         task={"overrides_path": str(overrides_path)},
     ).run_to_end()

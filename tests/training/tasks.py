@@ -3,9 +3,11 @@
 Keys: `variant`, `optimizer`, `scheduler`, `learning_rate`, `is_random` (dropout and augmentation),
 `sample_counts`, `unreadable` and `non_finite` (client id to indices), `failing_method` (fails after
 `successful_calls`), and `overrides_path`, a JSON file with further keys that `load_dataset` reads on each
-call.
+call. `input_scales` and `data_seeds` map a client id to a number. `storage_path` is a JSON file that every
+sample's load reads: it maps a client id to a key of `STORAGE_ERRORS` and the indices that raise it.
 """
 
+import errno
 import json
 import random
 import sys
@@ -192,8 +194,16 @@ SCHEDULERS = {
 }
 
 
+STORAGE_ERRORS = {
+    "missing": lambda: FileNotFoundError(errno.ENOENT, "private-file.png"),
+    "no_memory": MemoryError,
+}
+
+
 class ClientDataset(Dataset):
     """Sample i depends only on the client and i."""
+
+    read_storage_error = None
 
     def __init__(self, client, sample_count, build_item, is_random, unreadable_indices):
         generator = np.random.default_rng(client)
@@ -206,6 +216,8 @@ class ClientDataset(Dataset):
     def __getitem__(self, index):
         if index in self.unreadable_indices:
             raise OSError(f"private-file-{index}.png is truncated")
+        if self.read_storage_error and (error := self.read_storage_error()) and index in error[1]:
+            raise STORAGE_ERRORS[error[0]]()
         features = self.features[index]
         label = int(features[:CLASSES].argmax())
         if self.is_random:
@@ -260,13 +272,18 @@ class ConfigurableTask(gpsl.Task):
         if "overrides_path" in config:
             config = config | json.loads(Path(config["overrides_path"]).read_text())
         dataset = ClientDataset(
-            index,
+            config.get("data_seeds", {}).get(client.client_id, index),
             config["sample_counts"][index] if "sample_counts" in config else client.sample_count,
             self.variant.build_item,
             config.get("is_random", False),
             config.get("unreadable", {}).get(client.client_id, ()),
         )
-        dataset.features[config.get("non_finite", {}).get(client.client_id, [])] = torch.nan
+        dataset.features[config.get("non_finite", {}).get(client.client_id, []), 0] = float(
+            config.get("non_finite_value", "nan")
+        )
+        dataset.features *= config.get("input_scales", {}).get(client.client_id, 1)
+        if path := config.get("storage_path"):
+            dataset.read_storage_error = lambda: json.loads(Path(path).read_text()).get(client.client_id)
         return dataset
 
     def get_sample_ids(self, dataset):

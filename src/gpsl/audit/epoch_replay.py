@@ -56,6 +56,9 @@ class EpochReplay:
         self.first_row = 0
         self.is_closed = False
         self.absent_clients: list[int] = []
+        self.holdings = self.registered
+        """The largest sample count that each client had reported when the epoch began."""
+        self.unknown_client_count = 0
         self._unreadable_counts = np.zeros(client_count, np.int64)
         self._unreadable_keys: set[int] = set()
         self._next_positions = np.zeros(client_count, np.int64)
@@ -72,6 +75,12 @@ class EpochReplay:
         return self.departure_drops + self._unreadable_counts
 
     @property
+    def missing(self) -> Array:
+        """The dropped samples, and those of the holdings that the epoch opened without."""
+        counts: Array = self.dropped + self.holdings - self.registered
+        return counts
+
+    @property
     def remaining(self) -> Array:
         """The samples that are neither used nor dropped on record."""
         counts: Array = self.registered - self.used - self.dropped
@@ -81,6 +90,11 @@ class EpochReplay:
     def pool(self) -> Array:
         """The slots ahead that count under the current membership, with those of unreadable samples."""
         return np.where(self.is_present, self.registered - self._next_positions, 0)
+
+    @property
+    def pool_size(self) -> int:
+        """The samples of present clients, used or not, that are not unreadable."""
+        return int((self.registered - self._unreadable_counts)[self.is_present].sum())
 
     @property
     def sequence_length(self) -> int:

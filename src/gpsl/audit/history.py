@@ -92,9 +92,9 @@ class History:
 
     @functools.cached_property
     def client_sizes(self) -> Array:
-        """Each client's largest registered sample count."""
+        """Each client's largest reported sample count."""
         sizes = np.zeros(len(self.client_names), np.int64)
-        return functools.reduce(np.maximum, (epoch.registered for epoch in self.epochs), sizes)
+        return functools.reduce(np.maximum, (epoch.holdings for epoch in self.epochs), sizes)
 
     @functools.cached_property
     def client_deciles(self) -> Array:

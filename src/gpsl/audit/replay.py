@@ -36,6 +36,7 @@ class _RunReplay:
         self._opening: commands.OpenEpoch | None = None
         self._expected_members = set(log.initial_clients)
         self._departed_clients: set[int] = set()
+        self._holdings: dict[int, int] = {}
         self._has_new_pool = True
         self._has_unreadable_heads = False
 
@@ -69,6 +70,12 @@ class _RunReplay:
                 self._begin_change(command.client, command.step)
                 sample_count = self._get_epoch().drop_positions(command.client, command.positions)
                 self._add_drop("unreadable", command.client, sample_count, detail=command.detail)
+            case commands.AcceptLoss():
+                for client in sorted(command.shortfalls | command.unreadable_counts):
+                    self._add_drop("acceptance", client, 0, "loss of samples")
+            case commands.AcceptInputs():
+                for client in command.clients:
+                    self._add_drop("acceptance", client, 0, "inputs above max_input_ratio")
             case commands.RevokeClient():
                 self._expected_members.discard(command.client)
             case commands.StopRun():
@@ -80,11 +87,13 @@ class _RunReplay:
         self._replay_pending_windows()
         history, training = self.history, self.history.settings.training
         history.is_finished = history.is_stopped or history.step_count == training.max_steps
+        is_exhausted = False
         if history.epochs:
             epoch = history.epochs[-1]
             epoch.is_closed = not epoch.remaining.any()
-            history.is_finished |= epoch.index + epoch.is_closed >= training.epochs
-        if has_successor and not history.is_finished:
+            is_exhausted = epoch.index + epoch.is_closed >= training.epochs
+            history.is_finished |= is_exhausted and epoch.pool_size >= training.batch_size
+        if has_successor and not (history.is_finished or is_exhausted):
             self._findings.add_violation("P4", "another run starts, but this one neither ended nor stopped")
 
     def build_history(self) -> History:
@@ -186,6 +195,8 @@ class _RunReplay:
         ):
             raise ReplayError("P1", f"the shares of epoch {opening.epoch} do not match its head slots")
         self._opening = opening
+        for client, allocation in enumerate(opening.allocations):
+            self._update_holdings(client, allocation.sample_count if allocation else None)
         if len(head) == 0:
             self._begin_epoch(opening)
 
@@ -207,6 +218,8 @@ class _RunReplay:
             self._add_drop("return", client, 0, "new epoch")
         self._departed_clients -= members
         epoch.absent_clients = sorted(self._departed_clients)
+        epoch.holdings = np.array([self._holdings.get(c, 0) for c in range(len(epoch.registered))], np.int64)
+        epoch.unknown_client_count = len(self._departed_clients - self._holdings.keys())
         self._expected_members, self._opening, self._has_new_pool = members, None, True
         excluded_counts = [
             len(set(allocation.excluded)) if allocation else 0 for allocation in epoch.allocations
@@ -220,6 +233,10 @@ class _RunReplay:
             # The ledger has neither the readable pool nor the skipped slots, so the head is not tested.
             head_pool = epoch.head_counts
         return self._append_rows(epoch.take_head(np.frombuffer(opening.head_slots, CLIENT_DTYPE)), head_pool)
+
+    def _update_holdings(self, client: int, sample_count: int | None) -> None:
+        if sample_count is not None:
+            self._holdings[client] = max(sample_count, self._holdings.get(client, 0))
 
     def _begin_change(self, client: int, step: int) -> str:
         """Check a membership change, which voids a pending opening. Return the client's name."""
@@ -243,6 +260,7 @@ class _RunReplay:
                 f"{departure.dropped_samples} dropped samples, but drops {sample_count}",
             )
         self._departed_clients.add(departure.client)
+        self._update_holdings(departure.client, departure.sample_count)
         self._has_new_pool = True
         self._add_drop("departure", departure.client, sample_count, departure.reason, departure.detail)
 

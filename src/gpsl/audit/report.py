@@ -132,7 +132,8 @@ def _create_epoch_section(result: AuditResult) -> list[Element]:
 
 
 def _create_drop_section(result: AuditResult) -> list[Element]:
-    if not result.drops:
+    losses = [create_element("li", str(loss)) for loss in result.epoch_losses if not loss.is_complete]
+    if not (result.drops or losses):
         return [create_note("No clinic departed and no sample was dropped.")]
     deciles = create_table(
         ["Size decile", *(str(decile.decile) for decile in result.deciles)],
@@ -143,7 +144,7 @@ def _create_drop_section(result: AuditResult) -> list[Element]:
     )
     membership_changes = [drop for drop in result.drops if drop.kind != "unreadable"]
     unreadable_drops = [drop for drop in result.drops if drop.kind == "unreadable"]
-    elements = [deciles]
+    elements = [deciles, create_element("ul", *losses)]
     if membership_changes:
         elements.append(
             create_details("Departures and returns", _create_membership_table(membership_changes))

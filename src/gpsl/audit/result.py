@@ -5,13 +5,15 @@ from typing import Literal
 
 import msgspec
 
+from gpsl.ledger.epoch_loss import EpochLoss
+
 RESULT_FORMAT_VERSION = 1
 MAX_DETAILS = 20
 
 Promise = Literal["P1", "P2", "P3", "P4", "P5"]
 Status = Literal["passed", "failed", "unverified"]
 Family = Literal["client", "decile", "class"]
-DropKind = Literal["departure", "return", "unreadable"]
+DropKind = Literal["departure", "return", "unreadable", "acceptance"]
 
 STATEMENTS: dict[Promise, str] = {
     "P1": "Every committed step used exactly B distinct samples",
@@ -56,13 +58,14 @@ class EpochSummary(msgspec.Struct, frozen=True):
     epoch: int
     client_count: int
     registered: int
+    """The clients' holdings, whether or not they are in the epoch."""
     used: int
     dropped: int
     borrowed: int
     """The used samples that completed the previous epoch's last step."""
     is_closed: bool
     absent_clients: list[str]
-    """Clients that departed before the epoch and are not in it. Their samples are not registered."""
+    """Clients that departed before the epoch and are not in it."""
 
 
 class CountStatistics(msgspec.Struct, frozen=True):
@@ -99,6 +102,8 @@ class AuditResult(msgspec.Struct, frozen=True):
     """A test in `statistics` rejects below this value."""
     is_stopped: bool = False
     """Whether an operator ended the run. It then also counts as finished."""
+    epoch_losses: list[EpochLoss] = []
+    """For each of the run's own epochs."""
     format_version: int = RESULT_FORMAT_VERSION
 
     @property

@@ -18,6 +18,7 @@ from gpsl.client.records import CHAIN_FILE_NAME, SampleRecord, read_sample_recor
 from gpsl.consensus.interface import Entry
 from gpsl.deciles import DECILE_COUNT
 from gpsl.errors import GpslError
+from gpsl.ledger.epoch_loss import EpochLoss
 
 __all__ = ["AuditResult", "audit_entries", "audit_run", "format_audit"]
 
@@ -69,14 +70,19 @@ def audit_entries(
     statistics, threshold = check_sampling(history, samples.get_used_clients(), samples.labels, findings)
 
     epochs = _summarize_epochs(history)
-    dropped_samples = sum(epoch.dropped for epoch in epochs)
+    losses = [
+        EpochLoss.from_counts(epoch.index, epoch.holdings, epoch.missing, epoch.unknown_client_count)
+        for epoch in history.epochs[: history.settings.training.epochs]
+    ]
+    dropped_samples = sum(loss.dropped_samples for loss in losses)
     summaries: dict[Promise, str] = {
         "P1": f"{history.step_count:,} steps of {history.batch_size:,} samples",
         "P2": f"{len(history.row_clients):,} samples without a repeat; "
         f"closed epochs: {sum(epoch.is_closed for epoch in epochs):,}",
         "P3": f"{chains.chain_count:,} chains of up to {len(history.commits):,} commits, "
         f"{chains.record_count:,} uses of weights",
-        "P4": f"{dropped_samples:,} samples dropped",
+        "P4": f"{dropped_samples:,} samples dropped; "
+        f"epochs without a loss: {sum(loss.is_complete for loss in losses):,} of {len(losses):,}",
         "P5": f"{2 * len(statistics):,} tests at a family-wise level of {FALSE_REJECTION_PROBABILITY:g}",
     }
     verdicts = [findings.build_verdict(promise, summary) for promise, summary in summaries.items()]
@@ -95,6 +101,7 @@ def audit_entries(
         deciles=_summarize_deciles(history),
         statistics=statistics,
         rejection_log10_p=threshold,
+        epoch_losses=losses,
     )
     return result, history
 
@@ -117,11 +124,7 @@ def format_audit(result: AuditResult) -> str:
     if omitted := Counter(drop.kind for drop in result.drops[_PRINTED_DROPS:]):
         counts = ", ".join(f"{kind}: {count:,}" for kind, count in omitted.items())
         lines.append(f"  further events ({counts}) are in `gpsl audit --json` and `gpsl report`")
-    if result.dropped_samples:
-        counts = ", ".join(
-            f"{decile.decile}: {decile.dropped:,}" for decile in result.deciles if decile.dropped
-        )
-        lines.append(f"  dropped samples by size decile (1 is the smallest): {counts}")
+    lines += [f"  {loss}" for loss in result.epoch_losses if not loss.is_complete]
     return "\n".join(lines)
 
 
@@ -135,27 +138,31 @@ def _read_records(directory: Path, name: str, batch_size: int) -> list[SampleRec
 
 
 def _summarize_epochs(history: History) -> list[EpochSummary]:
-    return [
-        EpochSummary(
-            epoch=epoch.index,
-            client_count=sum(allocation is not None for allocation in epoch.allocations),
-            registered=int(epoch.registered.sum()),
-            used=int(epoch.used.sum()),
-            dropped=int(epoch.dropped.sum()),
-            borrowed=int(epoch.head_counts.sum()),
-            is_closed=epoch.is_closed,
-            absent_clients=[history.client_names[client] for client in epoch.absent_clients],
+    """The epoch after the run's own only lends samples to the last step, so it lacks none."""
+    summaries = []
+    for epoch in history.epochs:
+        is_own = epoch.index < history.settings.training.epochs
+        summaries.append(
+            EpochSummary(
+                epoch=epoch.index,
+                client_count=sum(allocation is not None for allocation in epoch.allocations),
+                registered=int((epoch.holdings if is_own else epoch.registered).sum()),
+                used=int(epoch.used.sum()),
+                dropped=int((epoch.missing if is_own else epoch.dropped).sum()),
+                borrowed=int(epoch.head_counts.sum()),
+                is_closed=epoch.is_closed,
+                absent_clients=[history.client_names[client] for client in epoch.absent_clients],
+            )
         )
-        for epoch in history.epochs
-    ]
+    return summaries
 
 
 def _summarize_deciles(history: History) -> list[DecileSummary]:
     """Sum over the run's own epochs. The one after them only lends samples to the last step."""
     epochs = history.epochs[: history.settings.training.epochs]
     zeros = np.zeros(len(history.client_names), np.int64)
-    registered = sum((epoch.registered for epoch in epochs), zeros)
-    dropped = sum((epoch.dropped for epoch in epochs), zeros)
+    registered = sum((epoch.holdings for epoch in epochs), zeros)
+    dropped = sum((epoch.missing for epoch in epochs), zeros)
     return [
         DecileSummary(index + 1, int(mask.sum()), int(registered[mask].sum()), int(dropped[mask].sum()))
         for index in range(DECILE_COUNT)

@@ -3,6 +3,8 @@
 Clients and deciles are tested against the registered pool. Their sequence includes the slots of unreadable
 samples, because the pool holds unreadable samples that nobody has found yet. The labels of unused samples are
 unknown, so the pool of a class is the rest of the stratum's used rows, which are in uniform order too.
+That holds only while the same samples are readable. Storage that fails or recovers changes the classes of the
+used rows, so the class strata also end at the slots of unreadable samples.
 """
 
 import math
@@ -21,6 +23,8 @@ SPAN_STEPS = (1, 16, 256)
 FALSE_REJECTION_PROBABILITY = 1e-6
 MIN_EXPECTED_COUNT = 1 / 16
 """A category that is rarer in a span is tested in the longer spans only, which keeps the cost linear."""
+UNREADABLE_SLOTS_PER_STRATUM = 8
+"""Fewer missing samples than this cannot make a test reject."""
 
 
 class _Categories(NamedTuple):
@@ -63,7 +67,9 @@ def check_sampling(
     if labels and not labels.is_supported:
         findings.add_note("P5", "classes are not tested: labels are not class indices or multi-label vectors")
     elif labels and labels.values is not None and labels.class_count:
-        bounds = np.array([stratum.first_row for stratum in history.strata] + [len(used_clients)])
+        drop_rows = [row for row, _ in history.unreadable_slots[::UNREADABLE_SLOTS_PER_STRATUM]]
+        first_rows = [stratum.first_row for stratum in history.strata]
+        bounds = np.unique([*first_rows, *drop_rows, len(used_clients)])
         names = [str(index) for index in range(labels.class_count)]
         families.append(_Categories("class", names, labels.values, np.arange(len(names)), bounds, None))
     statistics = [entry for family in families for entry in _compute_statistics(family, history.batch_size)]

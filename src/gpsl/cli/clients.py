@@ -110,7 +110,10 @@ def drop_clients(
     bundle: OperatorBundleOption,
     names: Annotated[list[str] | None, typer.Argument(metavar="[NAME]...")] = None,
     is_timed_out: Annotated[
-        bool, typer.Option("--timed-out", help="Drop the clients that the drop guard waits for.")
+        bool,
+        typer.Option(
+            "--timed-out", help="Drop the clients that the drop guard waits for, until they return."
+        ),
     ] = False,
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
@@ -123,13 +126,27 @@ def drop_clients(
     if names:
         clients = _fetch_clients(operator)
         names = [_require_client(clients, name).name for name in names]
+        call_leader(operator, api.DropClients(names), api.Done)
     else:
         leader = call_leader(operator, api.GetStatus(), api.ReplicaStatus).leader
         if not (leader and leader.timed_out_clients):
             raise GpslError("the drop guard waits for no client; `gpsl status` shows what delays the run")
         names = leader.timed_out_clients
-    call_leader(operator, api.DropClients(names), api.Done)
+        call_leader(operator, api.AcceptLoss(api.GuardedLoss(names)), api.Done)
     _print_drops("Dropped", operator, names)
+
+
+@app.command("accept-inputs")
+def accept_inputs(
+    name: NameArgument, bundle: OperatorBundleOption, timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S
+) -> None:
+    """Train on a client's inputs for the rest of the run, although they exceed max_input_ratio."""
+    from gpsl.protocol import operator_messages as api
+
+    operator = load_operator(bundle, timeout_s)
+    name = _require_client(_fetch_clients(operator), name).name
+    call_leader(operator, api.AcceptInputs([name]), api.Done)
+    print_lines(f"Accepted the inputs of {name!r}.")
 
 
 @app.command("list")

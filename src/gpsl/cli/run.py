@@ -19,7 +19,7 @@ from gpsl.cli.common import (
     print_json,
     print_lines,
 )
-from gpsl.cli.status import format_delay, format_progress
+from gpsl.cli.status import describe_loss, format_delay, format_losses, format_progress
 from gpsl.errors import ConfigurationError, GpslError, TaskError
 
 if TYPE_CHECKING:
@@ -119,6 +119,19 @@ def resume_run(
         print_lines(f"The run is paused, because step {pause_step:,} has already committed.")
     else:
         print_lines(f"The run continues until step {pause_step:,}.")
+
+
+@app.command("accept-loss")
+def accept_loss(bundle: OperatorBundleOption, timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S) -> None:
+    """Continue without the samples that the drop guard holds, on record. `gpsl status` lists them."""
+    from gpsl.protocol import operator_messages as api
+
+    operator = load_operator(bundle, timeout_s)
+    leader = call_leader(operator, api.GetStatus(), api.ReplicaStatus).leader
+    if not (leader and leader.guarded_loss):
+        raise GpslError("the drop guard holds nothing; `gpsl status` shows what delays the run")
+    call_leader(operator, api.AcceptLoss(leader.guarded_loss), api.Done)
+    print_lines("The run continues without:", *(f"  {line}" for line in describe_loss(leader.guarded_loss)))
 
 
 @app.command("stop")
@@ -269,4 +282,4 @@ def _wait_for_run(operator: "Operator", run_id: str, step: int | None) -> None:
                 format_progress(run) if run else "no leader", *(format_delay(leader) if leader else ())
             )
         time.sleep(POLL_INTERVAL_S)
-    print_lines(format_progress(run))
+    print_lines(format_progress(run), *format_losses(run))

@@ -16,7 +16,7 @@ from gpsl.cli.common import (
 )
 
 if TYPE_CHECKING:
-    from gpsl.protocol.operator_messages import LeaderStatus, ReplicaStatus, RunStatus
+    from gpsl.protocol.operator_messages import GuardedLoss, LeaderStatus, ReplicaStatus, RunStatus
 
 MAX_LISTED_ITEMS = 20
 MIN_SHOWN_BUSY_S = 5.0
@@ -126,12 +126,28 @@ def format_delay(leader: "LeaderStatus") -> Iterator[str]:
     if leader.blocked_reason:
         yield f"Blocked: {leader.blocked_reason}"
     yield from _format_items("Timed out", leader.timed_out_clients)
+    if leader.guarded_loss:
+        yield from _format_items("`gpsl run accept-loss` would drop", describe_loss(leader.guarded_loss))
     awaited = [f"{client.client}: {client.waiting_s:.1f} s" for client in leader.awaited]
     yield from _format_items("The next commit waits for", awaited, leader.awaited_count)
     if leader.trainer_busy_s >= MIN_SHOWN_BUSY_S:
         yield f"The trainer has been in one operation for {leader.trainer_busy_s:.0f} s."
     if leader.is_evaluating:
         yield "An evaluation is pending."
+
+
+def describe_loss(loss: "GuardedLoss") -> list[str]:
+    return [
+        *(f"{name}: all samples, until it returns" for name in loss.absent_clients),
+        *(f"{name}: {count:,} samples that it no longer lists" for name, count in loss.shortfalls.items()),
+        *(f"{name}: every sample that it cannot read" for name in loss.unreadable_clients),
+    ]
+
+
+def format_losses(run: "RunStatus") -> Iterator[str]:
+    """Yield what each incomplete epoch lacks, the latest epoch first."""
+    losses = [str(loss) for loss in reversed(run.epoch_losses) if not loss.is_complete]
+    return _format_items("Incomplete epochs", losses)
 
 
 def _select_newest(statuses: "Sequence[ReplicaStatus | str]") -> "ReplicaStatus | None":
@@ -164,12 +180,9 @@ def _format_run(run: "RunStatus") -> Iterator[str]:
 
 
 def _format_drops(run: "RunStatus") -> Iterator[str]:
-    earlier_count = run.dropped_samples - sum(run.dropped_by_size_decile)
-    hint = f", of which {earlier_count:,} in earlier epochs; `gpsl audit` lists them" if earlier_count else ""
-    yield f"Dropped samples: {run.dropped_samples:,}{hint}"
-    if any(run.dropped_by_size_decile):
-        counts = " ".join(map(str, run.dropped_by_size_decile))
-        yield f"Dropped in this epoch by client size decile, smallest first: {counts}"
+    has_unknown = any(loss.unknown_client_count for loss in run.epoch_losses)
+    yield f"Dropped samples: {run.dropped_samples:,}{has_unknown * ', and those of clients of unknown size'}"
+    yield from format_losses(run)
     departures = [
         f"{departure.client}: {departure.reason} after step {departure.step:,}, "
         f"{departure.dropped_samples:,} samples dropped{departure.detail and f' ({departure.detail})'}"

@@ -13,12 +13,12 @@ import dataclasses
 import hashlib
 import logging
 import math
-import os
 from collections.abc import Callable, Generator, Iterator
 from typing import Any, NamedTuple, Protocol
 
 import msgspec
 
+from gpsl.client.sample_errors import describe_kind, iterate_causes
 from gpsl.client.sample_list import SampleListChangedError
 from gpsl.errors import ConfigurationError, DataError, GpslError
 from gpsl.ledger.chain import LINK_BYTES, ChainError, ChainStore, count_valid_links, read_link
@@ -86,12 +86,15 @@ class ClientEnvironment(Protocol):
 
 
 class ClientProtocol:
-    def __init__(self, name: str, environment: ClientEnvironment, masker: GradientMasker) -> None:
+    def __init__(
+        self, name: str, environment: ClientEnvironment, masker: GradientMasker, process_id: int = 0
+    ) -> None:
         self.name = name
         self.announcement: wire.Announcement | None = None
         """The announcement behind the current or the last session."""
         self.has_left = False
         self._environment = environment
+        self._process_id = process_id
         self._masker = masker
         self._neighbor_certificates: dict[int, bytes] = {}
         self._announcements: dict[int, wire.Announcement] = {}
@@ -170,7 +173,12 @@ class ClientProtocol:
         self._has_failed = False
         self._send(
             wire.Join(
-                announcement.term, announcement.run_id, worker.fingerprint, self._link_count, self._chain_hash
+                announcement.term,
+                announcement.run_id,
+                worker.fingerprint,
+                self._link_count,
+                self._chain_hash,
+                self._process_id,
             )
         )
         if self._is_leaving:
@@ -315,6 +323,7 @@ class ClientProtocol:
     def _handle_failure(self, error: Exception) -> None:
         self._environment.report_failure(error)
         self._work.clear()
+        self._has_failed = True
         if isinstance(error, SampleListChangedError):
             self._send(wire.Leave("sample_list_changed"))
             return
@@ -324,8 +333,10 @@ class ClientProtocol:
             if isinstance(error, ChainError | DataError | ConfigurationError)
             else f"{_describe_kind(error)}; see the client's log"
         )
-        self._send(wire.Problem(detail[: wire.MAX_DETAIL_CHARACTERS]))
-        self._has_failed = True
+        is_outage = any(
+            isinstance(cause, DataError | OSError | MemoryError) for cause in iterate_causes(error)
+        )
+        self._send(wire.Problem(detail[: wire.MAX_DETAIL_CHARACTERS], is_outage))
         if isinstance(error, ChainError):
             self.leader = None
 
@@ -346,8 +357,4 @@ def _defer_call(
 
 
 def _describe_kind(error: Exception) -> str:
-    """Return the type of the error. An OSError's own `strerror` is any text, so it may name a file."""
-    cause = error.__cause__ or error
-    if isinstance(cause, OSError) and isinstance(cause.errno, int):
-        return f"{type(cause).__name__} ({os.strerror(cause.errno)})"
-    return type(cause).__name__
+    return describe_kind(error.__cause__ or error)

@@ -6,6 +6,7 @@ import heapq
 import itertools
 import logging
 import random
+import secrets
 import ssl
 import time
 from collections import deque
@@ -128,7 +129,7 @@ class ClientRunner:
     ) -> None:
         self._tls_context = build_client_context(config.credentials)
         masker = GradientMasker(KeyAgreement(config.credentials).derive_key)
-        self.protocol = ClientProtocol(config.context.client_id, self, masker)
+        self.protocol = ClientProtocol(config.context.client_id, self, masker, secrets.randbits(63))
         self.has_left = asyncio.Event()
         """Set when the departure that `protocol.announce_departure` asked for has committed."""
         self._config = config

@@ -12,6 +12,8 @@ from torch.utils._pytree import tree_leaves
 from torch.utils.data import Dataset, Subset, default_collate
 
 from gpsl.client.engine import ClientEngine
+from gpsl.client.inputs import check_finite
+from gpsl.client.sample_errors import describe_kind, find_host_error
 from gpsl.errors import DataError, TaskError
 from gpsl.ledger.layout import Layout
 from gpsl.model.loading import convert_task_errors, describe_exception
@@ -95,7 +97,7 @@ class SampleLoader:
         """Return the kind of error for each index of `rows` that is unreadable.
 
         `get_name` names such an index in the log.
-        Raise `DataError` if the whole dataset is unreadable, because an outage must not drop samples.
+        Raise `DataError` if the host fails or no sample is readable, because an outage must not drop samples.
         """
         with self.prefetch_rows(rows):
             errors = {index: error for index, row in enumerate(rows) if (error := self.check_row(row))}
@@ -107,6 +109,8 @@ class SampleLoader:
         for index, error in itertools.islice(errors.items(), MAX_LOGGED_ROWS):
             name = get_name(index) if get_name else f"dataset row {rows[index]}"
             logger.warning("%s is unreadable: %s", name, describe_exception(error))
+        for error in errors.values():
+            raise_if_host_error(error)
         if errors and self.row_count >= MIN_ROWS_FOR_OUTAGE and self._probe_rows()[1]:
             raise DataError(f"no sample of its dataset is readable ({min(kinds.values())})")
         return kinds
@@ -151,11 +155,9 @@ class SampleLoader:
         return row, error
 
 
-def check_finite(batch: tuple[Any, torch.Tensor]) -> tuple[Any, torch.Tensor]:
-    """Return `batch`, or raise `FloatingPointError` if its inputs or labels contain NaN or infinity."""
-    if any(isinstance(tensor, torch.Tensor) and not tensor.isfinite().all() for tensor in batch):
-        raise FloatingPointError("the input or the label is not finite")
-    return batch
+def raise_if_host_error(error: BaseException) -> None:
+    if cause := find_host_error(error):
+        raise DataError(f"its host cannot load samples: {describe_kind(cause)}") from error
 
 
 def _encode_tensors(inputs: Any) -> list[memoryview]:

@@ -11,16 +11,23 @@ from typing import Any, NamedTuple
 import numpy as np
 import torch
 
+from gpsl.client.content_probes import is_other_content, probe_content
 from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.engine import ChunkKey, ClientEngine
+from gpsl.client.inputs import check_finite, measure_magnitude
 from gpsl.client.protocol import WindowJob
 from gpsl.client.records import CHAIN_FILE_NAME, MAX_RECORDED_LABEL_BYTES, RecordWriter, SampleRecord
-from gpsl.client.sample_list import MISSING_ROW, SAMPLE_LISTS_DIRECTORY_NAME, SampleList
-from gpsl.client.sample_loader import MIN_ROWS_FOR_OUTAGE, SampleLoader, check_finite
+from gpsl.client.sample_errors import measure_burst
+from gpsl.client.sample_list import (
+    MISSING_ROW,
+    SAMPLE_LISTS_DIRECTORY_NAME,
+    SampleList,
+    SampleListChangedError,
+)
+from gpsl.client.sample_loader import MIN_ROWS_FOR_OUTAGE, SampleLoader, raise_if_host_error
 from gpsl.errors import DataError, TaskError
 from gpsl.ledger.chain import ChainFile
 from gpsl.ledger.commands import Allocation
-from gpsl.ledger.layout import is_finite
 from gpsl.model.loading import convert_task_errors
 from gpsl.model.task import ClientContext
 from gpsl.model.tensors import encode_tensor, get_row_type
@@ -34,9 +41,14 @@ class _EpochData:
     loader: SampleLoader
     current_list: SampleList
     """The list of the dataset as it was loaded."""
+    content_probes: bytes = b""
+    """Those of `current_list`, once an inventory has reported them."""
     allocation: Allocation | None = None
     committed_list: SampleList = dataclasses.field(init=False)
     order: Array = dataclasses.field(init=False)
+
+    def is_unreadable(self, index: int) -> bool:
+        return self.loader.check_row(self.committed_list.get_rows(np.array(index)).item()) is not None
 
 
 class _Chunk(NamedTuple):
@@ -57,6 +69,11 @@ class _Chunk(NamedTuple):
 
 class _UnreadableChunkError(Exception):
     pass
+
+
+class _InputOutlierError(Exception):
+    def build_report(self, spec: wire.WindowSpec) -> wire.InputOutlier:
+        return wire.InputOutlier(spec.attempt, spec.window, *self.args)
 
 
 class ClientWorker:
@@ -99,7 +116,12 @@ class ClientWorker:
             raise DataError(f"its dataset is empty, but had {previous_allocation.sample_count} samples")
         self._inventory_id = request.request_id
         samples.save(self._lists_directory)
-        unreadable = self._unreadable_heads.get((request.epoch, samples.digest), set())
+        data.content_probes, input_magnitude = probe_content(data.loader, samples)
+        failed_heads = list(self._unreadable_heads.get((request.epoch, samples.digest), ()))
+        failed_rows = samples.get_rows(np.array(failed_heads, int)).tolist()
+        unreadable = {
+            i for i, row in zip(failed_heads, failed_rows, strict=True) if data.loader.check_row(row)
+        }
         tail: list[int] = []
         if previous_allocation and request.tail_positions:
             previous = self._open_allocation(previous_allocation)
@@ -113,6 +135,8 @@ class ClientWorker:
             tuple(sorted(unreadable.union(tail))),
             data.loader.layout,
             find_head_ranks(samples.sample_count, seed, request.epoch, self._client_index, tail, unreadable),
+            data.content_probes,
+            input_magnitude,
         )
 
     def check_allocation(self, allocation: Allocation) -> None:
@@ -121,7 +145,7 @@ class ClientWorker:
 
     def run_forward(
         self, job: WindowJob
-    ) -> Generator[None, None, wire.ForwardReply | wire.UnreadableSamples]:
+    ) -> Generator[None, None, wire.ForwardReply | wire.UnreadableSamples | wire.InputOutlier]:
         request, chunks = job.request, self._split_request(job.request)
         backward_attempt = request.spec.attempt if request.spec.trains_client else None
         activation_parts: list[memoryview] = []
@@ -136,11 +160,12 @@ class ClientWorker:
                         activations = self._engine.run_forward(
                             request.weights, inputs, chunk.key, backward_attempt
                         )
-                    self._check_finite(chunk, activations, encode_tensor(labels))
                     activation_parts.append(activations)
                     label_parts.append(encode_tensor(labels))
                     if request.spec.trains_client:
                         self._engine.input_cache.put_inputs(request.spec.attempt, chunk.key, inputs)
+        except _InputOutlierError as error:
+            return error.build_report(request.spec)
         except _UnreadableChunkError as error:
             return self._report_unreadable(job, chunks[len(activation_parts) :], error)
         label_bytes = _join_parts(label_parts)
@@ -149,7 +174,7 @@ class ClientWorker:
 
     def run_backward(
         self, job: WindowJob, activation_gradients: memoryview
-    ) -> Generator[None, None, wire.BackwardReply | wire.UnreadableSamples]:
+    ) -> Generator[None, None, wire.BackwardReply | wire.UnreadableSamples | wire.InputOutlier]:
         request, chunks = job.request, self._split_request(job.request)
         total: torch.Tensor | None = None
         label_parts = []
@@ -167,6 +192,8 @@ class ClientWorker:
                         label_parts.append(encode_tensor(labels))
                     gradient = self._run_chunk_backward(request, chunk, inputs, activation_gradients)
                     total = gradient if total is None else total.add_(gradient)
+        except _InputOutlierError as error:
+            return error.build_report(request.spec)
         except _UnreadableChunkError as error:
             return self._report_unreadable(job, chunks, error)
         if not job.is_recorded:
@@ -216,13 +243,11 @@ class ClientWorker:
     def _open_allocation(self, allocation: Allocation) -> _EpochData:
         data = self._epochs.get(allocation.epoch) or self._load_epoch(allocation.epoch)
         if data.allocation != allocation:
-            data.committed_list = data.current_list.resolve_digest(allocation.digest, self._lists_directory)
-            rows = data.committed_list.get_rows(np.arange(allocation.sample_count))
-            if len(rows) >= MIN_ROWS_FOR_OUTAGE and (rows == MISSING_ROW).all():
+            try:
+                data.committed_list = self._resolve_list(data, allocation)
+            except (DataError, SampleListChangedError):
                 del self._epochs[allocation.epoch]  # The next request loads the dataset again.
-                raise DataError(
-                    f"its dataset has none of the {len(rows)} samples of epoch {allocation.epoch}"
-                )
+                raise
             data.order = build_sample_order(
                 allocation.sample_count,
                 self._engine.training.seed,
@@ -233,6 +258,17 @@ class ClientWorker:
             )
             data.allocation = allocation
         return data
+
+    def _resolve_list(self, data: _EpochData, allocation: Allocation) -> SampleList:
+        samples = data.current_list.resolve_digest(allocation.digest, self._lists_directory)
+        rows = samples.get_rows(np.arange(allocation.sample_count))
+        if len(rows) >= MIN_ROWS_FOR_OUTAGE and (rows == MISSING_ROW).all():
+            raise DataError(f"its dataset has none of the {len(rows)} samples of epoch {allocation.epoch}")
+        if allocation.content_probes not in (b"", data.content_probes) and is_other_content(
+            allocation.content_probes, probe_content(data.loader, samples).values
+        ):
+            raise SampleListChangedError("the samples are not those that were committed for this epoch")
+        return samples
 
     def _split_request(self, request: wire.ForwardRequest) -> list[_Chunk]:
         positions = np.frombuffer(request.positions, INDEX_DTYPE)
@@ -266,33 +302,31 @@ class ClientWorker:
         loader = chunk.data.loader
         try:
             inputs, labels = loader.load_rows(chunk.dataset_rows, *chunk.key)
+            magnitude = measure_magnitude(inputs)
+            measure_magnitude(labels)
         except Exception as error:
+            raise_if_host_error(error)
             raise _UnreadableChunkError from error
         if loader.layout is None:
-            del self._epochs[chunk.data.allocation.epoch]  # type: ignore[union-attr]
+            self._epochs.pop(chunk.data.allocation.epoch, None)  # type: ignore[union-attr]
             raise DataError("the dataset became readable after it was loaded; it will be loaded again")
         if get_row_type(labels) != loader.layout.label:
             raise TaskError(
                 f"labels have type {get_row_type(labels)}, but earlier ones had {loader.layout.label}"
             )
+        limit = chunk.data.allocation and chunk.data.allocation.max_input_magnitude
+        if limit and magnitude > limit:
+            raise _InputOutlierError(magnitude, limit)
         return inputs, labels
-
-    def _check_finite(self, chunk: _Chunk, activations: memoryview, labels: memoryview) -> None:
-        """Attribute non-finite values to samples where possible. The gateway refuses the others."""
-        layout = chunk.data.loader.layout
-        assert layout
-        if is_finite(activations, layout.activation.dtype) and is_finite(labels, layout.label.dtype):
-            return
-        if chunk.find_unreadable_rows():
-            raise _UnreadableChunkError
 
     def _report_unreadable(
         self, job: WindowJob, chunks: list[_Chunk], cause: Exception
     ) -> wire.UnreadableSamples:
-        errors = {}
+        errors, failures = {}, []
         for chunk in chunks:
             for index, error in chunk.find_unreadable_rows().items():
                 errors[chunk.first_row + index] = error
+                failures.append((chunk.data, int(chunk.indices[index])))
                 if (allocation := chunk.data.allocation) and allocation == job.request.head_allocation:
                     self._unreadable_heads.setdefault((allocation.epoch, allocation.digest), set()).add(
                         int(chunk.indices[index])
@@ -303,7 +337,21 @@ class ClientWorker:
                 raise cause.__cause__
             with convert_task_errors("loading a batch"):
                 raise cause.__cause__ or cause
-        return wire.UnreadableSamples(job.request_key, list(errors), ", ".join(sorted(set(errors.values()))))
+        burst_size = self._measure_burst(failures, sum(len(chunk.indices) for chunk in chunks))
+        detail = ", ".join(sorted(set(errors.values())))
+        return wire.UnreadableSamples(job.request_key, list(errors), detail, burst_size)
+
+    def _measure_burst(self, failures: list[tuple[_EpochData, int]], requested_count: int) -> int:
+        data = failures[0][0]
+        indices = [index for other, index in failures if other is data]
+        burst_size = measure_burst(
+            data.is_unreadable, data.committed_list.sample_count, indices, requested_count
+        )
+        if not (burst_size or all(other.is_unreadable(index) for other, index in failures)):
+            raise DataError("samples were unreadable for a moment")  # An outage ended before the probes.
+        if burst_size and data.allocation and MISSING_ROW in data.committed_list.get_rows(np.array(indices)):
+            self._epochs.pop(data.allocation.epoch, None)  # The next request lists the samples again.
+        return burst_size
 
     def _record_samples(self, job: WindowJob, chunks: list[_Chunk], labels: memoryview) -> None:
         spec, layout = job.request.spec, chunks[0].data.loader.layout

@@ -1,23 +1,32 @@
 """Opens the next epoch: runs an inventory round, and before the first epoch initializes the run."""
 
+import logging
 from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
 
 from gpsl.coordinator.blocks import propose_blocks
+from gpsl.coordinator.drop_guard import GuardedLoss, check_opening
 from gpsl.coordinator.environment import Environment
 from gpsl.coordinator.inventory import InventoryRound
 from gpsl.coordinator.membership import Membership
 from gpsl.coordinator.pipeline import Pipeline
 from gpsl.coordinator.proposer import Proposer, digest_blob
+from gpsl.coordinator.session_arbiter import SessionArbiter
 from gpsl.coordinator.sessions import Sessions
 from gpsl.coordinator.tuning import TensorSizes, choose_pipeline_settings
 from gpsl.errors import ConfigurationError
 from gpsl.ledger import commands
 from gpsl.ledger.layout import Layout
+from gpsl.protocol import client_messages as wire
 from gpsl.protocol import trainer_messages as trainer
 from gpsl.settings import PipelineSettings
+
+logger = logging.getLogger(__name__)
+
+RECOUNT_HEARTBEATS = 3
+"""A complete round that cannot open its epoch is repeated after this many heartbeat intervals."""
 
 
 class PendingInitialization(NamedTuple):
@@ -34,6 +43,7 @@ class EpochOpener:
         prepared: trainer.Prepared,
         environment: Environment,
         sessions: Sessions,
+        arbiter: SessionArbiter,
         membership: Membership,
         fail_run: Callable[[str], None],
     ) -> None:
@@ -41,17 +51,20 @@ class EpochOpener:
         self.inventory: InventoryRound | None = None
         self.initialization: PendingInitialization | None = None
         self.pool_problem = ""
+        self.guarded_loss: GuardedLoss | None = None
+        self._blocked_at: float | None = None
         self._proposer = proposer
         self._prepared = prepared
         self._environment = environment
         self._sessions = sessions
+        self._arbiter = arbiter
         self._membership = membership
         self._fail_run = fail_run
         self._committed = proposer.committed.run
         self._run = proposer.proposed.run
 
     def discard_round(self) -> None:
-        self.inventory = self.initialization = None
+        self.inventory = self.initialization = self.guarded_loss = self._blocked_at = None
         self.pool_problem = ""
 
     def begin_round(self, pipeline: Pipeline | None) -> None:
@@ -63,6 +76,12 @@ class EpochOpener:
             cursor = pipeline.cursor if pipeline else None
             tail_count = pipeline.remaining_samples if pipeline else run.get_remaining_samples()
             if tail_count == 0 and run.epoch.index == run.settings.training.epochs - 1:
+                if pipeline is None:  # The run would have finished otherwise.
+                    self.pool_problem = (
+                        f"the pool has {run.get_pool_size()} samples, too few for batch_size = "
+                        f"{run.settings.training.batch_size}; training waits for a client to return, "
+                        "or for `gpsl run stop`"
+                    )
                 return
             if (tail := run.epoch.schedule.select_samples(tail_count, cursor)) is None:
                 propose_blocks(self._proposer, needs_slots=True)
@@ -71,7 +90,7 @@ class EpochOpener:
         self.inventory = InventoryRound(next(self._proposer.ids), run, tail, candidates, self._sessions, now)
 
     def complete_round(self) -> None:
-        """Once every awaited client has answered, open the epoch, or set `pool_problem`."""
+        """Once every awaited client has answered, open the epoch, or set `pool_problem` or `guarded_loss`."""
         run, inventory = self._run, self.inventory
         if inventory is None or inventory.get_awaited_clients():
             return
@@ -88,13 +107,18 @@ class EpochOpener:
             if client in run.departures:
                 del inventory.inventories[client]
         departing = mismatched.keys() - run.departures.keys()
-        self.pool_problem = inventory.check_pool(departing)
-        if departing and not self.pool_problem:
-            self._membership.depart_clients(dict.fromkeys(departing, "wrong_layout"))
+        sample_counts, was_guarded = inventory.get_sample_counts(), self.guarded_loss is not None
+        self.pool_problem = self._check_conflicts(inventory) or inventory.check_pool()
+        self.guarded_loss = check_opening(run, sample_counts, departing)
+        if self.guarded_loss and not was_guarded:
+            logger.error("%s", self.guarded_loss.reason)
+        if self.pool_problem or self.guarded_loss:
+            self._blocked_at = self._blocked_at or self._environment.get_time()
             return
-        if self.pool_problem:
-            return
-        if layout is None:
+        self._blocked_at = None
+        if departing:
+            self._membership.depart_clients(dict.fromkeys(departing, "wrong_layout"), sample_counts)
+        elif layout is None:
             self._fail_run("no client has a readable sample; see the clients' logs")
         elif run.initialization is None:
             self._request_initialization(inventory, layout)
@@ -107,9 +131,9 @@ class EpochOpener:
         if self.inventory is None:
             return
         self.inventory.missing_clients.difference_update(timed_out_clients)
-        timeout_s = self._run.settings.cluster.departure_timeout_s
-        if self.pool_problem and now - self.inventory.started_at > timeout_s:
-            self.inventory = None  # Count again: clients may have more samples by now.
+        interval_s = wire.get_heartbeat_interval_s(self._run.settings.cluster.departure_timeout_s)
+        if self._blocked_at is not None and now > self._blocked_at + RECOUNT_HEARTBEATS * interval_s:
+            self.inventory = self._blocked_at = None  # Count again: clients may have more samples by now.
             self._membership.boundary_failures.clear()
 
     def handle_initialized(self, reply: trainer.Initialized) -> None:
@@ -129,6 +153,12 @@ class EpochOpener:
             reply.schedule,
         )
         self._proposer.propose(command, [weights, state])
+
+    def _check_conflicts(self, inventory: InventoryRound) -> str:
+        """Nothing committed shows which of a client's two processes has the right new data."""
+        clients = filter(inventory.has_new_data, self._arbiter.get_conflicting_clients())
+        names = (self._proposer.proposed.clients[client].name for client in clients)
+        return next((f"client {name!r}: {wire.SECOND_PROCESS_DETAIL}" for name in names), "")
 
     def _request_initialization(self, inventory: InventoryRound, layout: Layout) -> None:
         training, prepared = self._run.settings.training, self._prepared

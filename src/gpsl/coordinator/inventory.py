@@ -1,7 +1,7 @@
 """Collects the clients' sample counts before an epoch, and draws the boundary step's head."""
 
+import statistics
 from collections import Counter
-from collections.abc import Collection
 
 import numpy as np
 
@@ -51,6 +51,23 @@ class InventoryRound:
             request = InventoryRequest(self._request_id, self._epoch, allocation, positions)
             self._sessions.send_request(client, request, _ENCODED_INDEX_BYTES * len(positions))
 
+    def discard_inventory(self, client: int) -> None:
+        """Await `client` again, because another process with other data may have taken over."""
+        if self.inventories.pop(client, None):
+            self.missing_clients.add(client)
+
+    def get_sample_counts(self) -> dict[int, int]:
+        return {client: inventory.sample_count for client, inventory in self.inventories.items()}
+
+    def has_new_data(self, client: int) -> bool:
+        """Return whether `client` has reported other data than it has in the current epoch."""
+        inventory = self.inventories.get(client)
+        allocation = self._run.epoch.get_allocation(client) if self._run.epoch else None
+        return inventory is not None and (
+            allocation is None
+            or (inventory.digest, inventory.content_probes) != (allocation.digest, allocation.content_probes)
+        )
+
     def add_inventory(self, client: int, inventory: Inventory) -> bool:
         """Keep a valid answer to this round. Return whether it was one."""
         eligible_count = _count_eligible_samples(inventory)
@@ -73,7 +90,7 @@ class InventoryRound:
         )
         return layouts.most_common(1)[0][0] if layouts else None
 
-    def check_pool(self, mismatched_clients: Collection[int]) -> str:
+    def check_pool(self) -> str:
         """Return why the epoch cannot open with these inventories, or an empty string."""
         batch_size = self._run.settings.training.batch_size
         pool_samples = sum(inventory.sample_count for inventory in self.inventories.values())
@@ -84,12 +101,6 @@ class InventoryRound:
             return (
                 f"the pool has {pool_samples} samples, too few for batch_size = {batch_size}, "
                 f"because {excluded_count} are unreadable or already in the epoch's last step"
-            )
-        mismatched_samples = sum(self.inventories[client].sample_count for client in mismatched_clients)
-        if mismatched_samples > self._run.settings.cluster.max_drop_fraction * pool_samples:
-            return (
-                f"drop guard: clients with {mismatched_samples} of {pool_samples} samples send other tensor "
-                "shapes or types than the rest; fix them, or drop them with `gpsl clients drop`"
             )
         if pool_samples > MAX_POOL_SAMPLES:
             return f"the pool has {pool_samples} samples, more than the limit of {MAX_POOL_SAMPLES}"
@@ -106,11 +117,24 @@ class InventoryRound:
         head = draw_head_slots(eligible_counts, slot_count, training.seed, self._epoch, unreadable)
         head_counts = np.bincount(head, minlength=roster_size).tolist()
         allocations: list[Allocation | None] = [None] * roster_size
+        input_limit = self._compute_input_limit()
         for client, inventory in self.inventories.items():
             allocations[client] = Allocation(
-                self._epoch, inventory.sample_count, inventory.digest, head_counts[client], inventory.excluded
+                self._epoch,
+                inventory.sample_count,
+                inventory.digest,
+                head_counts[client],
+                inventory.excluded,
+                inventory.content_probes,
+                None if client in self._run.accepted_input_clients else input_limit,
             )
         return OpenEpoch(self._epoch, allocations, head.tobytes())
+
+    def _compute_input_limit(self) -> float | None:
+        """Each client counts once, so that even the largest one cannot raise the limit."""
+        magnitudes = [entry.input_magnitude for entry in self.inventories.values() if entry.input_magnitude]
+        ratio = self._run.settings.cluster.max_input_ratio
+        return ratio * statistics.median_low(magnitudes) if magnitudes else None
 
 
 def _count_eligible_samples(inventory: Inventory) -> int:

@@ -5,9 +5,10 @@ from collections.abc import Callable, Mapping
 
 import numpy as np
 
+from gpsl.coordinator.drop_guard import GuardedLoss, check_departures
 from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.sessions import Sessions
-from gpsl.coordinator.timeouts import ClientTimers, check_drop_guard
+from gpsl.coordinator.timeouts import ClientTimers
 from gpsl.ledger import commands
 from gpsl.ledger.commands import Allocation
 from gpsl.ledger.run_state import RunState
@@ -29,11 +30,13 @@ class Membership:
         self.timers = ClientTimers(now)
         self.problems: dict[int, str] = {}
         """The last problem of each client that has not completed a window since."""
-        self.guard_reason = ""
+        self.guarded_loss: GuardedLoss | None = None
         self.guarded_clients: list[int] = []
         self.boundary_failures: set[tuple[int, int]] = set()
         """Pairs of epoch and client that timed out in that epoch's boundary step. The head draw would
         choose the client again, so it waits for the epoch after."""
+        self.outage_clients: set[int] = set()
+        """The clients whose last problem was an outage."""
         self._run = run
         self._proposer = proposer
         self._sessions = sessions
@@ -50,31 +53,54 @@ class Membership:
             and not (client in run.departures and (run.next_epoch_index, client) in self.boundary_failures)
         ]
 
-    def report_problem(self, client: int, detail: str) -> None:
+    def report_problem(self, client: int, detail: str, is_outage: bool = False) -> None:
         if self.problems.get(client) != detail:
             logger.warning("client %r cannot serve: %s", self._proposer.proposed.clients[client].name, detail)
         self.problems[client] = detail
+        (self.outage_clients.add if is_outage else self.outage_clients.discard)(client)
 
-    def depart_clients(self, reasons: Mapping[int, commands.DepartureReason]) -> None:
+    def depart_clients(
+        self,
+        reasons: Mapping[int, commands.DepartureReason],
+        sample_counts: Mapping[int, int] = {},
+        operator: str = "",
+    ) -> None:
+        """`sample_counts` has the answers to the current inventory round."""
         run, departures = self._run, []
         for client, reason in sorted(reasons.items()):
-            # A client that keeps failing while it is connected must not cost one timeout after another.
-            has_failed = client in self.problems or (
-                run.epoch is not None and client in run.epoch.returned_clients
-            )
-            may_return = reason != "wrong_layout" and not (reason == "no_progress" and has_failed)
-            if run.opening and reason in commands.TIMEOUT_REASONS:
+            if run.opening and reason in (*commands.TIMEOUT_REASONS, "accepted"):
                 self.boundary_failures.add((run.opening.epoch, client))
-            departures.append(build_departure(run, client, reason, may_return, self.problems.get(client, "")))
-        self._proposer.propose(commands.DepartClients(departures))
+            may_return, detail = self._may_return(client, reason), self.problems.get(client, "")
+            departures.append(
+                build_departure(run, client, reason, may_return, detail, sample_counts.get(client))
+            )
+        self._proposer.propose(commands.DepartClients(departures), operator=operator)
         self._on_change()
         for client in reasons:
             self._notify_departed(client)
 
+    def accept_absences(self, clients: list[int], sample_counts: Mapping[int, int], operator: str) -> None:
+        """Depart `clients` on an operator's order, except those that the drop guard does not count."""
+        run = self._run
+        reasons: dict[int, commands.DepartureReason] = {
+            client: "accepted"
+            for client in clients
+            if run.is_present(client) or run.departures[client].reason in commands.GUARDED_REASONS
+        }
+        if reasons:
+            self.guarded_loss, self.guarded_clients = None, []
+            self.timers.restart_timers()
+            self.depart_clients(reasons, sample_counts, operator)
+
     def handle_leave(self, client: int, leave: wire.Leave, has_inventory: bool) -> None:
         """`has_inventory` says whether the current inventory round holds an answer of `client`."""
         if self._run.is_present(client) and not self._run.is_finished:
-            self.depart_clients({client: leave.reason})
+            if leave.reason in commands.GUARDED_REASONS and check_departures(self._run, [client]):
+                # It tries again, and unless its data is restored it times out.
+                detail = "its dataset differs from the sample list that it committed for this epoch"
+                self.report_problem(client, detail, is_outage=True)
+            else:
+                self.depart_clients({client: leave.reason})
         elif leave.reason == "announced":
             if has_inventory:
                 self._on_change()
@@ -131,18 +157,31 @@ class Membership:
         limit_s = timeout_s + 2 * wire.get_heartbeat_interval_s(timeout_s)
         expired = {client for client, timeout in timeouts.items() if timeout.elapsed_s >= limit_s}
         departed_before, expired = sorted(expired - suspects), expired & suspects
-        reason = check_drop_guard(run, suspects, len(self._proposer.proposed.clients)) if expired else ""
-        if reason and not self.guard_reason:
-            logger.error("%s", reason)
-        if self.guard_reason and not reason:
+        loss = check_departures(run, suspects) if expired else None
+        if loss and not self.guarded_loss:
+            logger.error("%s", loss.reason)
+        if self.guarded_loss and not loss:
             # An outage is ending, or the operator has acted. The last clients get time to reconnect too.
             for client in suspects:
                 self.timers.record_progress(client)
             expired = set()
-        self.guard_reason, self.guarded_clients = reason, sorted(expired) if reason else []
-        if expired and not reason:
+        self.guarded_clients = sorted(expired) if loss else []
+        self.guarded_loss = loss and loss._replace(
+            absent_clients=set(loss.absent_clients) - suspects | expired
+        )
+        if expired and not loss:
             self.depart_clients({client: timeouts[client].reason for client in expired})
         return departed_before
+
+    def _may_return(self, client: int, reason: commands.DepartureReason) -> bool:
+        """A client that keeps failing while it is connected must not cost one timeout after another."""
+        run = self._run
+        if reason == "accepted" and not run.is_present(client):
+            return run.departures[client].may_return
+        if reason == "no_progress" or (reason == "accepted" and client in self._sessions):
+            has_defect = client in self.problems and client not in self.outage_clients
+            return not (has_defect or (run.epoch and client in run.epoch.returned_clients))
+        return reason != "wrong_layout"
 
     def _get_returnable_allocation(self, client: int) -> Allocation | None:
         run = self._run
@@ -166,13 +205,20 @@ class Membership:
 
 
 def build_departure(
-    run: RunState, client: int, reason: commands.DepartureReason, may_return: bool, detail: str = ""
+    run: RunState,
+    client: int,
+    reason: commands.DepartureReason,
+    may_return: bool,
+    detail: str = "",
+    sample_count: int | None = None,
 ) -> commands.Departure:
     is_member = run.epoch is not None and run.epoch.get_allocation(client) is not None
     dropped_samples = int(run.epoch.schedule.get_remaining_counts()[client]) if run.epoch and is_member else 0
-    if run.epoch is None and not detail:
-        detail = "before the first epoch, so its samples are not counted"
-    return commands.Departure(client, reason, run.step_count, dropped_samples, may_return, detail)
+    if sample_count is None and client not in run.holdings and not detail:
+        detail = "its sample count is unknown"
+    return commands.Departure(
+        client, reason, run.step_count, dropped_samples, may_return, detail, sample_count
+    )
 
 
 def is_excluded_by_operator(departure: commands.Departure | None) -> bool:

@@ -1,5 +1,7 @@
 """Turns an operator's requests into proposals. Every request may be repeated after a failover."""
 
+from collections import Counter
+
 from gpsl.coordinator.membership import build_departure, is_excluded_by_operator
 from gpsl.coordinator.proposer import Proposer, digest_blob
 from gpsl.coordinator.run_leader import RunLeader
@@ -57,6 +59,12 @@ def propose_change(
             if clients:
                 departures = [build_departure(run, client, "operator", False) for client in clients]
                 proposer.propose(commands.DepartClients(departures), operator=operator)
+        case api.AcceptLoss():
+            if run_leader is None:
+                raise GpslError("the leader has just changed; see `gpsl status`, and repeat this command")
+            _accept_loss(request.loss, operator, proposer, run_leader)
+        case api.AcceptInputs():
+            proposer.propose(commands.AcceptInputs(_find_clients(proposer, request.names)), operator=operator)
         case api.PauseRun():
             proposer.propose(
                 commands.PauseRun(run.step_count if request.step is None else request.step), operator=operator
@@ -67,6 +75,20 @@ def propose_change(
             proposer.propose(commands.StopRun(), operator=operator)
     if run_leader:
         run_leader.discard_speculation()
+
+
+def _accept_loss(loss: api.GuardedLoss, operator: str, proposer: Proposer, run_leader: RunLeader) -> None:
+    run, inventory = proposer.proposed.run, run_leader.opener.inventory
+    assert run
+    absent_clients = _find_clients(proposer, loss.absent_clients)
+    shortfalls = {_find_clients(proposer, [name])[0]: count for name, count in loss.shortfalls.items()}
+    # How many more samples the held clients cannot read is known only at the end of the epoch.
+    held_counts = {c: run.holdings.get(c, 0) for c in _find_clients(proposer, loss.unreadable_clients)}
+    if shortfalls or held_counts:
+        counts = Counter(run.accepted_unreadable_counts) | Counter(run.get_unreadable_counts())
+        proposer.propose(commands.AcceptLoss(shortfalls, dict(counts) | held_counts), operator=operator)
+    sample_counts = inventory.get_sample_counts() if inventory else {}
+    run_leader.membership.accept_absences(absent_clients, sample_counts, operator)
 
 
 def _find_clients(proposer: Proposer, names: list[str]) -> list[int]:

@@ -2,8 +2,7 @@
 
 The run alternates between an inventory round, which opens an epoch, and attempts, which commit its windows.
 A new attempt starts only when every proposal has committed, so it starts from the committed state alone. A
-change of membership or an operator's command discards the attempt and the round. Unreadable samples are
-collected, and dropped together once the windows before them are done.
+change of membership or an operator's command discards the attempt and the round.
 """
 
 import enum
@@ -15,6 +14,8 @@ from gpsl.coordinator.evaluation import Evaluation, find_unevaluated_checkpoint
 from gpsl.coordinator.membership import Membership
 from gpsl.coordinator.pipeline import Pipeline
 from gpsl.coordinator.proposer import Proposer, digest_blob
+from gpsl.coordinator.sample_reports import SampleReports
+from gpsl.coordinator.session_arbiter import SessionArbiter
 from gpsl.coordinator.sessions import Sessions
 from gpsl.coordinator.timeouts import ClientTimers
 from gpsl.coordinator.window import Phase
@@ -58,13 +59,15 @@ class RunLeader:
         self._run = run = proposer.proposed.run
         self._next_evaluation_at = environment.get_time() + FIRST_EVALUATION_DELAY_S
         self._ids = proposer.ids
-        self._sample_errors: dict[tuple[int, int], str] = {}
-        """The unreadable samples that this attempt has found, by client and position."""
         self.membership = Membership(
             run, proposer, self.sessions, self.discard_speculation, environment.get_time()
         )
+        self.reports = SampleReports(run, self.membership)
+        self.arbiter = SessionArbiter(
+            self.sessions, environment.get_time, run.settings.cluster.departure_timeout_s
+        )
         self.opener = EpochOpener(
-            proposer, prepared, environment, self.sessions, self.membership, self.fail_run
+            proposer, prepared, environment, self.sessions, self.arbiter, self.membership, self.fail_run
         )
         environment.write_links(run.run_id, 0, b"")  # The gateways open the chain, and cannot create it.
         fingerprint = run.initialization.fingerprint if run.initialization else prepared.fingerprint
@@ -90,7 +93,7 @@ class RunLeader:
 
     def discard_speculation(self) -> None:
         self.pipeline = None
-        self._sample_errors = {}
+        self.reports.discard_attempt()
         self.opener.discard_round()
 
     def fail_run(self, error: str) -> None:
@@ -117,13 +120,13 @@ class RunLeader:
                 for client in event.clients:
                     timers.record_contact(client)
             case local.SessionOpened():
-                if self.sessions.record_certificate(event.client, event.certificate) and self.pipeline:
-                    self.discard_speculation()
-                self._open_session(gateway, event.client)
+                self._open_session(gateway, event)
+            case local.SessionRefused():
+                self.arbiter.record_conflict(event.client)
             case local.SessionClosed():
                 self.sessions.close_session(event.client, gateway)
-            case local.UnreadableResult():
-                self._handle_unreadable_samples(event)
+            case local.UnreadableResult() if self.pipeline:
+                self.reports.handle_unreadable_samples(self.pipeline, event, self._environment.get_time())
             case local.FromClient():
                 self._handle_client_event(event.client, event.event)
 
@@ -161,8 +164,10 @@ class RunLeader:
         now = self._environment.get_time()
         if self._run.is_finished or self._run.is_paused:
             self.membership.timers = ClientTimers(now)
-            self.membership.guard_reason = ""
+            self.membership.guarded_loss, self.membership.guarded_clients = None, []
             return
+        if self.pipeline:
+            self.reports.handle_tick(self.pipeline, now)
         awaited_clients, inventory = None, self.opener.inventory
         if self.pipeline or inventory:
             awaited_clients = self.pipeline.get_awaited_clients() if self.pipeline else set()
@@ -174,9 +179,10 @@ class RunLeader:
         if self.pipeline:
             self.pipeline.send_ready_requests()
             if self.pipeline.is_invalidated:
-                self.membership.drop_samples(self._sample_errors)
+                self.membership.drop_samples(self.reports.errors)
             elif self.pipeline.is_complete:
                 self.pipeline = None
+                self.reports.discard_attempt()
         phase, initialization = self.phase, self._run.initialization
         if phase in (LeaderPhase.READY, LeaderPhase.INVENTORY):
             if initialization and initialization.fingerprint != self._prepared.fingerprint:
@@ -216,46 +222,41 @@ class RunLeader:
             self._next_evaluation_at = now + MIN_EVALUATION_INTERVAL_S
             self.evaluation = Evaluation(next(self._ids), run, checkpoint, self._environment, self.sessions)
 
-    def _open_session(self, gateway: int, client: int) -> None:
-        self.sessions.open_session(client, gateway)
+    def _open_session(self, gateway: int, event: local.SessionOpened) -> None:
+        client = event.client
+        is_new_process = self.arbiter.is_new_process(client, event.process_id)
+        if not self.arbiter.admit_session(client, gateway, event.process_id):
+            return
+        if self.sessions.record_certificate(client, event.certificate) and self.pipeline:
+            self.discard_speculation()
         self.membership.timers.record_contact(client)
         self.membership.offer_return(client)
         if self.pipeline:
             self.pipeline.handle_session_opened(client)
         if self.opener.inventory:
+            if is_new_process:
+                self.opener.inventory.discard_inventory(client)
             self.opener.inventory.handle_session_opened(client)
         if self.evaluation:
             self.evaluation.request_rows(client)
-
-    def _handle_unreadable_samples(self, event: local.UnreadableResult) -> None:
-        window = self.pipeline and self.pipeline.get_window(event.attempt, event.window)
-        if not (self.pipeline and window) or event.client not in window or window.phase is Phase.UPDATING:
-            return
-        positions = window.get_positions(event.client)
-        head_allocation = self._run.opening.allocations[event.client] if self._run.opening else None
-        tail_count = len(positions) - (head_allocation.head_count if head_allocation else 0)
-        errors = {(event.client, positions[row]): event.detail for row in event.rows if row < tail_count}
-        if not errors:
-            self.membership.void_opening(event.client, event.detail)
-            return
-        if event.client in window.missing_clients:
-            self.membership.timers.record_progress(event.client)
-        self._sample_errors |= errors
-        self.pipeline.invalidate_window(window, event.client)
 
     def _handle_client_event(self, client: int, event: wire.ClientEvent) -> None:
         match event:
             case wire.Inventory():
                 if self.opener.inventory and self.opener.inventory.add_inventory(client, event):
                     self.membership.timers.record_progress(client)
+            case wire.InputOutlier() if self.pipeline:
+                self.reports.handle_input_outlier(self.pipeline, client, event, self._environment.get_time())
             case wire.Leave():
+                if event.reason == "sample_list_changed" and self.arbiter.exclude_process(client):
+                    return
                 inventory = self.opener.inventory
                 has_inventory = inventory is not None and client in inventory.inventories
                 self.membership.handle_leave(client, event, has_inventory)
             case wire.ReturnRequest():
                 self.membership.readmit_client(client)
             case wire.Problem():
-                self.membership.report_problem(client, event.detail)
+                self.membership.report_problem(client, event.detail, event.is_outage)
             case wire.ValidationReply():
                 if self.evaluation and (problem := self.evaluation.handle_client_reply(client, event)):
                     self.membership.report_problem(client, problem)

@@ -41,6 +41,13 @@ class Sessions:
             self._unpublished_certificates = {}
             broadcast_command(self._environment, ClientCertificates(certificates))
 
+    def get_gateway(self, client: int) -> int | None:
+        return self._gateways.get(client)
+
+    def refuse_session(self, client: int, gateway: int) -> None:
+        self._environment.send_to_gateway(gateway, CloseSession(client, is_refused=True))
+        self.close_session(client, gateway)
+
     def close_session(self, client: int, gateway: int) -> None:
         if self._gateways.get(client) == gateway:
             del self._gateways[client]

@@ -5,20 +5,20 @@ from datetime import datetime
 
 import msgspec
 
+from gpsl.coordinator.drop_guard import GuardedLoss
 from gpsl.coordinator.evaluation import find_unevaluated_checkpoint
 from gpsl.coordinator.run_leader import RunLeader
-from gpsl.deciles import DECILE_COUNT, assign_size_deciles
 from gpsl.ledger import commands
 from gpsl.ledger.run_state import RunState
 from gpsl.ledger.state import ClusterState, summarize_run
+from gpsl.protocol import client_messages as wire
 from gpsl.protocol import operator_messages as api
-from gpsl.sampling.draws import Array
 
 MAX_LISTED_CLIENTS = 20
 
 
 def build_run_status(state: ClusterState, run: RunState) -> api.RunStatus:
-    counts = run.get_epoch_counts()
+    counts, losses = run.get_epoch_counts(), run.get_epoch_losses()
     unreadable_counts = counts.unreadable.tolist() if counts else []
     return api.RunStatus(
         run_id=run.run_id.hex(),
@@ -30,7 +30,7 @@ def build_run_status(state: ClusterState, run: RunState) -> api.RunStatus:
         mean_loss=run.mean_loss,
         pipeline=run.initialization.pipeline if run.initialization else None,
         schedule=run.schedule,
-        dropped_samples=run.get_dropped_samples(),
+        dropped_samples=sum(loss.dropped_samples for loss in losses),
         departures=[
             api.DepartureStatus(state.clients[client].name, d.reason, d.step, d.dropped_samples, d.detail)
             for client, d in run.departures.items()
@@ -38,7 +38,8 @@ def build_run_status(state: ClusterState, run: RunState) -> api.RunStatus:
         unreadable_samples={
             state.clients[client].name: count for client, count in enumerate(unreadable_counts) if count
         },
-        dropped_by_size_decile=sum_by_size_decile(counts.total, counts.dropped) if counts else [],
+        dropped_by_size_decile=losses[-1].dropped_by_size_decile if losses else [],
+        epoch_losses=losses,
         checkpoint_steps=[checkpoint.step for checkpoint in run.checkpoints],
         evaluation=run.evaluation and msgspec.structs.replace(run.evaluation, clients=[]),
     )
@@ -59,6 +60,19 @@ def build_leader_status(
     assert state.run
     awaited_clients, waiting_s = find_awaited_clients(leader, now)
     names = [client.name for client in state.clients]
+    losses = [
+        leader.membership.guarded_loss,
+        leader.opener.guarded_loss,
+        *leader.reports.get_guarded_losses(),
+    ]
+    guarded_losses = [loss for loss in losses if loss]
+    blocked_reasons = [
+        guarded_losses[0].reason if guarded_losses else "",
+        leader.opener.pool_problem,
+        _describe_outliers([names[client] for client in leader.reports.get_outlier_clients()]),
+    ]
+    conflicts = dict.fromkeys(leader.arbiter.get_conflicting_clients(), wire.SECOND_PROCESS_DETAIL)
+    problems = leader.membership.problems | conflicts
     return api.LeaderStatus(
         connected_clients=len(leader.sessions),
         awaited_count=len(awaited_clients),
@@ -66,9 +80,13 @@ def build_leader_status(
             api.AwaitedClient(names[client], waiting_s)
             for client in sorted(awaited_clients)[:MAX_LISTED_CLIENTS]
         ],
-        blocked_reason=leader.membership.guard_reason or leader.opener.pool_problem,
+        blocked_reason=". ".join(filter(None, blocked_reasons)),
+        outage_clients=[
+            names[c] for c in leader.membership.problems if c in leader.membership.outage_clients
+        ],
+        guarded_loss=_merge_losses(guarded_losses, names) if guarded_losses else None,
         timed_out_clients=[names[client] for client in leader.membership.guarded_clients],
-        client_problems={names[client]: detail for client, detail in leader.membership.problems.items()},
+        client_problems={names[client]: detail for client, detail in problems.items()},
         is_evaluating=has_validation and find_unevaluated_checkpoint(state.run) is not None,
     )
 
@@ -108,12 +126,6 @@ def list_runs(state: ClusterState) -> api.RunList:
     return api.RunList(runs)
 
 
-def sum_by_size_decile(sample_counts: Array, values: Array) -> list[int]:
-    """Sum `values` over each tenth of the clients that have samples, smallest clients first."""
-    deciles = assign_size_deciles(sample_counts)
-    return [int(values[deciles == decile].sum()) for decile in range(DECILE_COUNT)]
-
-
 def describe_command(state: ClusterState, command: commands.Command) -> Iterator[str]:
     """Yield a log line for each event of an applied command that an operator should know of."""
     match command:
@@ -132,16 +144,43 @@ def describe_command(state: ClusterState, command: commands.Command) -> Iterator
                 f"{len(command.positions)} of its samples "
                 f"({command.detail}); dropped after step {command.step}"
             )
+        case commands.AcceptLoss():
+            for client in sorted(command.shortfalls | command.unreadable_counts):
+                yield f"an operator accepts a loss of samples of client {state.clients[client].name!r}"
+        case commands.AcceptInputs():
+            for client in command.clients:
+                yield f"an operator accepts the inputs of client {state.clients[client].name!r}"
         case commands.OpenEpoch():
-            for client, allocation in zip(state.clients, command.allocations, strict=False):
+            holdings = state.run.holdings if state.run else {}
+            pool_size = sum(commands.get_sample_counts(command.allocations).values())
+            if missing_count := sum(holdings.values()) - pool_size:
+                yield f"epoch {command.epoch} opens without {missing_count} samples that clients had reported"
+            for entry, allocation in zip(state.clients, command.allocations, strict=False):
                 if allocation and not allocation.sample_count:
-                    yield f"client {client.name!r} has no training samples in epoch {command.epoch}"
+                    yield f"client {entry.name!r} has no training samples in epoch {command.epoch}"
         case commands.RevokeClient():
             yield f"client {state.clients[command.client].name!r} is revoked"
         case commands.PauseRun() if command.error:
             yield f"the run is paused after step {command.step}: {command.error}"
         case commands.RecordEvaluation() if command.error:
             yield f"the evaluation of step {command.step} failed: {command.error}"
+
+
+def _merge_losses(losses: list[GuardedLoss], names: list[str]) -> api.GuardedLoss:
+    return api.GuardedLoss(
+        [names[client] for client in sorted({c for loss in losses for c in loss.absent_clients})],
+        {names[client]: count for loss in losses for client, count in loss.shortfalls.items()},
+        [names[client] for client in sorted({c for loss in losses for c in loss.unreadable_clients})],
+    )
+
+
+def _describe_outliers(names: list[str]) -> str:
+    if not names:
+        return ""
+    return (
+        f"the inputs of {', '.join(map(repr, names[:MAX_LISTED_CLIENTS]))} exceed max_input_ratio; training "
+        "waits until they are fixed, or for `gpsl clients drop NAME` or `gpsl clients accept-inputs NAME`"
+    )
 
 
 def _get_phase(run: RunState) -> api.RunPhase:

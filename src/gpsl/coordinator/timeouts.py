@@ -1,10 +1,7 @@
-"""Departure timeouts and the drop guard. Timers belong to one leader and restart with the next."""
+"""Departure timeouts. Timers belong to one leader and restart with the next."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 from typing import Literal, NamedTuple
-
-from gpsl.ledger.commands import TIMEOUT_REASONS
-from gpsl.ledger.run_state import RunState
 
 MAX_TICK_FRACTION = 0.01
 MIN_TICK_LIMIT_S = 0.25
@@ -33,11 +30,14 @@ class ClientTimers:
         self._last_contact[client] = self._elapsed_s
         self._waiting_since.pop(client, None)
 
+    def restart_timers(self) -> None:
+        self._last_contact.clear()
+        self._waiting_since.clear()
+
     def advance_time(self, now: float, awaited_clients: Iterable[int] | None, timeout_s: float) -> None:
         """Run the progress timers of `awaited_clients`. None, between two attempts, suspends them."""
         if now - self._last_tick > max(RESTART_PAUSE_FRACTION * timeout_s, MIN_RESTART_PAUSE_S):
-            self._last_contact.clear()
-            self._waiting_since.clear()
+            self.restart_timers()
         tick_s = min(now - self._last_tick, max(MAX_TICK_FRACTION * timeout_s, MIN_TICK_LIMIT_S))
         self._elapsed_s += tick_s
         self._last_tick = now
@@ -57,26 +57,3 @@ class ClientTimers:
                 )
                 timeouts[client] = Timeout(reason, max(silent_s, waiting_s))
         return timeouts
-
-
-def check_drop_guard(run: RunState, clients: Collection[int], roster_size: int) -> str:
-    """Return why `clients` may not depart by timeout, or an empty string if they may."""
-    if run.epoch:
-        holdings = {
-            client: allocation.sample_count
-            for client, allocation in enumerate(run.epoch.allocations)
-            if allocation
-        }
-    else:
-        holdings = dict.fromkeys(range(roster_size), 0)
-    earlier = [client for client, departure in run.departures.items() if departure.reason in TIMEOUT_REASONS]
-    timed_out = holdings.keys() & {*clients, *earlier}
-    timed_out_samples, pool_samples = sum(holdings[client] for client in timed_out), sum(holdings.values())
-    fraction = run.settings.cluster.max_drop_fraction
-    if len(timed_out) <= max(1, fraction * len(holdings)) and timed_out_samples <= fraction * pool_samples:
-        return ""
-    samples = f" with {timed_out_samples} of {pool_samples} samples" if run.epoch else ""
-    return (
-        f"drop guard: {len(timed_out)} of {len(holdings)} clients{samples} do not answer, which exceeds "
-        f"max_drop_fraction = {fraction}; training waits for them, or for `gpsl clients drop --timed-out`"
-    )

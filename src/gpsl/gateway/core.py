@@ -3,6 +3,7 @@
 Rules:
 - Identity and role come from the certificate, and a client's certificate must be in the roster.
 - A session exists only while this replica leads, for a client whose chain is a prefix of the leader's.
+- A session belongs to one process of the client until it closes or is silent.
 - A client gets the links up to a weights version before it gets those weights.
 - A session gets the weights of consecutive forward requests once.
 - Only a reply that echoes an outstanding request, with the right sizes and finite values, is passed on.
@@ -62,6 +63,7 @@ class Peer:
     channel: Channel
     client: int | None = None
     """Set once a client is admitted."""
+    process_id: int = 0
     has_sent_hello: bool = False
     has_sent_request: bool = False
     is_expiry_reported: bool = False
@@ -162,7 +164,7 @@ class Gateway:
         elif isinstance(message, wire.Join):
             self._open_session(peer, peer.client, message)
         elif isinstance(message, wire.Problem):
-            self._report_problem(peer, message.detail)
+            self._report_problem(peer, message.detail, message.is_outage)
         elif self._sessions.get(peer.client) is peer:
             if isinstance(message, wire.ForwardReply | wire.BackwardReply | wire.UnreadableSamples):
                 try:
@@ -198,7 +200,9 @@ class Gateway:
                     self._allow_reply(session, command.reply_bytes)
                     session.channel.send(*self._take_chain_updates(session), command.request)
             case local.CloseSession():
-                if session := self._sessions.get(command.client):
+                if (session := self._sessions.get(command.client)) and command.is_refused:
+                    self._refuse_peer(session, wire.SECOND_PROCESS_DETAIL, is_reported=False)
+                elif session:
                     self._abort_peer(session)
             case local.ObserveClients():
                 self._observe_clients(command)
@@ -274,6 +278,7 @@ class Gateway:
         if leadership is None or (join.term, join.run_id) != (leadership.term, leadership.run_id):
             return
         self._verify_links(leadership.run_id, max(join.link_count - 1, 0))
+        previous = self._sessions.get(client)
         if join.fingerprint != leadership.fingerprint:
             self._refuse_peer(
                 peer, "the client's Task builds a different client model than the coordinator's"
@@ -282,20 +287,19 @@ class Gateway:
             join.link_count and read_link(self._chain, join.link_count - 1).chain_hash != join.chain_hash
         ):
             self._refuse_peer(peer, "the client saw commits that the leader does not have")
+        elif previous and previous.process_id != join.process_id and not previous.is_silent:
+            self._refuse_peer(peer, wire.SECOND_PROCESS_DETAIL, is_reported=False)
+            self._emit(local.SessionRefused(client))
         else:
-            if (previous := self._sessions.get(client)) and previous is not peer:
-                if not previous.silence.duration:
-                    logger.warning(
-                        "client %r has replaced its own session; if this repeats, two hosts use its bundle",
-                        peer.identity.name,
-                    )
+            if previous and previous is not peer:
                 self._abort_peer(previous)
             self._sessions[client] = peer
+            peer.process_id = join.process_id
             peer.outstanding.clear()
             peer.weights_digest, peer.neighbor_certificates = b"", {}
             peer.link_count = max(join.link_count - 1, 0)  # The client compares its last link too.
             peer.channel.send(*self._take_chain_updates(peer))
-            self._emit(local.SessionOpened(client, peer.certificate))
+            self._emit(local.SessionOpened(client, peer.certificate, join.process_id))
 
     def _verify_links(self, run_id: bytes, first_index: int) -> None:
         """Raise if this replica's chain is damaged, so that no client is blamed. A restart rebuilds it."""
@@ -387,7 +391,12 @@ class Gateway:
                 raise _InvalidReplyError(f"it reports unreadable rows outside the {row_count} requested")
             self._emit(
                 local.UnreadableResult(
-                    client, request_key.attempt, request_key.window, reply.rows, reply.detail
+                    client,
+                    request_key.attempt,
+                    request_key.window,
+                    reply.rows,
+                    reply.detail,
+                    reply.burst_size,
                 )
             )
         elif outstanding.is_backward:
@@ -400,16 +409,17 @@ class Gateway:
             peer.max_reply_bytes = reply_bytes
             peer.channel.set_max_frame_bytes(reply_bytes + wire.MAX_CONTROL_FRAME_BYTES)
 
-    def _report_problem(self, peer: Peer, detail: str) -> None:
+    def _report_problem(self, peer: Peer, detail: str, is_outage: bool = False) -> None:
         if peer.client is not None and self._leadership:
-            self._emit(local.FromClient(peer.client, wire.Problem(detail[: wire.MAX_DETAIL_CHARACTERS])))
+            problem = wire.Problem(detail[: wire.MAX_DETAIL_CHARACTERS], is_outage)
+            self._emit(local.FromClient(peer.client, problem))
         else:
             logger.warning("%s %r: %s", peer.identity.role, peer.identity.name, detail)
 
-    def _refuse_peer(self, peer: Peer, detail: str) -> None:
+    def _refuse_peer(self, peer: Peer, detail: str, is_reported: bool = True) -> None:
         peer.channel.send(wire.Refusal(detail))
         peer.channel.close()
-        self.remove_peer(peer, detail)
+        self.remove_peer(peer, detail if is_reported else None)
 
     def _abort_peer(self, peer: Peer) -> None:
         peer.channel.abort()

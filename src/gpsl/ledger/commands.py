@@ -17,9 +17,18 @@ LEDGER_FORMAT_VERSION = 3
 """
 
 DepartureReason = Literal[
-    "announced", "operator", "revoked", "no_contact", "no_progress", "sample_list_changed", "wrong_layout"
+    "announced",
+    "operator",
+    "revoked",
+    "no_contact",
+    "no_progress",
+    "sample_list_changed",
+    "wrong_layout",
+    "accepted",
 ]
+"""`accepted` is a guarded departure that an operator has allowed. Unlike `operator`, it bars no return."""
 TIMEOUT_REASONS = ("no_contact", "no_progress")
+GUARDED_REASONS = (*TIMEOUT_REASONS, "sample_list_changed", "wrong_layout")
 
 
 class Allocation(msgspec.Struct, frozen=True, array_like=True):
@@ -32,6 +41,14 @@ class Allocation(msgspec.Struct, frozen=True, array_like=True):
     head_count: int = 0
     excluded: tuple[int, ...] = ()
     """Indices in the sample list that the head must avoid: the previous epoch's tail, and unreadable ones."""
+    content_probes: bytes = b""
+    """Identifies the data behind the list; see `gpsl.client.content_probes`."""
+    max_input_magnitude: float | None = None
+    """The client holds back a window with a larger input value."""
+
+
+def get_sample_counts(allocations: list[Allocation | None]) -> dict[int, int]:
+    return {client: allocation.sample_count for client, allocation in enumerate(allocations) if allocation}
 
 
 class _Command(msgspec.Struct, frozen=True):
@@ -133,6 +150,8 @@ class Departure(msgspec.Struct, frozen=True):
     may_return: bool
     """Whether the client may be readmitted within this epoch."""
     detail: str = ""
+    sample_count: int | None = None
+    """The client's answer to the inventory round that this departure ends, if any."""
 
 
 class DepartClients(_Command, frozen=True, tag="DepartClients"):
@@ -153,6 +172,21 @@ class DropSamples(_Command, frozen=True, tag="DropSamples"):
     step: int
     positions: list[int]
     detail: str
+
+
+class AcceptLoss(_Command, frozen=True, tag="AcceptLoss"):
+    """Exempts samples from the drop guard for the rest of the run. Both fields are indexed by client."""
+
+    shortfalls: dict[int, int]
+    """By how many samples its list may be shorter than its holdings."""
+    unreadable_counts: dict[int, int]
+    """The end of an epoch lowers each to the count that the epoch had."""
+
+
+class AcceptInputs(_Command, frozen=True, tag="AcceptInputs"):
+    """Lifts `Allocation.max_input_magnitude` for the rest of the run."""
+
+    clients: list[int]
 
 
 class PauseRun(_Command, frozen=True, tag="PauseRun"):
@@ -197,6 +231,8 @@ Command = (
     | DepartClients
     | ReadmitClient
     | DropSamples
+    | AcceptLoss
+    | AcceptInputs
     | PauseRun
     | StopRun
     | RecordEvaluation

@@ -1,16 +1,18 @@
 """A replica's state directory. Everything outside `consensus/` can be rebuilt from the log.
 
 `snapshot` is one checksummed record: a version byte and the `ClusterState` in MessagePack.
-Its formats 1 and 2 differ as the ledger's do, and both lack `RunState.last_epoch_counts`.
-Formats 1 to 3 lack `RunState.schedule` and `RunState.planned_windows`.
+Formats 1 to 3 lack fields that follow from earlier entries, so their state is replayed from the log.
 """
 
 import logging
 from pathlib import Path
 
+import msgspec
+
 from gpsl.consensus.log_segments import read_entries
 from gpsl.errors import GpslError
 from gpsl.ledger.chain import ChainFile, read_link
+from gpsl.ledger.commands import decode_record
 from gpsl.ledger.state import ClusterState
 from gpsl.storage.files import LocalFileSystem, write_file_atomically
 from gpsl.storage.records import encode_record, iterate_records
@@ -18,6 +20,11 @@ from gpsl.storage.records import encode_record, iterate_records
 logger = logging.getLogger(__name__)
 
 SNAPSHOT_FORMAT_VERSION = 4
+
+
+class _SnapshotPosition(msgspec.Struct):
+    applied_index: int
+    applied_term: int
 
 
 class ReplicaFiles:
@@ -59,7 +66,10 @@ class ReplicaFiles:
         payload = next(iterate_records(self._snapshot_path.read_bytes()), None)
         if payload is None or not 1 <= payload[0] <= SNAPSHOT_FORMAT_VERSION:
             raise GpslError(f"it is corrupt or not of format 1 to {SNAPSHOT_FORMAT_VERSION}")
-        state = ClusterState.decode_snapshot(payload[1:])
+        if payload[0] < SNAPSHOT_FORMAT_VERSION:
+            state = self._replay_log(msgspec.msgpack.decode(payload[1:], type=_SnapshotPosition))
+        else:
+            state = ClusterState.decode_snapshot(payload[1:])
         entry = next(read_entries(self.consensus_directory, state.applied_index, state.applied_index))
         if entry.term != state.applied_term:
             raise GpslError(f"log entry {entry.index} has term {entry.term}, not {state.applied_term}")
@@ -71,4 +81,12 @@ class ReplicaFiles:
                 or read_link(chain, run.link_count - 1).chain_hash != run.chain_hash
             ):
                 raise GpslError("the chain file does not reach it")
+        return state
+
+    def _replay_log(self, position: _SnapshotPosition) -> ClusterState:
+        state = ClusterState(applied_term=position.applied_term)
+        for entry in read_entries(self.consensus_directory, 1, position.applied_index):
+            state.applied_index = entry.index
+            if entry.payload:
+                state.apply_command(decode_record(entry.payload).command, entry.payload)
         return state

@@ -13,7 +13,8 @@ import numpy as np
 
 from gpsl.ledger import commands
 from gpsl.ledger.chain import decode_links, encode_link
-from gpsl.ledger.commands import Allocation
+from gpsl.ledger.commands import Allocation, get_sample_counts
+from gpsl.ledger.epoch_loss import EpochLoss
 from gpsl.sampling.draws import SLOT_DTYPE, Array
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.sampling.schedule import EpochCounts, EpochSchedule, Selection, rank_occurrences
@@ -44,10 +45,25 @@ class Epoch(msgspec.Struct):
     index: int
     allocations: list[Allocation | None] = msgspec.field(name="shares")
     schedule: EpochSchedule
+    holdings: Array
+    """`RunState.holdings` when the epoch began, indexed by client."""
+    unknown_client_count: int
+    """The absent clients that had no holdings then."""
     returned_clients: set[int] = set()
 
     def get_allocation(self, client: int) -> Allocation | None:
         return self.allocations[client] if client < len(self.allocations) else None
+
+    def count_samples(self) -> EpochCounts:
+        """Count against the holdings, so the samples that the epoch opened without are dropped too."""
+        counts = self.schedule.count_samples()
+        return EpochCounts(
+            self.holdings, counts.used, counts.dropped + self.holdings - counts.total, counts.unreadable
+        )
+
+    def measure_loss(self) -> EpochLoss:
+        dropped = self.count_samples().dropped
+        return EpochLoss.from_counts(self.index, self.holdings, dropped, self.unknown_client_count)
 
 
 class RunState(msgspec.Struct):
@@ -73,7 +89,12 @@ class RunState(msgspec.Struct):
     state_digest: bytes = b""
     checkpoints: list[Checkpoint] = []
     mean_loss: float | None = None
-    closed_epoch_drops: int = 0
+    holdings: dict[int, int] = {}
+    """The largest sample count that each client has reported in this run."""
+    closed_epoch_losses: list[EpochLoss] = []
+    accepted_shortfalls: dict[int, int] = {}
+    accepted_unreadable_counts: dict[int, int] = {}
+    accepted_input_clients: set[int] = set()
     evaluation: commands.RecordEvaluation | None = None
     last_epoch_counts: EpochCounts | None = None
     """Set once `epoch` is the one after the last, which only lends samples to the last step."""
@@ -85,15 +106,6 @@ class RunState(msgspec.Struct):
     committed_gradient_exponents: tuple[int, ...] = ()
     """Those of the last committed window."""
 
-    def __post_init__(self) -> None:
-        if self.initialization and not self.schedule:  # A snapshot of format 1 to 3.
-            self.schedule = schedule = self.initialization.get_schedule()
-            windows = range(self.window_count, self.window_count + schedule.pipeline_depth)
-            self.planned_windows = [
-                PlannedWindow(schedule.window_steps, version, schedule.trains_client)
-                for version in map(self.initialization.pipeline.get_weights_version, windows)
-            ]
-
     @property
     def is_finished(self) -> bool:
         training = self.settings.training
@@ -102,7 +114,9 @@ class RunState(msgspec.Struct):
         if self.epoch is None:
             return False
         return self.epoch.index >= training.epochs or (
-            self.epoch.index == training.epochs - 1 and self.get_remaining_samples() == 0
+            self.epoch.index == training.epochs - 1
+            and self.get_remaining_samples() == 0
+            and self.get_pool_size() >= training.batch_size
         )
 
     @property
@@ -128,13 +142,27 @@ class RunState(msgspec.Struct):
     def get_remaining_samples(self) -> int:
         return int(self.epoch.schedule.get_remaining_counts().sum()) if self.epoch else 0
 
-    def get_dropped_samples(self) -> int:
-        open_drops = self.epoch.schedule.get_dropped_counts().sum() if self.epoch else 0
-        return self.closed_epoch_drops + int(open_drops)
+    def get_pool_size(self) -> int:
+        """Count the epoch's samples, used or not, that belong to present clients and are not unreadable."""
+        if self.epoch is None:
+            return 0
+        schedule = self.epoch.schedule
+        return int((schedule.sample_counts - schedule.get_unreadable_counts())[schedule.is_active].sum())
+
+    def get_unreadable_counts(self) -> dict[int, int]:
+        """Return the clients with unreadable samples in the current epoch, and their counts."""
+        counts = self.epoch.schedule.get_unreadable_counts().tolist() if self.epoch else []
+        return {client: count for client, count in enumerate(counts) if count}
+
+    def get_epoch_losses(self) -> list[EpochLoss]:
+        """Cover the run's own epochs so far. The one after them only lends samples to the last step."""
+        if self.epoch is None or self.epoch.index >= self.settings.training.epochs:
+            return self.closed_epoch_losses
+        return [*self.closed_epoch_losses, self.epoch.measure_loss()]
 
     def get_epoch_counts(self) -> EpochCounts | None:
         """Return the counts of the epoch in progress, or of a finished run's last epoch."""
-        return self.last_epoch_counts or (self.epoch.schedule.count_samples() if self.epoch else None)
+        return self.last_epoch_counts or (self.epoch.count_samples() if self.epoch else None)
 
     def get_planned_window(self, window: int) -> PlannedWindow | None:
         offset = window - self.window_count
@@ -173,6 +201,7 @@ class RunState(msgspec.Struct):
                 assert self.opening is None and command.epoch == self.next_epoch_index
                 assert self.get_remaining_samples() < self.settings.training.batch_size
                 self.opening = command
+                self._update_holdings(get_sample_counts(command.allocations))
                 if not command.head_slots:
                     self._begin_pending_epoch()
             case commands.DrawBlock():
@@ -181,6 +210,11 @@ class RunState(msgspec.Struct):
                 self.epoch.schedule.sequence.append_block(np.frombuffer(command.slots, SLOT_DTYPE))
             case commands.RescaleGradients():
                 self.gradient_exponents = command.exponents
+            case commands.AcceptLoss():
+                self.accepted_shortfalls |= command.shortfalls
+                self.accepted_unreadable_counts |= command.unreadable_counts
+            case commands.AcceptInputs():
+                self._accept_inputs(command.clients)
             case commands.PauseRun():
                 self.pause_step, self.error = command.step, command.error
             case commands.StopRun():
@@ -190,6 +224,16 @@ class RunState(msgspec.Struct):
             case _:
                 self._change_membership(command)
         return Effects()
+
+    def _update_holdings(self, sample_counts: dict[int, int]) -> None:
+        self.holdings |= {c: max(count, self.holdings.get(c, 0)) for c, count in sample_counts.items()}
+
+    def _accept_inputs(self, clients: list[int]) -> None:
+        self.accepted_input_clients.update(clients)
+        for allocations in (epoch.allocations for epoch in (self.epoch, self.opening) if epoch):
+            for client in clients:
+                if client < len(allocations) and (allocation := allocations[client]):
+                    allocations[client] = msgspec.structs.replace(allocation, max_input_magnitude=None)
 
     def _change_membership(self, command: commands.Command) -> None:
         self.opening = None
@@ -202,6 +246,8 @@ class RunState(msgspec.Struct):
                             departure, dropped_samples=earlier.dropped_samples
                         )
                     self.departures[departure.client] = departure
+                    if departure.sample_count is not None:
+                        self._update_holdings({departure.client: departure.sample_count})
                     if self.epoch and self.epoch.get_allocation(departure.client):
                         self.epoch.schedule.is_active[departure.client] = False
             case commands.ReadmitClient():
@@ -254,9 +300,14 @@ class RunState(msgspec.Struct):
 
     def _begin_pending_epoch(self) -> None:
         assert self.opening
-        self.closed_epoch_drops = self.get_dropped_samples()
+        self.closed_epoch_losses = self.get_epoch_losses()
+        unreadable_counts = self.get_unreadable_counts()
+        self.accepted_unreadable_counts = {
+            client: min(count, unreadable_counts.get(client, count))
+            for client, count in self.accepted_unreadable_counts.items()
+        }
         if self.epoch and self.opening.epoch == self.settings.training.epochs:
-            self.last_epoch_counts = counts = self.epoch.schedule.count_samples()
+            self.last_epoch_counts = counts = self.epoch.count_samples()
             counts.used = counts.total - counts.dropped  # The boundary step has used the tail.
         allocations = self.opening.allocations
         sample_counts: Array = np.array(
@@ -266,7 +317,11 @@ class RunState(msgspec.Struct):
             np.frombuffer(self.opening.head_slots, SLOT_DTYPE), minlength=len(allocations)
         )
         self.epoch = Epoch(
-            self.opening.epoch, allocations, EpochSchedule.from_counts(sample_counts, head_counts)
+            self.opening.epoch,
+            allocations,
+            EpochSchedule.from_counts(sample_counts, head_counts),
+            np.array([self.holdings.get(client, 0) for client in range(len(allocations))], np.int64),
+            len(self.departures.keys() - self.holdings.keys()),
         )
         self.departures = {
             client: departure

@@ -40,7 +40,8 @@ class ClusterState(msgspec.Struct):
                 self.clients[command.client].serials = []
             case commands.StartRun():
                 if self.run:
-                    assert self.run.is_finished
+                    # Earlier releases counted a run that had lost its pool as finished.
+                    assert self.run.is_finished or self.run.get_remaining_samples() == 0
                     self.past_runs.append(summarize_run(self.run))
                 # The previous run's last blobs keep their references, so that it can still be exported.
                 self.run = RunState(

@@ -18,6 +18,7 @@ from gpsl.transport.framing import Message
 
 PROTOCOL_VERSION = 1
 MAX_DETAIL_CHARACTERS = 2000
+SECOND_PROCESS_DETAIL = "two processes use its bundle, and one is refused; run each bundle on one host only"
 MAX_CONTROL_FRAME_BYTES = 2**20
 
 Digest = Annotated[bytes, Meta(min_length=32, max_length=32)]
@@ -63,6 +64,8 @@ class Join(Message):
     fingerprint: Digest
     link_count: Count
     chain_hash: bytes
+    process_id: int = 0
+    """Random for each start of the client. It tells a reconnection from a second host."""
 
 
 class Inventory(Message):
@@ -73,7 +76,10 @@ class Inventory(Message):
     layout: Layout | None
     """None if the client has no samples."""
     unreadable_ranks: tuple[Count, ...] = ()
-    """`find_head_ranks` of the unreadable samples in `excluded`. Older clients omit it."""
+    """`find_head_ranks` of the unreadable samples in `excluded`."""
+    content_probes: Annotated[bytes, Meta(max_length=64)] = b""
+    input_magnitude: Annotated[float, Meta(ge=0, le=1e300)] = 0.0
+    """The largest absolute input value of the probed samples."""
 
 
 class ForwardReply(Message):
@@ -93,6 +99,17 @@ class UnreadableSamples(Message):
     rows: list[Count]
     """Indices into the request's positions."""
     detail: Detail
+    burst_size: Count = 0
+    """If the failures are not isolated, a low estimate of the client's unreadable samples."""
+
+
+class InputOutlier(Message):
+    """Sent instead of a reply whose inputs exceed `Allocation.max_input_magnitude`."""
+
+    attempt: int
+    window: int
+    magnitude: float
+    limit: float
 
 
 class ValidationReply(Message):
@@ -116,6 +133,8 @@ class Problem(Message):
     """Why the client cannot serve."""
 
     detail: Detail
+    is_outage: bool = False
+    """Whether the cause is its host or its data, whose recovery the client checks before it returns."""
 
 
 # From the gateway.
@@ -206,9 +225,9 @@ class Departed(Message):
     detail: str
 
 
-ClientEvent = Inventory | ValidationReply | Leave | ReturnRequest | Problem
+ClientEvent = Inventory | InputOutlier | ValidationReply | Leave | ReturnRequest | Problem
 ClientMessage = Hello | Heartbeat | Join | ForwardReply | BackwardReply | UnreadableSamples | ClientEvent
-ControlRequest = InventoryRequest | ValidationRequest | ReturnOffer | Departed
+ControlRequest = Heartbeat | InventoryRequest | ValidationRequest | ReturnOffer | Departed
 GatewayMessage = (
     Heartbeat
     | Admission

@@ -76,6 +76,8 @@ class SendToClient(Message):
 
 class CloseSession(Message):
     client: int
+    is_refused: bool = False
+    """Whether another process of the client has precedence."""
 
 
 class ObserveClients(Message):
@@ -94,6 +96,13 @@ class ReplyToOperator(Message):
 class SessionOpened(Message):
     client: int
     certificate: bytes
+    process_id: int = 0
+
+
+class SessionRefused(Message):
+    """Another process of the client has a session at this gateway."""
+
+    client: int
 
 
 class SessionClosed(Message):
@@ -127,6 +136,7 @@ class UnreadableResult(Message):
     window: int
     rows: list[int]
     detail: str
+    burst_size: int = 0
 
 
 class FromClient(Message):
@@ -166,7 +176,14 @@ GatewayCommand = (
     | ReplyToOperator
 )
 SessionEvent = (
-    SessionOpened | SessionClosed | Contact | ForwardResult | BackwardResult | UnreadableResult | FromClient
+    SessionOpened
+    | SessionRefused
+    | SessionClosed
+    | Contact
+    | ForwardResult
+    | BackwardResult
+    | UnreadableResult
+    | FromClient
 )
 GatewayEvent = SessionEvent | CertificateInUse | HeardClients | FromOperator
 

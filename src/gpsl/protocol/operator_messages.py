@@ -10,6 +10,7 @@ import msgspec
 
 from gpsl.consensus.interface import Entry
 from gpsl.ledger.commands import DepartureReason, RecordEvaluation
+from gpsl.ledger.epoch_loss import EpochLoss
 from gpsl.ledger.state import PastRun
 from gpsl.protocol.client_messages import Heartbeat, Hello, Refusal
 from gpsl.settings import PipelineSettings, RunSettings, WindowSchedule
@@ -36,6 +37,7 @@ class RunStatus(msgspec.Struct):
     mean_loss: float | None
     pipeline: PipelineSettings | None
     dropped_samples: int
+    """All that the epochs so far lack of the clients' holdings."""
     departures: list[DepartureStatus]
     """The clients that are departed now."""
     unreadable_samples: dict[str, int]
@@ -46,6 +48,16 @@ class RunStatus(msgspec.Struct):
     evaluation: RecordEvaluation | None
     """The latest evaluation, without its per-client metrics."""
     schedule: WindowSchedule | None = None
+    epoch_losses: list[EpochLoss] = []
+
+
+class GuardedLoss(msgspec.Struct):
+    """What the drop guard holds, by client name."""
+
+    absent_clients: list[str] = []
+    shortfalls: dict[str, int] = {}
+    """By how many samples each list is shorter than the client's holdings."""
+    unreadable_clients: list[str] = []
 
 
 class AwaitedClient(msgspec.Struct):
@@ -68,6 +80,9 @@ class LeaderStatus(msgspec.Struct):
     """For how long the trainer has been in one step or request."""
     commit_age_s: float = 0.0
     """The time since the last committed entry."""
+    guarded_loss: GuardedLoss | None = None
+    outage_clients: list[str] = []
+    """Those in `client_problems` whose host or data fails. They retry until the timeout."""
 
 
 class ReplicaStatus(Message):
@@ -166,6 +181,14 @@ class DropClients(Message):
     names: list[str]
 
 
+class AcceptLoss(Message):
+    loss: GuardedLoss
+
+
+class AcceptInputs(Message):
+    names: list[str]
+
+
 # Replies.
 
 
@@ -199,7 +222,17 @@ class Blob(Message):
     content: memoryview
 
 
-ChangeRequest = StartRun | PauseRun | ResumeRun | StopRun | RegisterClients | RevokeClient | DropClients
+ChangeRequest = (
+    StartRun
+    | PauseRun
+    | ResumeRun
+    | StopRun
+    | RegisterClients
+    | RevokeClient
+    | DropClients
+    | AcceptLoss
+    | AcceptInputs
+)
 ReadRequest = ListClients | ListRuns | ReadLedger | ReadBlob
 OperatorRequest = GetStatus | WaitForStep | OverrideRecovery | ReadRequest | ChangeRequest
 OperatorReply = Done | Failed | NotLeader | ReplicaStatus | ClientList | RunList | LedgerPage | Blob

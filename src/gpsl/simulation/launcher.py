@@ -231,10 +231,10 @@ class _Launcher:
             return "no replica leads" if injector.has_permanent_replica_fault else "", 2 * DEADLOCK_GRACE_S
         if status.leader is None or status.run is None:
             return "", 0.0
-        departed = {departure.client for departure in status.run.departures}
-        problems = {
-            name: text for name, text in status.leader.client_problems.items() if name not in departed
-        }
+        ignored = {departure.client for departure in status.run.departures}
+        if status.run.epoch is not None:  # An outage may end, and otherwise the drop guard decides.
+            ignored.update(status.leader.outage_clients)
+        problems = {name: text for name, text in status.leader.client_problems.items() if name not in ignored}
         example = next((f"client {name}: {text}" for name, text in problems.items()), "")
         grace_s = DEADLOCK_GRACE_S + max((stall.max_ms / 1000 for stall in self.workload.stalls), default=0)
         if status.leader.blocked_reason:

@@ -14,6 +14,7 @@ from gpsl.protocol.operator_messages import RunStatus
 from gpsl.sampling.draws import SLOT_DTYPE
 
 SUMMARY_FORMAT_VERSION = 1
+_DEPARTURE_KEYS = ("client", "reason", "step", "dropped_samples", "may_return", "detail")
 
 
 def summarize_ledger(
@@ -47,7 +48,10 @@ def summarize_ledger(
             case commands.OpenEpoch():
                 borrowed_by_epoch[command.epoch] = len(command.head_slots) // SLOT_DTYPE.itemsize
             case commands.DepartClients():
-                events += [{"event": "departure", **msgspec.structs.asdict(d)} for d in command.departures]
+                events += [
+                    {"event": "departure", **{key: getattr(departure, key) for key in _DEPARTURE_KEYS}}
+                    for departure in command.departures
+                ]
             case commands.ReadmitClient():
                 events.append({"event": "return", "client": command.client, "step": command.step})
             case commands.DropSamples():
@@ -78,6 +82,7 @@ def summarize_ledger(
         **msgspec.structs.asdict(initialization.pipeline),
         "schedules": [{"step": step, **msgspec.structs.asdict(new)} for step, new in replay.changes],
         "dropped_samples": run.dropped_samples,
+        "epoch_losses": msgspec.to_builtins(run.epoch_losses),
         "borrowed_samples": borrowed_by_epoch.get(epochs, 0) if run.epoch >= epochs else 0,
         "borrowed_samples_by_epoch": [borrowed_by_epoch.get(epoch + 1, 0) for epoch in range(run.epoch)],
         "membership_events": [event | {"client": roster[event["client"]]} for event in events],

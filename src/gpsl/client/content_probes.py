@@ -1,0 +1,66 @@
+"""Identifies the data behind a sample list, whose digest covers only ids or a count.
+
+A probe is one signed byte: a fixed random projection of one standardized input. Rounding and a change of
+scale do not affect it, and it tells nothing useful about the sample.
+"""
+
+import functools
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+
+from gpsl.client.inputs import check_finite, iterate_tensors, measure_magnitude
+from gpsl.client.sample_list import SampleList
+from gpsl.client.sample_loader import SampleLoader
+from gpsl.sampling.draws import Array
+
+PROBE_COUNT = 8
+MAX_PROJECTED_VALUES = 2**14
+UNITS_PER_DEVIATION = 32
+TOLERANCE_UNITS = 2
+UNREADABLE = -128
+
+
+class ContentProbes(NamedTuple):
+    values: bytes
+    input_magnitude: float
+    """The largest absolute value of the probed inputs."""
+
+
+def probe_content(loader: SampleLoader, samples: SampleList) -> ContentProbes:
+    indices = np.linspace(0, samples.sample_count - 1, min(samples.sample_count, PROBE_COUNT), dtype=int)
+    rows, values, magnitude = samples.get_rows(indices), [], 0.0
+    with loader.prefetch_rows(rows):
+        for row in rows:
+            try:
+                inputs, _ = check_finite(loader.load_rows(np.array([row]), "probe"))
+            except Exception:  # Training reports the sample when it reaches it.
+                values.append(UNREADABLE)
+            else:
+                values.append(_project_inputs(inputs))
+                magnitude = max(magnitude, measure_magnitude(inputs))
+    return ContentProbes(np.array(values, np.int8).tobytes(), magnitude)
+
+
+def is_other_content(first: bytes, second: bytes) -> bool:
+    """Return whether most of the probes differ that were readable both times."""
+    pairs = zip(memoryview(first).cast("b"), memoryview(second).cast("b"), strict=False)
+    differences = [abs(a - b) > TOLERANCE_UNITS for a, b in pairs if UNREADABLE not in (a, b)]
+    return 2 * sum(differences) > len(differences)
+
+
+def _project_inputs(inputs: Any) -> int:
+    tensors = [tensor.flatten().double() for tensor in iterate_tensors(inputs)]
+    values = torch.cat([*tensors, torch.zeros(0)]).numpy(force=True)
+    values = values[:: len(values) // MAX_PROJECTED_VALUES + 1]
+    if len(values) == 0 or not (norm := np.linalg.norm(values := values - values.mean())):
+        return 0
+    projection = values @ _draw_direction()[: len(values)] / norm
+    return int(np.clip(np.rint(UNITS_PER_DEVIATION * projection), -127, 127))
+
+
+@functools.cache
+def _draw_direction() -> Array:
+    """NumPy keeps the stream of `RandomState` stable across versions."""
+    return np.random.RandomState(0).standard_normal(MAX_PROJECTED_VALUES)

@@ -1,0 +1,41 @@
+"""Checks the values of a batch, in whatever structure its inputs have."""
+
+import math
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+import torch
+
+
+def iterate_tensors(value: Any) -> Iterator[torch.Tensor]:
+    """Yield the numbers in nested mappings, sequences and objects' attributes as real, dense tensors."""
+    if isinstance(value, torch.Tensor):
+        value = value if value.layout is torch.strided else value.to_dense()
+        yield torch.view_as_real(value.resolve_conj()) if value.is_complex() else value
+    elif isinstance(value, float | np.ndarray | np.number):
+        if (array := np.array(value)).dtype.kind in "biufc":
+            yield from iterate_tensors(torch.from_numpy(array))
+    elif not isinstance(value, str | bytes | type):
+        if not isinstance(value, Mapping | Sequence):
+            value = getattr(value, "__dict__", ())
+        for item in value.values() if isinstance(value, Mapping) else value:
+            yield from iterate_tensors(item)
+
+
+def measure_magnitude(value: Any) -> float:
+    """Return the largest absolute floating-point value. Raise `FloatingPointError` for NaN or infinity."""
+    magnitude = 0.0
+    for tensor in iterate_tensors(value):
+        if tensor.is_floating_point() and tensor.numel():
+            minimum, maximum = (bound.item() for bound in torch.aminmax(tensor))
+            if not (math.isfinite(minimum) and math.isfinite(maximum)):
+                raise FloatingPointError("the input or the label is not finite")
+            magnitude = max(magnitude, -minimum, maximum)
+    return magnitude
+
+
+def check_finite(batch: tuple[Any, torch.Tensor]) -> tuple[Any, torch.Tensor]:
+    """Return `batch`, or raise `FloatingPointError` if its inputs or labels contain NaN or infinity."""
+    measure_magnitude(batch)
+    return batch

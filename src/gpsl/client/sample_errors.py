@@ -1,0 +1,103 @@
+"""Tells a corrupt sample from an outage: an error of the host, or a burst of unreadable samples."""
+
+import errno
+import math
+import os
+from collections.abc import Callable, Iterator, Sequence
+
+import numpy as np
+
+MIN_BURST_COUNT = 6
+MIN_BURST_FRACTION = 0.1
+"""A group of samples shows a burst if this many and this fraction of them are unreadable."""
+RANDOM_PROBE_COUNT = 64
+PILOT_PROBE_COUNT = 24
+"""If this many random samples are readable, the others are not tried."""
+
+_FILE_ERRNOS = (
+    errno.ENOENT,
+    errno.EACCES,
+    errno.EISDIR,
+    errno.ENOTDIR,
+    errno.ELOOP,
+    errno.ENAMETOOLONG,
+    errno.EINVAL,
+)
+"""These can concern one file. A missing mount raises them too, but for many."""
+
+
+def find_host_error(error: BaseException) -> BaseException | None:
+    """Return the error or cause which shows that the host failed, so that the sample may be intact."""
+    for cause in iterate_causes(error):
+        if (
+            isinstance(cause, MemoryError | TimeoutError | ConnectionError | ChildProcessError | ImportError)
+            or (
+                isinstance(cause, OSError)
+                and isinstance(cause.errno, int)
+                and cause.errno not in _FILE_ERRNOS
+            )
+            # PyTorch's allocators raise a RuntimeError.
+            or (isinstance(cause, RuntimeError) and _is_allocation_failure(str(cause)))
+        ):
+            return cause
+    return None
+
+
+def iterate_causes(error: BaseException | None) -> Iterator[BaseException]:
+    while error is not None:
+        yield error
+        error = error.__cause__ or error.__context__
+
+
+def describe_kind(error: BaseException) -> str:
+    """Return the type of the error. An OSError's own `strerror` is any text, so it may name a file."""
+    if isinstance(error, OSError) and isinstance(error.errno, int):
+        return f"{type(error).__name__} ({os.strerror(error.errno)})"
+    return type(error).__name__
+
+
+def measure_burst(
+    is_unreadable: Callable[[int], bool],
+    sample_count: int,
+    failed_indices: Sequence[int],
+    requested_count: int,
+) -> int:
+    """Return 0 if the failures of a request are isolated, or else a low estimate of the unreadable samples.
+
+    Three groups can show a burst: the request, random samples, and a failed sample's neighbours in the
+    sample list, which usually share its directory.
+    """
+    if sample_count <= RANDOM_PROBE_COUNT:
+        failed_count = sum(map(is_unreadable, range(sample_count)))
+        return failed_count if _is_burst(failed_count, sample_count) else 0
+    index = failed_indices[0]
+    probes = np.random.default_rng(index).choice(sample_count, RANDOM_PROBE_COUNT, replace=False).tolist()
+    failed_count = sum(map(is_unreadable, probes[:PILOT_PROBE_COUNT]))
+    if failed_count:
+        failed_count += sum(map(is_unreadable, probes[PILOT_PROBE_COUNT:]))
+    if not (
+        _is_burst(len(failed_indices), requested_count)
+        or _is_burst(failed_count, RANDOM_PROBE_COUNT)
+        or _has_unreadable_neighbours(is_unreadable, sample_count, index)
+    ):
+        return 0
+    low_fraction = (failed_count - 2 * math.sqrt(failed_count)) / RANDOM_PROBE_COUNT
+    return max(MIN_BURST_COUNT, len(failed_indices), int(low_fraction * sample_count))
+
+
+def _is_burst(failed_count: int, tried_count: int) -> bool:
+    return failed_count >= max(MIN_BURST_COUNT, MIN_BURST_FRACTION * tried_count)
+
+
+def _has_unreadable_neighbours(is_unreadable: Callable[[int], bool], sample_count: int, index: int) -> bool:
+    """Return whether `index` lies in `MIN_BURST_COUNT` consecutive unreadable samples."""
+    start, stop = index, index + 1
+    while stop - start < MIN_BURST_COUNT and start > 0 and is_unreadable(start - 1):
+        start -= 1
+    while stop - start < MIN_BURST_COUNT and stop < sample_count and is_unreadable(stop):
+        stop += 1
+    return stop - start == MIN_BURST_COUNT
+
+
+def _is_allocation_failure(message: str) -> bool:
+    return "can't allocate memory" in message or "out of memory" in message

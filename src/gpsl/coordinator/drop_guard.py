@@ -1,0 +1,131 @@
+"""The drop guard: the one rule for every loss of samples that no operator ordered and no client announced.
+
+A client's holdings are the largest sample count that it has reported in this run. An epoch loses:
+- all holdings of an absent client, which timed out, changed its sample list or sends other tensor types;
+- a client's shortfall, if its sample list is shorter than its holdings;
+- unreadable samples.
+
+With f = `max_drop_fraction`, a loss needs the operator if any of these holds:
+- An absent client's holdings are unknown.
+- More than one client, and more than f of the clients, are absent or short of more than f of their holdings.
+- More than f of the samples are lost.
+- More than `ALLOWED_UNREADABLE_SAMPLES` and more than f of one client's holdings are unreadable.
+
+What an operator has accepted no longer counts.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
+
+from gpsl.ledger.commands import GUARDED_REASONS, get_sample_counts
+from gpsl.ledger.run_state import RunState
+
+ALLOWED_UNREADABLE_SAMPLES = 5
+
+
+class GuardedLoss(NamedTuple):
+    """A loss that needs the operator."""
+
+    reason: str
+    absent_clients: Collection[int] = ()
+    shortfalls: Mapping[int, int] = {}
+    unreadable_clients: Collection[int] = ()
+    """The clients whose further unreadable samples may not be dropped."""
+
+
+def check_departures(run: RunState, clients: Collection[int]) -> GuardedLoss | None:
+    """Return the loss if `clients` may not depart from the current epoch."""
+    if run.epoch and run.next_epoch_index == run.settings.training.epochs:
+        # No epoch lacks the samples of a new client, which could only lend some to the last step.
+        clients = [client for client in clients if client in run.holdings]
+    return _check_current_epoch(run, clients, {}) if clients else None
+
+
+def check_unreadable_samples(run: RunState, client: int, counts: Mapping[int, int]) -> GuardedLoss | None:
+    """Return the loss if `counts` more samples of each client may not be dropped. `client` is then held."""
+    loss = _check_current_epoch(run, (), counts)
+    return loss and loss._replace(unreadable_clients=[client])
+
+
+def check_opening(
+    run: RunState, sample_counts: Mapping[int, int], departing_clients: Collection[int]
+) -> GuardedLoss | None:
+    """Return the loss if the next epoch may not open with `sample_counts` less `departing_clients`."""
+    if run.next_epoch_index == run.settings.training.epochs:
+        return check_departures(run, departing_clients)
+    absent_clients = (_find_absent_clients(run) - sample_counts.keys()) | set(departing_clients)
+    return _check_loss(run, sample_counts, absent_clients, {})
+
+
+def _find_absent_clients(run: RunState) -> set[int]:
+    return {client for client, departure in run.departures.items() if departure.reason in GUARDED_REASONS}
+
+
+def _check_current_epoch(
+    run: RunState, departing_clients: Collection[int], unreadable_counts: Mapping[int, int]
+) -> GuardedLoss | None:
+    absent_clients = _find_absent_clients(run)
+    if run.epoch:
+        absent_clients &= run.holdings.keys()
+    total_counts = Counter(unreadable_counts)
+    total_counts.update(run.get_unreadable_counts())
+    sample_counts = get_sample_counts(run.epoch.allocations) if run.epoch else {}
+    return _check_loss(run, sample_counts, absent_clients.union(departing_clients), total_counts)
+
+
+def _check_loss(
+    run: RunState,
+    sample_counts: Mapping[int, int],
+    absent_clients: set[int],
+    unreadable_counts: Mapping[int, int],
+) -> GuardedLoss | None:
+    """`sample_counts` has the epoch's members."""
+    fraction = run.settings.cluster.max_drop_fraction
+    holdings = {client: run.holdings[client] for client in absent_clients & run.holdings.keys()}
+    holdings |= {client: max(count, run.holdings.get(client, 0)) for client, count in sample_counts.items()}
+    shortfalls = {
+        client: holdings[client] - count
+        for client, count in sample_counts.items()
+        if count < holdings[client] and client not in absent_clients
+    }
+    missing = _subtract_accepted(shortfalls, run.accepted_shortfalls)
+    unreadable = _subtract_accepted(
+        {c: n for c, n in unreadable_counts.items() if c not in absent_clients and c not in run.departures},
+        run.accepted_unreadable_counts,
+    )
+    absent_count = sum(holdings.get(client, 0) for client in absent_clients)
+    lost_count, pool_size = absent_count + missing.total() + unreadable.total(), sum(holdings.values())
+    affected_count = len(absent_clients) + sum(n > fraction * holdings[c] for c, n in missing.items())
+    excessive = [
+        (count, holdings[client])
+        for client, count in unreadable.items()
+        if count > max(ALLOWED_UNREADABLE_SAMPLES, fraction * holdings[client])
+    ]
+
+    limit = f"which exceeds max_drop_fraction = {fraction}"
+    if unknown_count := len(absent_clients - holdings.keys()):
+        reason = f"no sample count is known for {unknown_count} of the clients that do not answer"
+    elif affected_count > max(1, fraction * len(holdings)) or lost_count > fraction * pool_size:
+        causes = {
+            "of absent clients": absent_count,
+            "no longer listed": missing.total(),
+            "unreadable": unreadable.total(),
+        }
+        details = ", ".join(f"{count} {cause}" for cause, count in causes.items() if count)
+        clients = f"{affected_count} of {len(holdings)} clients with " if affected_count else ""
+        reason = f"{clients}{lost_count} of {pool_size} samples would be lost"
+        reason += f"{details and f' ({details})'}, {limit}"
+    elif excessive:
+        reason = "at least {} of one client's {} samples are unreadable, ".format(*max(excessive)) + limit
+    else:
+        return None
+    return GuardedLoss(
+        f"drop guard: {reason}; training waits until that changes, or for `gpsl run accept-loss`",
+        sorted(absent_clients),
+        {client: shortfalls[client] for client in missing},
+    )
+
+
+def _subtract_accepted(counts: Mapping[int, int], accepted_counts: Mapping[int, int]) -> Counter[int]:
+    return Counter(counts) - Counter(accepted_counts)

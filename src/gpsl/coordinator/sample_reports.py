@@ -1,0 +1,131 @@
+"""The leader's decisions on samples that a client cannot or will not load for a window.
+
+Unreadable samples are collected, and dropped together once the windows before them are done. A report is held
+instead, so that its window waits and its request is repeated:
+- for a burst of unreadable samples, until `departure_timeout_s` has passed, because it may be an outage;
+- while the drop guard refuses the loss;
+- for inputs above the epoch's limit, until an operator accepts them or drops the client.
+"""
+
+import dataclasses
+import logging
+from collections import Counter
+
+from gpsl.coordinator.drop_guard import ALLOWED_UNREADABLE_SAMPLES, GuardedLoss, check_unreadable_samples
+from gpsl.coordinator.membership import Membership
+from gpsl.coordinator.pipeline import Pipeline
+from gpsl.coordinator.window import Phase, Window
+from gpsl.ledger.run_state import RunState
+from gpsl.protocol import client_messages as wire
+from gpsl.protocol import gateway_messages as local
+
+logger = logging.getLogger(__name__)
+
+
+@dataclasses.dataclass
+class _HeldReport:
+    window: Window
+    phase: Phase
+    reported_at: float
+    duration_s: float = 0.0
+    """How long the reports have lasted. A gap between two counts as two retry intervals at most."""
+    guarded_loss: GuardedLoss | None = None
+    has_outlier: bool = False
+
+
+class SampleReports:
+    def __init__(self, run: RunState, membership: Membership) -> None:
+        self.errors: dict[tuple[int, int], str] = {}
+        """The unreadable samples that this attempt has collected, by client and position."""
+        self._run = run
+        self._membership = membership
+        self._timeout_s = run.settings.cluster.departure_timeout_s
+        self._retry_interval_s = wire.get_heartbeat_interval_s(self._timeout_s)
+        self._error_counts: Counter[int] = Counter()
+        self._held: dict[tuple[int, int], _HeldReport] = {}
+        """By client and window."""
+        self._retry_times: dict[int, float] = {}
+        self._persistent_bursts: dict[int, int] = {}
+        """For each client, the largest burst size that a burst which outlasted the timeout explains."""
+
+    def discard_attempt(self) -> None:
+        self.errors, self._error_counts, self._held, self._retry_times = {}, Counter(), {}, {}
+
+    def get_guarded_losses(self) -> list[GuardedLoss]:
+        return [held.guarded_loss for held in self._held.values() if held.guarded_loss]
+
+    def get_outlier_clients(self) -> list[int]:
+        return sorted({client for (client, _), held in self._held.items() if held.has_outlier})
+
+    def handle_tick(self, pipeline: Pipeline, now: float) -> None:
+        self._held = {
+            (client, index): held
+            for (client, index), held in self._held.items()
+            if held.window.phase is held.phase and client in held.window.missing_clients
+        }
+        for client in [client for client, time in self._retry_times.items() if time <= now]:
+            del self._retry_times[client]
+            pipeline.handle_session_opened(client)
+
+    def handle_unreadable_samples(
+        self, pipeline: Pipeline, event: local.UnreadableResult, now: float
+    ) -> None:
+        client, window = event.client, pipeline.get_window(event.attempt, event.window)
+        if window is None or client not in window or window.phase is Phase.UPDATING:
+            return
+        run, positions = self._run, window.get_positions(client)
+        if self._is_outage(window, client, event.burst_size):
+            detail = f"at least {event.burst_size} of its samples are unreadable ({event.detail}); retrying"
+            self._membership.report_problem(client, detail, is_outage=True)
+            self._hold_report(window, client, now)
+            return
+        head_allocation = run.opening.allocations[client] if run.opening else None
+        tail_count = len(positions) - (head_allocation.head_count if head_allocation else 0)
+        samples = {(client, positions[row]) for row in event.rows if row < tail_count}
+        counts = self._error_counts + Counter({client: sum(sample not in self.errors for sample in samples)})
+        predicted_count = event.burst_size - run.get_unreadable_counts().get(client, 0) if samples else 0
+        if loss := check_unreadable_samples(run, client, counts | Counter({client: predicted_count})):
+            if not self.get_guarded_losses():
+                logger.error("%s", loss.reason)
+            self._hold_report(window, client, now).guarded_loss = loss
+        elif not samples:
+            self._membership.void_opening(client, event.detail)
+        else:
+            if client in window.missing_clients:
+                self._membership.timers.record_progress(client)
+            self.errors |= dict.fromkeys(samples, event.detail)
+            self._error_counts = counts
+            pipeline.invalidate_window(window, client)
+
+    def handle_input_outlier(
+        self, pipeline: Pipeline, client: int, report: wire.InputOutlier, now: float
+    ) -> None:
+        window = pipeline.get_window(report.attempt, report.window)
+        if window and client in window.missing_clients:
+            detail = (
+                f"its inputs reach {report.magnitude:.3g}, above the limit of {report.limit:.3g} "
+                "(max_input_ratio times the median client's)"
+            )
+            self._membership.report_problem(client, detail)
+            self._hold_report(window, client, now).has_outlier = True
+
+    def _is_outage(self, window: Window, client: int, burst_size: int) -> bool:
+        accepted_count = self._run.accepted_unreadable_counts.get(client, 0)
+        if burst_size <= max(accepted_count, self._persistent_bursts.get(client, 0)):
+            return False
+        held = self._held.get((client, window.spec.window))
+        if held is None or held.duration_s < self._timeout_s:
+            return True
+        # A burst's size is an estimate, which varies between requests.
+        self._persistent_bursts[client] = 2 * burst_size + ALLOWED_UNREADABLE_SAMPLES
+        return False
+
+    def _hold_report(self, window: Window, client: int, now: float) -> _HeldReport:
+        """The client has answered, so it does not time out."""
+        self._membership.timers.record_progress(client)
+        self._retry_times.setdefault(client, now + self._retry_interval_s)
+        held = _HeldReport(window, window.phase, now)
+        if earlier := self._held.get((client, window.spec.window)):
+            held.duration_s = earlier.duration_s + min(now - earlier.reported_at, 2 * self._retry_interval_s)
+        self._held[client, window.spec.window] = held
+        return held

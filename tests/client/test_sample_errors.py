@@ -1,0 +1,96 @@
+"""What tells a corrupt sample from an outage, and a client's data from other data."""
+
+import dataclasses
+import errno
+from collections import UserDict
+
+import numpy as np
+import pytest
+import torch
+
+from gpsl.client.content_probes import _project_inputs, is_other_content
+from gpsl.client.inputs import measure_magnitude
+from gpsl.client.sample_errors import find_host_error, measure_burst
+
+SAMPLE_COUNT = 100_000
+
+
+@dataclasses.dataclass
+class Study:
+    views: list
+
+
+def wrap_error(cause):
+    error = ValueError("cannot load the image")
+    error.__cause__ = cause
+    return error
+
+
+@pytest.mark.parametrize(
+    ("error", "is_host_error"),
+    [
+        (MemoryError(), True),
+        (OSError(errno.EIO, ""), True),
+        (OSError(errno.ESTALE, ""), True),
+        (OSError(errno.EMFILE, ""), True),
+        (TimeoutError(), True),
+        (ChildProcessError("cannot start"), True),
+        (torch.OutOfMemoryError("CUDA out of memory"), True),
+        (FileNotFoundError(errno.ENOENT, ""), False),
+        (OSError("image file is truncated"), False),
+        (RuntimeError("wrong shape"), False),
+    ],
+)
+def test_host_errors_are_found_behind_other_errors(error, is_host_error):
+    assert (find_host_error(wrap_error(error)) is error) == is_host_error
+
+
+def test_failed_allocation_of_pytorch_is_a_host_error():
+    with pytest.raises(RuntimeError) as raised:
+        torch.empty(2**60, dtype=torch.uint8)
+    assert find_host_error(raised.value)
+
+
+@pytest.mark.parametrize(
+    "unreadable",
+    [range(50_000), range(500, 510), range(0, SAMPLE_COUNT, 4)],
+    ids=["half", "one directory", "interleaved"],
+)
+def test_one_failure_reveals_a_burst_without_overstating_it(unreadable):
+    for index in unreadable[:10]:
+        assert 0 < measure_burst(unreadable.__contains__, SAMPLE_COUNT, [index], 1) <= len(unreadable)
+
+
+def test_one_percent_of_scattered_corrupt_files_is_no_burst():
+    unreadable = set(np.random.default_rng(0).choice(SAMPLE_COUNT, 1000, replace=False).tolist())
+    assert not any(measure_burst(unreadable.__contains__, SAMPLE_COUNT, [index], 50) for index in unreadable)
+
+
+@pytest.mark.parametrize("value", [float("nan"), float("-inf")])
+@pytest.mark.parametrize(
+    "build_inputs",
+    [
+        lambda x: {"name": ["a"], "views": (torch.ones(2), [x])},
+        lambda x: UserDict(image=x),
+        lambda x: Study([x.numpy()]),
+        lambda x: x.to_sparse(),
+        lambda x: torch.complex(torch.zeros(2), x),
+        lambda x: x.bfloat16(),
+    ],
+)
+def test_non_finite_value_is_found_in_any_structure(build_inputs, value):
+    assert measure_magnitude(build_inputs(torch.tensor([1.0, -4.0]))) == 4
+    with pytest.raises(FloatingPointError):
+        measure_magnitude(build_inputs(torch.tensor([1.0, value])))
+
+
+def test_content_probes_ignore_rounding_and_tell_similar_images_apart():
+    def probe(images):
+        return np.array([_project_inputs(image) for image in images], np.int8).tobytes()
+
+    generator = torch.Generator().manual_seed(0)
+    anatomy = torch.rand(64, 64, generator=generator)
+    for _ in range(50):
+        first, second = anatomy + 0.5 * torch.rand(2, 8, 64, 64, generator=generator)
+        assert not is_other_content(probe(first), probe(first.half()))
+        assert is_other_content(probe(first), probe(second))

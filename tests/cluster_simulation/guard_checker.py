@@ -1,0 +1,46 @@
+"""The drop guard's rule, stated apart from the coordinator, for the losses that a ledger has committed."""
+
+from collections import Counter
+
+GUARDED_REASONS = ("no_contact", "no_progress", "sample_list_changed", "wrong_layout")
+ALLOWED_UNREADABLE_SAMPLES = 5
+
+
+class GuardChecker:
+    def __init__(self, max_drop_fraction):
+        self.holdings = Counter()
+        self.accepted_shortfalls = {}
+        self.accepted_unreadable_counts = {}
+        self._fraction = max_drop_fraction
+
+    def record_sample_counts(self, sample_counts):
+        for client, count in sample_counts.items():
+            self.holdings[client] = max(self.holdings[client], count)
+
+    def close_epoch(self, unreadable_counts):
+        for client in self.accepted_unreadable_counts.keys() & unreadable_counts.keys():
+            count = min(self.accepted_unreadable_counts[client], unreadable_counts[client])
+            self.accepted_unreadable_counts[client] = count
+
+    def find_violation(self, sample_counts, departures, unreadable_counts):
+        """`sample_counts` has an epoch's members, and `departures` the clients that are not present in it."""
+        holdings, fraction = self.holdings, self._fraction
+        absent = {
+            client
+            for client, departure in departures.items()
+            if departure.reason in GUARDED_REASONS and client in holdings
+        }
+        affected_count, lost_count = len(absent), sum(holdings[client] for client in absent)
+        for client in sample_counts.keys() - departures.keys():
+            shortfall = holdings[client] - sample_counts[client] - self.accepted_shortfalls.get(client, 0)
+            unreadable = unreadable_counts.get(client, 0) - self.accepted_unreadable_counts.get(client, 0)
+            if unreadable > max(ALLOWED_UNREADABLE_SAMPLES, fraction * holdings[client]):
+                return f"client {client} loses {unreadable} of {holdings[client]} samples"
+            affected_count += shortfall > fraction * holdings[client]
+            lost_count += max(shortfall, 0) + max(unreadable, 0)
+        clients = absent | sample_counts.keys()
+        if affected_count > max(1, fraction * len(clients)):
+            return f"{affected_count} of {len(clients)} clients are affected"
+        if lost_count > fraction * sum(holdings[client] for client in clients):
+            return f"{lost_count} samples of {holdings} are lost"
+        return None

@@ -1,0 +1,47 @@
+"""Two processes with one bundle at different gateways."""
+
+import pytest
+
+from gpsl.coordinator.session_arbiter import SessionArbiter
+from gpsl.coordinator.sessions import Sessions
+from gpsl.protocol.gateway_messages import CloseSession
+
+CLIENT, FIRST_PROCESS, SECOND_PROCESS = 7, 100, 200
+
+
+class Leader:
+    def __init__(self):
+        self.now, self.commands = 0.0, []
+        self.sessions = Sessions(self)
+        self.arbiter = SessionArbiter(self.sessions, lambda: self.now, departure_timeout_s=300)
+
+    def send_to_gateway(self, gateway, command):
+        self.commands.append((gateway, command))
+
+
+@pytest.fixture
+def leader():
+    leader = Leader()
+    assert leader.arbiter.admit_session(CLIENT, 0, FIRST_PROCESS)
+    return leader
+
+
+def test_second_process_is_refused_until_the_first_session_closes(leader):
+    assert not leader.arbiter.admit_session(CLIENT, 1, SECOND_PROCESS)
+    assert (1, CloseSession(CLIENT, is_refused=True)) in leader.commands
+    assert (leader.sessions.get_gateway(CLIENT), leader.arbiter.get_conflicting_clients()) == (0, [CLIENT])
+    leader.sessions.close_session(CLIENT, 0)
+    assert leader.arbiter.admit_session(CLIENT, 1, SECOND_PROCESS)
+    assert leader.arbiter.get_conflicting_clients() == []
+
+
+def test_reconnection_replaces_its_own_session(leader):
+    assert leader.arbiter.admit_session(CLIENT, 1, FIRST_PROCESS)
+    assert not leader.arbiter.exclude_process(CLIENT)
+
+
+def test_process_with_other_data_gives_way_to_the_refused_one(leader):
+    leader.arbiter.admit_session(CLIENT, 1, SECOND_PROCESS)
+    assert leader.arbiter.exclude_process(CLIENT)
+    assert not leader.arbiter.admit_session(CLIENT, 0, FIRST_PROCESS)
+    assert leader.arbiter.admit_session(CLIENT, 1, SECOND_PROCESS)
