@@ -209,7 +209,8 @@ class ClusterFaultInjector(FaultInjector):
 
     def _interrupt_storage(self, client, duration):
         """A burst of unreadable samples that is shorter than the timeout, so it must drop none."""
-        if not client.has_had_outage:
+        # An operator who accepts a client's unreadable samples accepts those of an outage too.
+        if not client.has_had_outage and client.index not in dict(self._scenario.unreadable_samples):
             client.has_outage = client.has_had_outage = True
             duration = min(duration, self._scenario.departure_timeout / 2)
             self._scheduler.schedule(duration, setattr, client, "has_outage", False)

@@ -11,6 +11,7 @@ from tests.cluster_simulation.simulation import run_seed
 from tests.cluster_simulation.unreadable_samples import (
     compare_with_undisturbed_run,
     run_with_changing_samples,
+    run_with_storage_faults,
 )
 from tests.deterministic import planted_bugs as consensus_bugs
 from tests.deterministic.checker import LivenessViolation, SafetyViolation
@@ -98,9 +99,7 @@ def test_seeds_replay_exactly(capsys):
         (planted_bugs.apply_obsolete_gradient, SafetyViolation, "differs from the reference|do not add up"),
         (planted_bugs.commit_without_one_gradient, SafetyViolation, "without the gradients|do not add up"),
         (planted_bugs.disable_drop_guard, SafetyViolation, "drop guard"),
-        (planted_bugs.open_epochs_without_drop_guard, SafetyViolation, "drop guard"),
         (planted_bugs.drop_samples_without_drop_guard, SafetyViolation, "drop guard"),
-        (planted_bugs.drop_samples_in_an_outage, SafetyViolation, "readable, used or already dropped"),
         (planted_bugs.append_returned_slots, SafetyViolation, "P6: window"),
         (planted_bugs.ignore_timeouts_of_reentering_clients, LivenessViolation, "_are_runs_finished"),
     ],
@@ -140,3 +139,17 @@ def test_unreadable_samples_detect_a_planted_bug(plant_bug, message, monkeypatch
     with pytest.raises((SafetyViolation, LivenessViolation), match=message):
         for seed in range(MAX_SEEDS_PER_BUG):
             run_with_changing_samples(seed)
+
+
+@pytest.mark.parametrize(
+    ("plant_bug", "message"),
+    [
+        (planted_bugs.open_epochs_without_drop_guard, "drop guard"),
+        (planted_bugs.drop_samples_in_an_outage, "readable, used or already dropped"),
+    ],
+)
+def test_storage_faults_detect_a_planted_bug(plant_bug, message, monkeypatch):
+    plant_bug(monkeypatch)
+    with pytest.raises(SafetyViolation, match=message):
+        for seed in range(MAX_SEEDS_PER_BUG):
+            run_with_storage_faults(seed)

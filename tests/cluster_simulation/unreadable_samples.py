@@ -61,6 +61,15 @@ class TimingFaultInjector(ClusterFaultInjector):
         return self._random.random() * self._random.choice([0.3, 1.0, 3.0])
 
 
+class StorageFaultInjector(ClusterFaultInjector):
+    """The clients' storage fails for a moment, or loses samples."""
+
+    def __init__(self, simulation):
+        super().__init__(simulation)
+        self._client_faults = [self._remove_samples, self._interrupt_storage]
+        self._client_fault_interval = 0.2
+
+
 class NoFaultInjector(TimingFaultInjector):
     def __init__(self, simulation):
         super().__init__(simulation)
@@ -76,6 +85,10 @@ def _run_dense_scenario(seed, scenario, injector_type, is_tracing):
 
 def run_with_changing_samples(seed, is_tracing=False):
     return _run_dense_scenario(seed, draw_dense_scenario(seed), ChangingSamplesInjector, is_tracing)
+
+
+def run_with_storage_faults(seed, is_tracing=False):
+    return run_scenario(seed, draw_scenario(seed), StorageFaultInjector, is_tracing)
 
 
 def compare_with_undisturbed_run(seed, is_tracing=False):

@@ -50,7 +50,7 @@ class HashWorker:
     def run_forward(self, job):
         yield
         if self._client.has_outage:
-            return wire.UnreadableSamples(job.request_key, [0], "FileNotFoundError", burst_size=100)
+            return wire.UnreadableSamples(job.request_key, [0], "FileNotFoundError", burst_size=1)
         spec, magnitude = job.request.spec, self._client.input_magnitude
         limit = (job.request.allocation or job.request.head_allocation).max_input_magnitude
         if limit and magnitude > limit:
