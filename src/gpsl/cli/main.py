@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from gpsl.cli import clients, coordinator, run
+from gpsl.cli import clients, coordinator, replicas, run
 from gpsl.cli.audit import run_audit, write_report
 from gpsl.cli.client import run_client
 from gpsl.cli.common import print_lines
@@ -31,6 +31,7 @@ app.command("plan")(run_plan)
 app.command("init")(run_init)
 app.command("reissue")(run_reissue)
 app.add_typer(coordinator.app, name="coordinator")
+app.add_typer(replicas.app, name="replicas")
 app.command("client")(run_client)
 app.add_typer(clients.app, name="clients")
 app.add_typer(run.app, name="run")

@@ -9,7 +9,7 @@ import random
 import secrets
 import ssl
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -20,6 +20,7 @@ import torch
 
 from gpsl.client.engine import ClientEngine
 from gpsl.client.protocol import ClientProtocol, Priority, Worker
+from gpsl.client.replica_addresses import ReplicaAddresses
 from gpsl.client.worker import ClientWorker
 from gpsl.errors import ConfigurationError, GpslError
 from gpsl.model.task import ClientContext
@@ -106,9 +107,10 @@ class Dialer:
         self, replica: int, address: tuple[str, int], context: ssl.SSLContext, connection: Connection
     ) -> None:
         await self._connector.open_connection(address, connection, context, CONNECT_TIMEOUT_S)
-        if get_peer_identity(connection.transport).role != "replica":
+        identity = get_peer_identity(connection.transport)
+        if (identity.role, identity.name) != ("replica", str(replica)):
             connection.abort()
-            raise GpslError(f"{address[0]}:{address[1]} does not have a replica's certificate")
+            raise GpslError(f"{address[0]}:{address[1]} does not have the certificate of replica {replica}")
 
 
 @dataclass
@@ -142,15 +144,18 @@ class ClientRunner:
         self._links: dict[int, _ReplicaLink] = {}
         interval_s = wire.get_heartbeat_interval_s(ClusterSettings().departure_timeout_s)
         self._timer = HeartbeatTimer(interval_s, self._handle_heartbeat_timer)
-        self._tasks = [
-            asyncio.create_task(self._keep_connected(replica))
-            for replica in range(len(config.replica_addresses))
-        ]
+        self._addresses = ReplicaAddresses(config.replica_addresses, config.state_directory)
+        self._is_stopped = False
+        self._failure_counts: Counter[int] = Counter()
+        self._tasks: dict[int, asyncio.Task[None]] = {}
+        for replica in range(self._addresses.replica_count):
+            self.reconnect(replica)
 
     def stop(self) -> None:
         """Close the connections without leaving the run."""
+        self._is_stopped = True
         self._timer.cancel()
-        for task in self._tasks:
+        for task in self._tasks.values():
             task.cancel()
         for replica, link in list(self._links.items()):
             self.protocol.handle_disconnected(replica)
@@ -174,7 +179,9 @@ class ClientRunner:
     def reconnect(self, replica: int) -> None:
         if link := self._links.get(replica):
             link.connection.abort()
-        elif replica < len(self._tasks) and self._tasks[replica].cancel():  # A handshake may have been cut.
+        elif replica < self._addresses.replica_count and not self._is_stopped:
+            if task := self._tasks.get(replica):
+                task.cancel()  # A handshake may have been cut.
             self._tasks[replica] = asyncio.create_task(self._keep_connected(replica))
 
     def open_worker(self, announcement: wire.Announcement) -> Worker:
@@ -220,14 +227,15 @@ class ClientRunner:
             self.schedule_job(priority, job)
 
     async def _keep_connected(self, replica: int) -> None:
-        address = self._config.replica_addresses[replica]
-        delay_s, last_error = MIN_RETRY_DELAY_S, ""
-        while True:
+        delay_s, last_errors = MIN_RETRY_DELAY_S, dict[tuple[str, int], str]()
+        while replica < self._addresses.replica_count:
+            candidates = self._addresses.list_candidates(replica)
+            address = candidates[self._failure_counts[replica] % len(candidates)]
             started_at = time.monotonic()
             error = await self._serve_connection(replica, address)
-            if error and repr(error) != last_error:
+            if error and repr(error) != last_errors.get(address):
                 logger.info("client %s: no connection to %s:%d: %r", self.protocol.name, *address, error)
-            last_error = repr(error)
+            last_errors[address] = repr(error)
             was_stable = time.monotonic() - started_at > MAX_RETRY_DELAY_S
             delay_s = (
                 MIN_RETRY_DELAY_S
@@ -244,6 +252,11 @@ class ClientRunner:
                 self._timer.set_interval(
                     wire.get_heartbeat_interval_s(message.settings.cluster.departure_timeout_s)
                 )
+            elif isinstance(message, wire.Admission) and self._addresses.add_report(
+                replica, message.replica_addresses
+            ):
+                for unlinked_replica in set(range(self._addresses.replica_count)) - self._links.keys():
+                    self.reconnect(unlinked_replica)
             self.protocol.handle_message(replica, message)
             if self.protocol.has_left:
                 self.has_left.set()
@@ -253,10 +266,12 @@ class ClientRunner:
                 closed.set_result(error)
 
         connection = self._dialer.create_connection(replica, handle_message, handle_close)
+        self._failure_counts[replica] += 1  # In advance, since `reconnect` may cancel the attempt.
         try:
             await self._dialer.open_connection(replica, address, self._tls_context, connection)
         except (OSError, GpslError) as error:
             return error
+        self._failure_counts[replica] -= 1
         self._links[replica] = _ReplicaLink(connection)
         self.protocol.handle_connected(replica)
         try:

@@ -176,6 +176,7 @@ class Coordinator:
             status.build_run_status(state, state.run) if state.run else None,
             leader,
             status.find_first_expiry(state, self._certificate_expiries),
+            self._environment.replica_count,
         )
 
     @property

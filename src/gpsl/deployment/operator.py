@@ -176,6 +176,11 @@ class Operator:
         except (OSError, VersionMismatchError) as error:
             return error
         assert isinstance(status, api.ReplicaStatus)
+        if status.replica_count not in (0, len(self.addresses)) and not status.problem:
+            status.problem = (
+                f"its bundle lists {status.replica_count} replicas, not {len(self.addresses)}; "
+                "install its bundle from `gpsl replicas change`"
+            )
         return status
 
     async def _poll_replicas(self, stops_at_leader: bool) -> dict[int, _Outcome]:

@@ -1,11 +1,11 @@
-"""Writes the bundles of a cluster, and of a single client or replica later."""
+"""Writes the bundles of a cluster, and later those of a client or of replicas."""
 
 import os
 import shutil
 import tempfile
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Self
 
@@ -18,12 +18,13 @@ from gpsl.deployment.bundle import (
     ClientRegistration,
     ReplicaAddress,
     load_bundle,
+    read_bundle_file,
 )
 from gpsl.deployment.certificates import CertificateAuthority, generate_serial
 from gpsl.deployment.client_names import is_valid_client_name, validate_client_name, validate_client_names
 from gpsl.errors import ConfigurationError
 from gpsl.settings import RunSettings
-from gpsl.storage.files import LocalFileSystem, create_directory, sync_tree
+from gpsl.storage.files import LocalFileSystem, create_directory, sync_tree, write_file_atomically
 from gpsl.transport.tls import Credentials, Role
 
 CA_KEY_FILE_NAME = "ca-key.pem"
@@ -88,6 +89,28 @@ def issue_replica_bundle(
         writer.write_bundle(staging_dir, "replica", str(replica), initial_clients)
 
 
+def change_replicas(
+    operator_dir: Path,
+    replicas: Sequence[ReplicaAddress],
+    initial_clients: Sequence[ClientRegistration],
+    output_dir: Path,
+) -> None:
+    """Write each replica's new bundle to `output_dir/INDEX`, then the addresses to the operator's bundle."""
+    writer = replace(_load_writer(operator_dir), replicas=list(replicas))
+    with _stage_directory(output_dir) as staging_dir:
+        writer.write_replica_bundles(staging_dir, initial_clients)
+    contents = msgspec.structs.replace(read_bundle_file(operator_dir), replicas=writer.replicas)
+    try:
+        write_file_atomically(operator_dir / BUNDLE_FILE_NAME, _encode_bundle_file(contents))
+        (operator_dir / BUNDLE_FILE_NAME).chmod(0o600)
+    except OSError as error:
+        raise ConfigurationError(f"cannot update the bundle {operator_dir}: {error.strerror}") from error
+
+
+def _encode_bundle_file(contents: BundleFile) -> bytes:
+    return msgspec.json.format(msgspec.json.encode(contents)) + b"\n"
+
+
 def _load_writer(operator_dir: Path) -> "_BundleWriter":
     operator = load_bundle(operator_dir, "operator")
     key_path = operator_dir / CA_KEY_FILE_NAME
@@ -122,12 +145,14 @@ class _BundleWriter:
             for client in clients:
                 client_dir = _create_private_directory(clients_dir / client.name)
                 self.write_bundle(client_dir, "client", client.name, serial=client.serial)
-            replicas_dir = _create_private_directory(staging_dir / "replicas")
-            for name in map(str, range(len(self.replicas))):
-                self.write_bundle(_create_private_directory(replicas_dir / name), "replica", name, roster)
+            self.write_replica_bundles(_create_private_directory(staging_dir / "replicas"), roster)
             operator_dir = _create_private_directory(staging_dir / "operator")
             self.write_bundle(operator_dir, "operator", "operator", roster)
             _write_private_file(operator_dir / CA_KEY_FILE_NAME, self.authority.key_pem)
+
+    def write_replica_bundles(self, directory: Path, roster: Sequence[ClientRegistration]) -> None:
+        for name in map(str, range(len(self.replicas))):
+            self.write_bundle(_create_private_directory(directory / name), "replica", name, roster)
 
     def write_bundle(
         self,
@@ -152,9 +177,7 @@ class _BundleWriter:
         _write_private_file(credentials.ca_path, self.authority.certificate_pem)
         _write_private_file(credentials.certificate_path, issued.certificate_pem)
         _write_private_file(credentials.key_path, issued.key_pem)
-        _write_private_file(
-            directory / BUNDLE_FILE_NAME, msgspec.json.format(msgspec.json.encode(contents)) + b"\n"
-        )
+        _write_private_file(directory / BUNDLE_FILE_NAME, _encode_bundle_file(contents))
 
 
 @contextmanager

@@ -93,6 +93,7 @@ class Gateway:
     def __init__(
         self, emit: Callable[[local.GatewayEvent], None], open_chain: Callable[[bytes], ChainStore]
     ) -> None:
+        self.replica_addresses: list[tuple[str, int]] = []
         self._emit = emit
         self._open_chain = open_chain
         self._connection_ids = itertools.count()
@@ -262,7 +263,7 @@ class Gateway:
         elif peer.client is None:
             peer.client = client
             self._admitted_clients.add(client)
-            peer.channel.send(wire.Admission(client))
+            peer.channel.send(wire.Admission(client, self.replica_addresses))
             self._announce_leadership(peer)
 
     def _announce_leadership(self, peer: Peer) -> None:

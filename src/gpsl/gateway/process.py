@@ -37,6 +37,7 @@ class GatewayConfig(msgspec.Struct):
     listener_descriptors: list[int]
     bundle_directory: str
     state_directory: str
+    replica_addresses: list[tuple[str, int]]
 
 
 async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket) -> None:
@@ -60,6 +61,7 @@ async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket
         timer.set_interval(gateway.heartbeat_interval_s)
 
     gateway = Gateway(emit_event, lambda run_id: ChainFile(files.get_chain_path(run_id)))
+    gateway.replica_addresses = config.replica_addresses
     timer = HeartbeatTimer(gateway.heartbeat_interval_s, gateway.handle_heartbeat_timer)
     coordinator = Connection(
         msgspec.msgpack.Decoder(local.GatewayCommand), handle_command, lambda _: closed.set()

@@ -144,6 +144,8 @@ class Admission(Message):
     """The answer to the `Hello` of a registered client."""
 
     client_index: int
+    replica_addresses: list[tuple[str, int]]
+    """The hosts and client ports in the replica's bundle. Empty in a simulation, whose ports change."""
 
 
 class Announcement(Message):

@@ -98,6 +98,8 @@ class ReplicaStatus(Message):
     leader: LeaderStatus | None
     first_client_expiry: datetime | None = None
     """The earliest `ClientStatus.certificate_expires_at`."""
+    replica_count: int = 0
+    """In this replica's bundle."""
 
 
 class ClientStatus(msgspec.Struct):

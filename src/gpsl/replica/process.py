@@ -178,6 +178,7 @@ class _ReplicaProcess:
             listener.close()  # SO_REUSEPORT alone would share the port with another replica.
         self._gateways = []
         self._held_commands.clear()
+        addresses = [] if config.ports else [(r.host, r.client_port) for r in self._bundle.replicas]
         self._trainer = self._add_child(
             start_child("trainer", "gpsl.trainer.process:serve_trainer", TrainerConfig(config.device)),
             TrainerReply,
@@ -187,7 +188,9 @@ class _ReplicaProcess:
             with ExitStack() as stack:
                 listeners = open_listeners(config.listen_host, self._client_port, reuses_port=True)
                 descriptors = [stack.enter_context(listener).fileno() for listener in listeners]
-                gateway_config = GatewayConfig(descriptors, config.bundle_directory, config.state_directory)
+                gateway_config = GatewayConfig(
+                    descriptors, config.bundle_directory, config.state_directory, addresses
+                )
                 function_name = "gpsl.gateway.process:serve_gateway"
                 child = start_child(f"gateway-{index}", function_name, gateway_config, descriptors)
             self._gateways.append(
