@@ -16,12 +16,12 @@ VALIDATION_SAMPLES = 20_000
 
 
 def hash_indices(source, indices, column_count):
-    """Return `column_count` uniform values in [0, 1) for each index, as a pure function of the arguments."""
+    """Return `column_count` uniform values in (0, 1) for each index, as a pure function of the arguments."""
     counters = (np.asarray(indices, np.uint64) + np.uint64(source << 32))[:, None] * np.uint64(column_count)
     words = (counters + np.arange(column_count, dtype=np.uint64)) * np.uint64(0x9E3779B97F4A7C15)
     for shift, multiplier in ((30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB)):
         words = (words ^ words >> np.uint64(shift)) * np.uint64(multiplier)
-    return (words >> np.uint64(11)) / 2.0**53
+    return ((words >> np.uint64(12)) + 0.5) / 2.0**52
 
 
 class GeneratedDataset(torch.utils.data.Dataset):

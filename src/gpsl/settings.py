@@ -18,6 +18,7 @@ PositiveInt = Annotated[int, Meta(ge=1, le=2**53)]
 NonNegativeInt = Annotated[int, Meta(ge=0, le=2**53)]
 PositiveFloat = Annotated[float, Meta(gt=0, le=1e12)]
 Fraction = Annotated[float, Meta(ge=0, le=1)]
+ClientUpdate = Literal["optimizer", "orthogonal"]
 
 T = TypeVar("T")
 
@@ -39,7 +40,10 @@ class TrainingSettings(Table, frozen=True):
     window_steps: PositiveInt | None = None
     pipeline_depth: PositiveInt | None = None
     window_ramp_steps: NonNegativeInt | None = None
+    client_update: ClientUpdate = "optimizer"
     client_lr_power: Fraction | None = None
+    client_lr_gain: PositiveFloat | None = None
+    client_training_fraction: Annotated[float, Meta(gt=0, le=1)] | None = None
     max_in_flight_bytes: PositiveInt = 4 * 2**30
     activation_dtype: Literal["float32", "float16", "bfloat16"] = "float32"
     gradient_dtype: Literal["float32", "bfloat16"] | None = None
@@ -99,6 +103,14 @@ class PipelineSettings(Table, frozen=True):
     client_lr_power: float = 0.5
     client_optimizer_steps: int = 1
     """A window's client-side update is divided into this many optimizer steps, and at most one per step."""
+    is_automatic: bool = False
+    """If True, `window_steps` and `pipeline_depth` are the limits of a schedule that the trainer chooses."""
+    client_update: ClientUpdate = "optimizer"
+    client_lr_gain: float = 1.0
+    client_training_steps: int | None = None
+    """The client layers train for at most this many steps. None: until the end."""
+    prefetch_depth: int = 1
+    """The depth after that."""
 
     @property
     def max_staleness_steps(self) -> int:

@@ -11,15 +11,13 @@ MLP_SIZES = TensorSizes(136, 16_512, 16_512, 320_000)
 RESNET_SIZES = TensorSizes(802_824, 38_000, 38_000, 130_000_000)
 
 
-def choose_settings(total_steps=117_188, sizes=MLP_SIZES, is_scale_invariant=True, **training):
-    return choose_pipeline_settings(
-        TrainingSettings(**training), total_steps, SAMPLE_COUNTS, sizes, is_scale_invariant
-    )
+def choose_settings(total_steps=117_188, sizes=MLP_SIZES, sample_counts=SAMPLE_COUNTS, **training):
+    return choose_pipeline_settings(TrainingSettings(**training), total_steps, sample_counts, sizes)
 
 
 def test_explicit_values_are_kept():
     settings = choose_settings(window_steps=128, pipeline_depth=16, window_ramp_steps=7, client_lr_power=0.0)
-    assert settings == PipelineSettings(128, 16, 7, 0.0)
+    assert settings == PipelineSettings(128, 16, 7, 0.0, client_lr_gain=settings.client_lr_gain)
 
 
 def test_explicit_window_has_no_ramp_by_default():
@@ -56,7 +54,7 @@ def test_automatic_values_fit_both_limits(limit_gib, explicit):
         estimate_in_flight_bytes(window_steps, depth, 256, SAMPLE_COUNTS, RESNET_SIZES) <= limit_gib * 2**30
     )
     assert window_steps * 256 * RESNET_SIZES.sample_bytes <= MAX_WINDOW_ACTIVATION_BYTES
-    assert (settings.max_staleness_steps > 1) or limit_gib == 1
+    assert (settings.max_staleness_steps > 1) or limit_gib == 1 or explicit
 
 
 def test_memory_limit_is_inclusive():
@@ -77,57 +75,49 @@ def test_single_step_above_memory_limit_names_batch_size():
         choose_settings(sizes=RESNET_SIZES, max_in_flight_bytes=2**28)
 
 
-@pytest.mark.parametrize(
-    ("total_steps", "is_scale_invariant", "expected"),
-    [
-        (1_150, True, PipelineSettings(2, 8, 144, 1.0, 64)),
-        (5_000, True, PipelineSettings(9, 8, 79, 0.82, 64)),
-        (117_188, True, PipelineSettings(228, 8, 65, 0.63, 64)),
-        (1_150, False, PipelineSettings(4, 1, 256, 1.0, 2)),
-        (5_000, False, PipelineSettings(19, 1, 256, 1.0, 2)),
-        (117_188, False, PipelineSettings(256, 1, 256, 1.0, 2)),
-    ],
-)
-def test_automatic_settings_are_those_that_passed_the_accuracy_gate(
-    total_steps, is_scale_invariant, expected
-):
-    assert choose_settings(total_steps, is_scale_invariant=is_scale_invariant) == expected
-
-
-@pytest.mark.parametrize("total_steps", [1, 127, 128, 511, 512, 1_024, 5_000, 200_000, 10**9])
+@pytest.mark.parametrize("total_steps", [1, 127, 1_024, 5_000, 117_188])
 def test_automatic_staleness_is_bounded_by_run_length(total_steps):
     settings = choose_settings(total_steps)
-    assert 1 <= settings.max_staleness_steps <= min(max(1, total_steps // 64), 2048)
-    assert 0.5 <= settings.client_lr_power <= 1
-    assert settings.get_window_steps(total_steps // 4) == settings.window_steps
-    settings = choose_settings(total_steps, is_scale_invariant=False)
-    assert 1 <= settings.window_steps <= min(max(1, total_steps // 256), 256)
-    assert (settings.pipeline_depth, settings.client_lr_power, settings.get_window_steps(255)) == (1, 1, 1)
+    assert settings.is_automatic and settings.client_update == "orthogonal"
+    assert max(1, total_steps // 56) <= settings.max_staleness_steps <= max(1, total_steps // 28)
 
 
-@pytest.mark.parametrize(
-    ("pool_size", "is_scale_invariant", "expected_shape"),
-    [(58_880, True, (7, 8)), (58_880, False, (57, 1)), (256, True, (1, 1)), (256, False, (1, 1))],
-)
-def test_automatic_staleness_is_bounded_by_epoch_length(pool_size, is_scale_invariant, expected_shape):
-    settings = choose_pipeline_settings(
-        TrainingSettings(), 46_000, np.array([pool_size]), MLP_SIZES, is_scale_invariant
-    )
+@pytest.mark.parametrize(("pool_size", "expected_shape"), [(58_880, (7, 8)), (256, (1, 1))])
+def test_automatic_staleness_is_bounded_by_epoch_length(pool_size, expected_shape):
+    settings = choose_settings(46_000, sample_counts=np.array([pool_size]))
     assert (settings.window_steps, settings.pipeline_depth) == expected_shape
 
 
-@pytest.mark.parametrize("is_scale_invariant", [False, True])
+def test_no_staleness_is_spent_beyond_the_longest_stall():
+    sizes = TensorSizes(2**20, 1000, 1000, 1000)  # A step takes at least 0.2 s at 10 Gbit/s.
+    assert choose_settings(sizes=sizes, max_in_flight_bytes=2**50).max_staleness_steps <= 140
+
+
 @pytest.mark.parametrize(
     ("explicit", "expected"),
     [
-        ({"window_steps": 256, "pipeline_depth": 16}, PipelineSettings(256, 16, 0, 0.5, 1)),
-        ({"window_steps": 32, "pipeline_depth": 4}, PipelineSettings(32, 4, 0, 0.56, 1)),
-        ({"window_steps": 8}, PipelineSettings(8, 2, 0, 0.76, 1)),
-        ({"pipeline_depth": 2}, PipelineSettings(228, 2, 33, 0.6, 1)),
+        ({"window_steps": 256, "pipeline_depth": 16}, (256, 16, 0.5)),
+        ({"window_steps": 32, "pipeline_depth": 4}, (32, 4, 0.56)),
+        ({"window_steps": 8}, (8, 1, 0.76)),
+        ({"pipeline_depth": 2}, (1, 2, 1.0)),
     ],
 )
-def test_explicit_window_or_depth_is_independent_of_the_optimizer(explicit, expected, is_scale_invariant):
-    assert choose_settings(is_scale_invariant=is_scale_invariant, **explicit) == expected
+def test_explicit_schedule_uses_the_tasks_optimizer_to_the_end(explicit, expected):
+    settings = choose_settings(**explicit)
+    assert (settings.window_steps, settings.pipeline_depth, settings.client_lr_power) == expected
+    assert (settings.is_automatic, settings.client_update, settings.client_training_steps) == (
+        False,
+        "optimizer",
+        None,
+    )
+
+
+def test_only_memory_limits_the_prefetch_after_the_client_layers_finish():
+    explicit = {"window_steps": 512, "pipeline_depth": 8, "client_training_fraction": 0.5}
+    settings = choose_settings(**explicit)
+    assert settings.client_training_steps == 58_594
+    assert 8 < settings.prefetch_depth < 229
+    assert choose_settings(max_in_flight_bytes=2**40, **explicit).prefetch_depth == 229
 
 
 @pytest.mark.parametrize("shape", [(1, 1), (3, 2), (5, 4)])
@@ -135,13 +125,6 @@ def test_memory_limit_reduces_depth_before_window_length(shape):
     limit = estimate_in_flight_bytes(*shape, 256, SAMPLE_COUNTS, RESNET_SIZES)
     settings = choose_settings(sizes=RESNET_SIZES, max_in_flight_bytes=limit)
     assert (settings.window_steps, settings.pipeline_depth) == shape
-
-
-def test_one_explicit_value_leaves_the_remaining_staleness_to_the_other():
-    assert choose_settings(pipeline_depth=8).window_steps == 57
-    assert choose_settings(window_steps=128).pipeline_depth == 2
-    assert choose_settings(window_steps=1_000).pipeline_depth == 1
-    assert choose_settings(total_steps=100, pipeline_depth=8).window_steps == 1
 
 
 def test_deep_pipeline_scales_learning_rate_with_square_root():

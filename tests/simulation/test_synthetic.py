@@ -5,7 +5,6 @@ import torch
 
 from gpsl.errors import ConfigurationError
 from gpsl.model.task import ClientContext
-from gpsl.settings import PipelineSettings
 from gpsl.simulation.baseline import iterate_pooled_batches, train_centralized
 from gpsl.simulation.synthetic import SyntheticTask, build_task_config, evaluate_accuracy
 from gpsl.simulation.workload import PopulationSettings, Workload
@@ -83,19 +82,3 @@ def test_centralized_training_generalizes():
     trained = evaluate_accuracy(task, *train_centralized(task, 128, 400, seed=1))
     assert set(trained) == {"accuracy", "small_client_accuracy"}
     assert max(untrained.values()) < 0.6 and min(trained.values()) > 0.75
-
-
-@pytest.mark.parametrize(
-    ("pipeline", "expected_groups"),
-    [
-        (PipelineSettings(1, 1), [(1e-3, (0.9, 0.999), [2, 1])]),
-        (PipelineSettings(128, 32), [(1e-3, (0.5, 0.95), [2]), (8e-3, (0.5, 0.95), [1])]),
-    ],
-)
-def test_client_optimizer_depends_on_the_pipeline(pipeline, expected_groups):
-    task = build_task()
-    task.pipeline = pipeline
-    groups = task.build_client_optimizer(task.build_client_model().parameters()).param_groups
-    assert expected_groups == [
-        (group["lr"], group["betas"], [parameter.ndim for parameter in group["params"]]) for group in groups
-    ]

@@ -243,9 +243,8 @@ def test_rate_stays_at_its_final_value_beyond_the_horizon(scheduler):
 
     def record_rates(run):
         fail_over(run)
-        rates.append(
-            [half["optimizer"]["param_groups"][0]["lr"] for half in decode_state(run.state).values()]
-        )
+        trees = decode_state(run.state)
+        rates.append([trees[half]["optimizer"]["param_groups"][0]["lr"] for half in ("client", "server")])
 
     for _ in range(2):
         run.train_windows(before_window=record_rates)

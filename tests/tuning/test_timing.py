@@ -1,7 +1,7 @@
 import msgspec
 import pytest
 
-from gpsl.settings import WindowSchedule
+from gpsl.settings import PipelineSettings, WindowSchedule
 from gpsl.simulation.population import build_population
 from gpsl.simulation.stalls import build_link_profiles
 from gpsl.simulation.workload import Workload
@@ -20,7 +20,9 @@ def build_workload(sample_counts=(1000,), epochs=1, stalls=(), **network):
 
 
 def estimate(workload, schedule, **costs):
-    return estimate_timing(workload, plan_windows(workload, lambda _: schedule), Costs(**costs))
+    return estimate_timing(
+        workload, plan_windows(workload, lambda _: schedule, PipelineSettings()), Costs(**costs)
+    )
 
 
 @pytest.mark.parametrize(
@@ -78,6 +80,6 @@ def test_scaled_series_gives_the_time_and_traffic_of_the_full_one(monkeypatch):
 
 
 def test_pipeline_drains_around_the_step_that_spans_two_epochs():
-    windows = plan_windows(build_workload([55], epochs=2), lambda _: WindowSchedule(2, 3))
+    windows = plan_windows(build_workload([55], epochs=2), lambda _: WindowSchedule(2, 3), PipelineSettings())
     epoch = [WindowPlan(2, 0), WindowPlan(2, 1), WindowPlan(1, 2)]
-    assert list(windows) == [*epoch, WindowPlan(1, 0), *epoch]
+    assert [window._replace(weights_version=0) for window in windows] == [*epoch, WindowPlan(1, 0), *epoch]

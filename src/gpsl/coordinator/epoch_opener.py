@@ -11,11 +11,12 @@ from gpsl.coordinator.drop_guard import GuardedLoss, check_opening
 from gpsl.coordinator.environment import Environment
 from gpsl.coordinator.inventory import InventoryRound
 from gpsl.coordinator.membership import Membership
+from gpsl.coordinator.memory import TensorSizes
 from gpsl.coordinator.pipeline import Pipeline
 from gpsl.coordinator.proposer import Proposer, digest_blob
 from gpsl.coordinator.session_arbiter import SessionArbiter
 from gpsl.coordinator.sessions import Sessions
-from gpsl.coordinator.tuning import TensorSizes, choose_pipeline_settings
+from gpsl.coordinator.tuning import choose_pipeline_settings
 from gpsl.errors import ConfigurationError
 from gpsl.ledger import commands
 from gpsl.ledger.layout import Layout
@@ -168,9 +169,7 @@ class EpochOpener:
         row_bytes = layout.activation.row_bytes + layout.label.row_bytes
         sizes = TensorSizes(row_bytes, prepared.weights_bytes, prepared.gradient_bytes, prepared.state_bytes)
         try:
-            settings = choose_pipeline_settings(
-                training, total_steps, sample_counts, sizes, prepared.is_scale_invariant
-            )
+            settings = choose_pipeline_settings(training, total_steps, sample_counts, sizes)
         except ConfigurationError as error:
             self._fail_run(str(error))
             return

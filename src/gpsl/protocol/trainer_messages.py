@@ -88,8 +88,6 @@ class Prepared(Message):
     gradient_bytes: int
     state_bytes: int
     has_validation: bool
-    is_scale_invariant: bool = False
-    """Whether the client-side optimizer's step is independent of the gradient's scale."""
     gradient_sizes: tuple[int, ...] = ()
     """The element count of each trainable client-side parameter that is not empty."""
 

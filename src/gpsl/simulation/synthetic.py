@@ -22,8 +22,6 @@ from gpsl.simulation.workload import MAX_SAMPLES, PopulationSettings, Workload
 CUT_SIZE = 32
 HIDDEN_SIZE = 128
 LEARNING_RATE = 1e-3
-PIPELINED_CLIENT_BETAS = (0.5, 0.95)
-PIPELINED_CLIENT_BIAS_LR_SCALE = 8
 HELD_OUT_SAMPLES = 100_000
 VALIDATION_SAMPLES_PER_CLIENT = 100
 
@@ -111,24 +109,7 @@ class SyntheticTask(Task):
         )
 
     def build_optimizer(self, parameters: Iterable[nn.Parameter]) -> torch.optim.Optimizer:
-        return torch.optim.Adam(parameters, LEARNING_RATE, fused=True)
-
-    def build_client_optimizer(self, parameters: Iterable[nn.Parameter]) -> torch.optim.Optimizer:
-        """Return plain Adam for 1-step windows; otherwise Adam with lower betas and a higher bias rate.
-
-        Stale gradients inflate the weights relative to the biases, so more ReLUs are inactive and the cut
-        loses information. The higher bias rate keeps them active. See journal/staleness-recipe.md.
-        """
-        if self.pipeline.window_steps == 1:
-            return self.build_optimizer(parameters)
-        parameters = list(parameters)
-        weights = [parameter for parameter in parameters if parameter.ndim > 1]
-        biases = [parameter for parameter in parameters if parameter.ndim <= 1]
-        groups: list[dict[str, Any]] = [
-            {"params": weights},
-            {"params": biases, "lr": LEARNING_RATE * PIPELINED_CLIENT_BIAS_LR_SCALE},
-        ]
-        return torch.optim.Adam(groups, LEARNING_RATE, PIPELINED_CLIENT_BETAS, fused=True)
+        return torch.optim.Adam(parameters, LEARNING_RATE)
 
     def build_scheduler(self, optimizer: torch.optim.Optimizer, total_steps: int) -> LambdaLR:
         return LambdaLR(optimizer, lambda step: 0.5 * (1 + math.cos(math.pi * min(1, step / total_steps))))

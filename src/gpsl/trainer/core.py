@@ -12,6 +12,7 @@ from typing import NamedTuple
 import torch
 
 from gpsl.ledger.layout import Layout
+from gpsl.model.gradients import split_gradients
 from gpsl.model.loading import compute_fingerprint, describe_exception, load_task
 from gpsl.model.randomness import derive_seed, seed_torch
 from gpsl.model.state_codec import Snapshot
@@ -19,7 +20,8 @@ from gpsl.model.task import Task
 from gpsl.model.tensors import get_state_tensors
 from gpsl.protocol import trainer_messages as messages
 from gpsl.protocol.fixed_point import GradientRangeError, decode_mean_gradient
-from gpsl.settings import PipelineSettings, RunSettings, WindowSchedule
+from gpsl.settings import PipelineSettings, RunSettings
+from gpsl.trainer.client_update import ClientUpdater, WindowPosition
 from gpsl.trainer.evaluator import Evaluator
 from gpsl.trainer.halves import SplitModel
 from gpsl.trainer.server_step import ServerTrainer
@@ -28,13 +30,14 @@ from gpsl.trainer.task_check import TaskCheck
 
 _STATE_COPIES_PER_PARAMETER = 2
 """Adam's two moments. Used only to estimate the state's size before the first step creates them."""
+_UPDATE_COPIES_PER_CLIENT_PARAMETER = 4
+"""The residual meter's three tensors, and the paired weights."""
 
 
 class _TrainedWindow(NamedTuple):
     snapshot: Snapshot
-    step_count: int
+    position: WindowPosition
     mean_loss: float
-    weights_version: int
     trains_client: bool
 
 
@@ -49,6 +52,7 @@ class Trainer:
         self._model: SplitModel
         self._evaluator: Evaluator
         self._server_trainer: ServerTrainer
+        self._client_updater: ClientUpdater
         self._layout: Layout
         self._total_steps = 0
         self._is_task_checked = False
@@ -69,9 +73,11 @@ class Trainer:
                 case messages.Restore():
                     self._begin_attempt(request.attempt)
                     self._model.reset_optimizers(request.pipeline, request.total_steps)
-                    self._model.load_state(request.state)
+                    trees = self._model.load_state(request.state)
                     self._layout, self._total_steps = request.layout, request.total_steps
-                    self._reset_server_trainer()
+                    self._reset_trainers()
+                    if tree := trees.get("client_update"):
+                        self._client_updater.load_state(tree)
                 case messages.TrainWindow():
                     if request.attempt == self._attempt:
                         self._jobs.append(self._train_window(request))
@@ -117,16 +123,17 @@ class Trainer:
             tensor.nbytes for half in halves for tensor in get_state_tensors(half.model).values()
         )
         parameter_bytes = sum(parameter.nbytes for half in halves for parameter in half.parameters)
+        gradient_bytes = 4 * sum(parameter.numel() for parameter in model.client.parameters)
         prepared = messages.Prepared(
             request.run_id,
             compute_fingerprint(training.task, model.client.model),
             weights_bytes=len(model.encode_client_weights()),
-            gradient_bytes=4 * sum(parameter.numel() for parameter in model.client.parameters),
+            gradient_bytes=gradient_bytes,
             state_bytes=(2 if training.ema_decay else 1) * model_bytes
-            + _STATE_COPIES_PER_PARAMETER * parameter_bytes,
+            + _STATE_COPIES_PER_PARAMETER * parameter_bytes
+            + _UPDATE_COPIES_PER_CLIENT_PARAMETER * gradient_bytes,
             gradient_sizes=tuple(filter(None, map(torch.numel, model.client.parameters))),
             has_validation=type(task).load_validation_dataset is not Task.load_validation_dataset,
-            is_scale_invariant=model.client.measure_scale_invariance(),
         )
         self._send(prepared)
 
@@ -137,11 +144,18 @@ class Trainer:
         model.reset_optimizers(request.pipeline, request.total_steps)
         snapshot = Snapshot()
         model.server.save_state(snapshot)
-        schedule = self._choose_schedule(None)
+        self._total_steps = request.total_steps
+        self._reset_client_updater()
+        schedule = self._client_updater.get_schedule(0)
         self._send(messages.Initialized(request.attempt, *self._complete_snapshot(snapshot), schedule))
 
-    def _reset_server_trainer(self) -> None:
+    def _reset_trainers(self) -> None:
         self._server_trainer = ServerTrainer(self._model, self._settings.training, self._layout, self._device)
+        self._reset_client_updater()
+
+    def _reset_client_updater(self) -> None:
+        model, batch_size = self._model, self._settings.training.batch_size
+        self._client_updater = ClientUpdater(model.client, model.task.pipeline, self._total_steps, batch_size)
 
     def _check_task(self, request: messages.TrainWindow) -> Iterator[None]:
         check = TaskCheck(
@@ -149,7 +163,7 @@ class Trainer:
         )
         yield from check.run_check(self._model)
         self._is_task_checked = True
-        self._reset_server_trainer()
+        self._reset_trainers()
 
     def _train_window(self, request: messages.TrainWindow) -> Iterator[None]:
         def send_gradients(gradients: memoryview) -> None:
@@ -168,28 +182,28 @@ class Trainer:
         self._model.server.update_average(len(losses))
         snapshot = Snapshot()
         self._model.server.save_state(snapshot)
-        if request.weights is not None and (len(losses) > 1 or request.weights_version < request.window):
+        position = WindowPosition(
+            request.completed_steps, len(losses), request.window - request.weights_version
+        )
+        if request.weights is not None and not position.is_exact:
             self._model.save_paired_weights(snapshot, request.weights, request.weights_version)
         self._trained[request.window] = _TrainedWindow(
-            snapshot, len(losses), statistics.fmean(losses), request.weights_version, request.trains_client
+            snapshot, position, statistics.fmean(losses), request.trains_client
         )
         if not request.trains_client:
             send_gradients(memoryview(b""))
 
     def _finish_window(self, request: messages.ApplyGradient) -> None:
         trained = self._trained.pop(request.window)
+        position, updater, gradients = trained.position, self._client_updater, None
         if trained.trains_client:
             seed_torch(
                 self._device, derive_seed(self._settings.training.seed, "client update", request.window)
             )
-            self._model.step_client_optimizer(
-                torch.from_numpy(decode_mean_gradient(request.gradient, request.gradient_format)),
-                trained.step_count,
-            )
-        else:
-            self._model.client.advance_scheduler(trained.step_count)
-        self._model.client.update_average(trained.step_count)
-        schedule = self._choose_schedule(trained)
+            gradient = torch.from_numpy(decode_mean_gradient(request.gradient, request.gradient_format))
+            gradients = split_gradients(gradient, self._model.client.parameters)
+        schedule = updater.apply_window(position, gradients)
+        self._model.client.update_average(position.step_count)
         weights, state = self._complete_snapshot(trained.snapshot)
         self._send(
             messages.WindowFinished(
@@ -197,11 +211,8 @@ class Trainer:
             )
         )
 
-    def _choose_schedule(self, trained: _TrainedWindow | None) -> WindowSchedule | None:
-        """Return the schedule after the window `trained`, or the first one. None leaves it unchanged."""
-        return None
-
     def _complete_snapshot(self, snapshot: Snapshot) -> tuple[memoryview, memoryview]:
         """Add the client half. Return its weights and the encoded state."""
         self._model.client.save_state(snapshot)
+        snapshot.add_tree("client_update", self._client_updater.save_state())
         return memoryview(self._model.encode_client_weights()), memoryview(snapshot.encode_state())

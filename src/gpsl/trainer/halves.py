@@ -39,10 +39,6 @@ from gpsl.trainer.optimizers import (
 
 OptimizerBuilder = Callable[[Iterable[torch.nn.Parameter]], torch.optim.Optimizer]
 
-_PROBE_GRADIENTS = (1e-4, 1e-2)
-_MAX_INVARIANT_STEP_RATIO = 2
-"""Adam's ratio stays below this up to an `eps` of 1e-4. That of SGD is 100."""
-
 
 class ModelHalf:
     """One half with its optimizer and scheduler. A half without trainable parameters has neither."""
@@ -76,7 +72,7 @@ class ModelHalf:
         if not self.parameters:
             return
         with convert_task_errors(f"building the {self.name}-side optimizer and scheduler"):
-            self.optimizer = self._build_checked_optimizer()
+            self.optimizer = self.build_checked_optimizer()
             if max_norm := self._task.training_settings.max_gradient_norm:
                 add_gradient_clipping(self.optimizer, self.parameters, max_norm)
             if total_steps is not None:
@@ -84,7 +80,7 @@ class ModelHalf:
             if self.scheduler is not None:
                 check_scheduler(self.scheduler)
 
-    def _build_checked_optimizer(self) -> torch.optim.Optimizer:
+    def build_checked_optimizer(self) -> torch.optim.Optimizer:
         optimizer = self._build_optimizer(list(self.parameters))
         check_optimizer(optimizer, self.model)
         if is_schedule_free(optimizer):
@@ -92,30 +88,6 @@ class ModelHalf:
                 raise TaskError(f"{type(optimizer).__name__} averages the weights; remove training.ema_decay")
             optimizer.train()  # type: ignore[attr-defined]
         return optimizer
-
-    def measure_scale_invariance(self) -> bool:
-        """Return whether a 100 times larger gradient gives a step of similar size: True for Adam, not SGD.
-
-        The weights, the optimizer and the scheduler are unchanged afterwards.
-        """
-        if not self.parameters:
-            return True
-        with convert_task_errors(f"a step of the {self.name}-side optimizer"):
-            small_norms, large_norms = map(self._measure_step_norms, _PROBE_GRADIENTS)
-        return bool(small_norms.any() and (large_norms <= _MAX_INVARIANT_STEP_RATIO * small_norms).all())
-
-    def _measure_step_norms(self, gradient_value: float) -> torch.Tensor:
-        """Return the norm of each parameter's change in a new optimizer's first step, and undo the step."""
-        initial_values = [parameter.detach().clone() for parameter in self.parameters]
-        for parameter in self.parameters:
-            parameter.grad = torch.full_like(parameter, gradient_value)
-        self._build_checked_optimizer().step()
-        norms = []
-        for parameter, initial_value in zip(self.parameters, initial_values, strict=True):
-            norms.append(torch.dist(parameter.detach(), initial_value).item())
-            parameter.detach().copy_(initial_value)
-            parameter.grad = None
-        return torch.tensor(norms)
 
     def advance_scheduler(self, step_count: int) -> None:
         """Stop at the last planned step's rate. Clients or samples that enter later lengthen a run."""
@@ -225,35 +197,12 @@ class SplitModel:
         self.client.save_state(snapshot)
         return memoryview(snapshot.encode_state())
 
-    def load_state(self, state: memoryview) -> None:
+    def load_state(self, state: memoryview) -> dict[str, Any]:
+        """Return the trees of `state`, which may include others than those of the halves."""
         trees = decode_state(state)
         self.client.load_state(trees["client"])
         self.server.load_state(trees["server"])
-
-    def step_client_optimizer(self, gradient: torch.Tensor, step_count: int) -> None:
-        """Apply the client-side update of a window of `step_count` steps, at its last step's rate.
-
-        Its optimizer steps share the gradient and divide the rate. More of them shorten the horizon of the
-        optimizer's moving averages, which one step per window makes `step_count` times longer.
-        """
-        half, pipeline = self.client, self.task.pipeline
-        if half.optimizer is None:
-            return
-        sizes = [parameter.numel() for parameter in half.parameters]
-        gradients = gradient.split(sizes)
-        optimizer_steps = min(step_count, pipeline.client_optimizer_steps)
-        half.advance_scheduler(step_count - 1)
-        rates = [group["lr"] for group in half.optimizer.param_groups]
-        for group in half.optimizer.param_groups:
-            group["lr"] = group["lr"] * step_count**pipeline.client_lr_power / optimizer_steps
-        for _ in range(optimizer_steps):
-            # An optimizer or its hooks may modify the gradients in place, so each step gets a copy.
-            for parameter, values in zip(half.parameters, gradients, strict=True):
-                parameter.grad = torch.empty_like(parameter).copy_(values.view(parameter.shape))
-            half.optimizer.step()
-        for group, rate in zip(half.optimizer.param_groups, rates, strict=True):
-            group["lr"] = rate
-        half.advance_scheduler(1)
+        return trees
 
 
 def _are_finite(values: list[Any]) -> bool:

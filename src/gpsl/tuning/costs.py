@@ -14,6 +14,7 @@ import torch
 from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.engine import ClientEngine
 from gpsl.client.sample_loader import SampleLoader
+from gpsl.coordinator.memory import TensorSizes
 from gpsl.errors import DataError, TaskError
 from gpsl.ledger.layout import Layout
 from gpsl.model.loading import convert_task_errors, select_device
@@ -135,6 +136,13 @@ def _measure_median_s(function: Callable[[], object]) -> float:
     return statistics.median(end - start for start, end in itertools.pairwise(times_s))
 
 
+def measure_tensor_sizes(settings: RunSettings, device: torch.device, layout: Layout) -> TensorSizes:
+    """Return the sizes from which a leader would choose the pipeline settings."""
+    prepared = _TrainerProbe(settings, device, layout).prepared
+    row_bytes = layout.activation.row_bytes + layout.label.row_bytes
+    return TensorSizes(row_bytes, prepared.weights_bytes, prepared.gradient_bytes, prepared.state_bytes)
+
+
 class _TrainerProbe:
     def __init__(self, settings: RunSettings, device: torch.device, layout: Layout) -> None:
         self._replies: list[messages.TrainerReply] = []
@@ -142,7 +150,7 @@ class _TrainerProbe:
         self._window = self._completed_steps = 0
         self._gradient: tuple[memoryview, GradientFormat] | None = None
         pipeline = PipelineSettings()
-        prepared = self._send_request(messages.Prepare(b"", settings))
+        self.prepared = prepared = self._send_request(messages.Prepare(b"", settings))
         self.gradient_format = GradientFormat.from_layout(layout, prepared.gradient_sizes)
         self.initialized = self._send_request(messages.Initialize(0, pipeline, TOTAL_STEPS, None))
         self._send_request(messages.Restore(0, pipeline, TOTAL_STEPS, layout, self.initialized.state))

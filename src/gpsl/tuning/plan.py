@@ -7,11 +7,13 @@ import torch
 from gpsl.coordinator.memory import TensorSizes, estimate_in_flight_bytes
 from gpsl.coordinator.tuning import choose_pipeline_settings
 from gpsl.model.loading import build_client_model, build_server_model, convert_task_errors
-from gpsl.settings import WindowSchedule
+from gpsl.settings import PipelineSettings, WindowSchedule
 from gpsl.simulation.population import build_population
+from gpsl.simulation.workload import Workload
+from gpsl.trainer.schedule_controller import ScheduleController
 from gpsl.tuning.costs import CostRequest, measure_costs, open_dataset
 from gpsl.tuning.cuts import Cut, list_cuts
-from gpsl.tuning.timing import Costs, count_total_steps, estimate_timing, plan_windows
+from gpsl.tuning.timing import Costs, WindowPlan, count_total_steps, estimate_timing, plan_windows
 
 RECONSTRUCTION_SAMPLE_COUNT = 16
 WAITING = "round trips and stalls"
@@ -42,6 +44,27 @@ class Plan(msgspec.Struct, frozen=True):
     cuts: list[Cut]
 
 
+def list_fastest_windows(
+    workload: Workload, pipeline: PipelineSettings, trains_client: bool = True
+) -> list[WindowPlan]:
+    """Return the run's windows if every measurement of an automatic schedule allows more staleness."""
+    controller = ScheduleController(pipeline, count_total_steps(workload))
+    windows: list[WindowPlan] = []
+    round_windows = completed_steps = 0
+
+    def get_schedule(completed_steps: int) -> WindowSchedule:
+        schedule = controller.get_schedule(completed_steps)
+        return schedule if trains_client else msgspec.structs.replace(schedule, trains_client=False)
+
+    for window in plan_windows(workload, get_schedule, pipeline):
+        windows.append(window)
+        round_windows, completed_steps = round_windows + 1, completed_steps + window.step_count
+        if controller.is_measuring and round_windows > max(1, window.delay_windows):
+            controller.handle_measurement(0, -1, completed_steps)
+            round_windows = 0
+    return windows
+
+
 def build_plan(request: PlanRequest) -> Plan:
     workload, training = request.workload, request.workload.training
     sample_counts = build_population(workload.population, training.seed).sample_counts
@@ -51,12 +74,8 @@ def build_plan(request: PlanRequest) -> Plan:
         costs.activation_bytes, costs.weight_bytes, costs.weight_gradient_bytes, costs.state_bytes
     )
     total_steps = count_total_steps(workload)
-    pipeline = choose_pipeline_settings(training, total_steps, sample_counts, sizes, True)
-    windows = list(
-        plan_windows(
-            workload, lambda steps: WindowSchedule(pipeline.get_window_steps(steps), pipeline.pipeline_depth)
-        )
-    )
+    pipeline = choose_pipeline_settings(training, total_steps, sample_counts, sizes)
+    windows = list_fastest_windows(workload, pipeline, trains_client=costs.weight_gradient_bytes > 0)
     timing = estimate_timing(workload, windows, costs)
     bounds_s = timing.busy_s | {WAITING: estimate_timing(workload, windows, Costs()).train_s}
     widest = max(windows, key=lambda window: window.step_count * (window.delay_windows + 1))

@@ -4,6 +4,7 @@ The population, links and stall traces are those that `gpsl simulate` injects fo
 A window's participants are drawn from a multinomial. Each resource serves its work in order of arrival.
 """
 
+import collections
 import heapq
 import itertools
 from collections.abc import Callable, Iterable, Iterator
@@ -13,7 +14,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from gpsl.settings import WindowSchedule
+from gpsl.settings import PipelineSettings, WindowSchedule
 from gpsl.simulation.population import build_population
 from gpsl.simulation.stalls import build_link_profiles
 from gpsl.simulation.workload import Workload
@@ -30,6 +31,7 @@ class WindowPlan(NamedTuple):
     delay_windows: int
     """How many of the preceding windows need not have committed when this one is requested."""
     trains_client: bool = True
+    weights_version: int = 0
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -73,23 +75,31 @@ def count_total_steps(workload: Workload) -> int:
     return min(total_steps, training.max_steps or total_steps)
 
 
-def plan_windows(workload: Workload, get_schedule: Callable[[int], WindowSchedule]) -> Iterator[WindowPlan]:
-    """Yield a run's windows. `get_schedule` receives the number of steps before a window.
+def plan_windows(
+    workload: Workload, get_schedule: Callable[[int], WindowSchedule], pipeline: PipelineSettings
+) -> Iterator[WindowPlan]:
+    """Yield an undisturbed run's windows. `get_schedule` receives the step count after each commit.
 
     The pipeline drains at the end of an epoch, and a step that spans two epochs is a window of its own.
     """
     batch_size, pool_size = workload.training.batch_size, workload.population.pool_size
     total_steps, completed_steps = count_total_steps(workload), 0
-    delay_windows = -1
+    planned: collections.deque[tuple[WindowSchedule, int]] = collections.deque()
+    index = drained_index = 0
     while completed_steps < total_steps:
         schedule = get_schedule(completed_steps)
+        planned += [(schedule, index)] * (schedule.pipeline_depth - len(planned))
+        schedule, version = planned.popleft()
         epoch_samples = completed_steps * batch_size % pool_size
         remaining_steps = min((pool_size - epoch_samples) // batch_size, total_steps - completed_steps)
-        is_drained = remaining_steps == 0 or epoch_samples < batch_size
-        delay_windows = 0 if is_drained else min(delay_windows + 1, schedule.pipeline_depth - 1)
-        step_count = max(1, min(schedule.window_steps, remaining_steps))
-        yield WindowPlan(step_count, delay_windows, schedule.trains_client)
+        if remaining_steps == 0 or epoch_samples < batch_size:
+            drained_index = index
+        step_count = max(
+            1, min(pipeline.get_window_steps(completed_steps, schedule.window_steps), remaining_steps)
+        )
+        yield WindowPlan(step_count, index - max(version, drained_index), schedule.trains_client, version)
         completed_steps += step_count
+        index += 1
 
 
 def estimate_timing(workload: Workload, windows: Iterable[WindowPlan], costs: Costs) -> Timing:

@@ -1,0 +1,39 @@
+"""Trains a workload of the accuracy suite in one process, and prints the result as a line of JSON.
+
+    python -m benchmarks.accuracy.measure_accuracy benchmarks/accuracy/sequence.toml training.seed=101
+
+With `training.window_steps=1 training.pipeline_depth=1` it is centralized training on the same batches.
+"""
+
+import json
+import sys
+import warnings
+from pathlib import Path
+
+from gpsl.trainer.sgemm import load_native_sgemm
+
+
+def measure_accuracy(workload_path: str, overrides: list[str]) -> dict:
+    load_native_sgemm()
+    import torch
+
+    from gpsl.simulation.workload_files import load_workload
+    from gpsl.tuning.rehearsal import rehearse_run
+
+    warnings.filterwarnings("ignore", message=r"Detected call of `lr_scheduler.step\(\)` before")
+    torch.set_flush_denormal(True)
+    rehearsal = rehearse_run(load_workload(Path(workload_path), overrides, None))
+    windows = [window for window in rehearsal.windows if window.trains_client]
+    return {
+        "workload": Path(workload_path).stem,
+        "overrides": overrides,
+        "metrics": rehearsal.metrics,
+        "rounds": round(sum(1 / (window.delay_windows + 1) for window in windows)),
+        "client_training_steps": sum(window.step_count for window in windows),
+        "inexact_steps": sum(w.step_count for w in windows if w.step_count > 1 or w.delay_windows),
+        "last_schedule": str(rehearsal.last_schedule),
+    }
+
+
+if __name__ == "__main__":
+    print(json.dumps(measure_accuracy(sys.argv[1], sys.argv[2:])))
