@@ -58,6 +58,8 @@ class RecordedRun:
         self.names = names or [f"clinic-{client}" for client in range(len(self.sample_counts))]
         self.training = TrainingSettings(batch_size=batch_size, **training)
         self.pipeline = PipelineSettings(window_steps, pipeline_depth)
+        self.schedules = {}
+        """The schedule that a window's commit carries, by window."""
         self.draw, self.label_type, self.get_labels = draw, label_type, get_labels
         self.cluster = previous.cluster if previous else ClusterState()
         self.entries = list(previous.entries) if previous else [Entry(1, 1, b"")]
@@ -124,13 +126,14 @@ class RecordedRun:
     def load_window(self):
         """Record the next window at its clients, and return its selection."""
         state, batch_size = self.state, self.training.batch_size
+        plan = state.planned_windows[0]
         if state.opening:
             selection = state.select_boundary_samples()
         else:
-            step_count = min(self.pipeline.window_steps, state.get_remaining_samples() // batch_size)
+            step_count = min(plan.window_steps, state.get_remaining_samples() // batch_size)
             step_count = min(step_count, (self.training.max_steps or 2**53) - state.step_count)
             selection = self.select_samples(step_count * batch_size)
-        version = self.pipeline.get_weights_version(state.window_count)
+        version = plan.weights_version
         spec = (self.attempt, state.window_count, state.step_count, version, compute_digest(version))
         order = np.argsort(selection.clients, kind="stable").astype("<u4")
         clients, starts = np.unique(selection.clients[order], return_index=True)
@@ -174,7 +177,15 @@ class RecordedRun:
             step_count = len(selection.clients) // self.training.batch_size
             digests = digest_samples(selection), compute_digest(window + 1), compute_digest("state", window)
             self.append(
-                commands.CommitWindow(window, self.attempt, step_count, *digests, 1 / (window + 1), 1.8e9)
+                commands.CommitWindow(
+                    window,
+                    self.attempt,
+                    step_count,
+                    *digests,
+                    1 / (window + 1),
+                    1.8e9,
+                    self.schedules.get(window),
+                )
             )
             window_count -= 1
         return self

@@ -264,7 +264,8 @@ class ConfigurableTask(gpsl.Task):
 
     def compute_loss(self, outputs, labels):
         self.raise_if_failing("compute_loss")
-        return self.variant.compute_loss(outputs, labels)
+        loss = self.variant.compute_loss(outputs, labels)
+        return loss * self.config["loss_scale"] if "loss_scale" in self.config else loss
 
     def load_dataset(self, client):
         self.raise_if_failing("load_dataset")

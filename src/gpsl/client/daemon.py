@@ -42,9 +42,9 @@ class _LoggingRunner(ClientRunner):
                 logger.info("requested readmission to the current epoch")
             case wire.ValidationReply() if message.first_row == 0 and message.total_rows:
                 logger.info("serving %d validation samples", message.total_rows)
-            case wire.BackwardReply() if time.monotonic() >= self._next_progress_at:
+            case wire.ForwardReply() if time.monotonic() >= self._next_progress_at:
                 self._next_progress_at = time.monotonic() + PROGRESS_LOG_INTERVAL_S
-                logger.info("sent the gradient of window %d", message.request_key.window)
+                logger.info("sent the activations of window %d", message.request_key.window)
 
 
 async def serve_client(config: ClientConfig, device: torch.device, expires_at: datetime) -> None:

@@ -1,0 +1,52 @@
+# Secure aggregation
+
+## Problem
+
+One sample's gradient of a first `Linear` layer is the outer product of its output gradient and its input. Dividing
+a row by the bias gradient gives the input; `tests/end_to_end/test_secure_aggregation.py` does so.
+
+## Masks
+
+Every participant must answer, so pairwise masks need no secret sharing. All pairs would cost 899 key streams for
+each reply. A ring with two neighbors on each side costs 4, and tolerates 3 colluding clients. The keys come from
+ECDH on the certificates' own keys: a restarted client derives the same masks without any state, and existing bundles
+work. Separate signed keys would need the same relay and one more signature.
+
+## The fixed-point unit
+
+The unit must be the same at all clients before any has computed its gradient. Only the last option was built.
+
+| Option | Why not |
+| --- | --- |
+| One unit for all of float32 | 277 bits a value |
+| From the activation gradients, which the leader knows | The client layers' Jacobian can have any magnitude, and a different one for each tensor |
+| From the previous window | Needs the same fallback, and a quiet window before a loud one doubles the jump |
+| Words modulo 2^64 − 1, where a client's own exponent is a rotation | One client with a tiny gradient wraps its low bits into the sum's high ones |
+| Keep the unit until a masked bound leaves its range, then commit a new one and repeat | Chosen |
+
+Details that matter:
+
+- A client whose values overflow must wrap them, not clip them or send zeros. Otherwise the repeated window's sum
+  minus the first one is that client's gradient.
+- A change of membership voids a new unit that no window has used. Otherwise the rounding would depend on whether
+  the overflow or the departure came first, against P6.
+- The marker of an unused parameter, 1e-30, would force a new unit whenever a parameter falls in or out of use. It
+  travels as a count instead.
+- 32-bit words leave 12 bits in the worst case. That is below float32, so exact training has 64. Activations in
+  bfloat16 have only 8 bits, so such runs keep their upload size.
+
+## Cost
+
+With warm caches, on one core:
+
+| Gradient | Encode | 4 masks | Decode the sum |
+| --- | --- | --- | --- |
+| 8,256 values, 64 bits | 21 µs | 45 µs | 35 µs |
+| 157,504 values, 32 bits | 226 µs | 241 µs | 2 ms |
+
+A new neighbor's certificate check and key cost 158 µs.
+
+These figures misled. The reference without stalls, 16,384 steps at 256 × 16 on only 8 client hosts and a busy
+machine, alternately before and after: 14.2, 13.6 and 14.5 s against 15.6, 20.0 and 17.4 s. The hosts' CPU time for
+each step rose from 5.0 to 5.5 ms to 6.2 to 7.7 ms. In their profile, encoding takes 6% and the masks 5.5%; the
+doubled upload is the likely rest. Those hosts were saturated. With stalls, the pipeline waits for clients instead.
