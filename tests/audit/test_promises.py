@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from gpsl.audit import client_evidence
 from gpsl.audit.history import extract_run
 from gpsl.audit.ledger_file import read_ledger, write_ledger
 from gpsl.audit.result import Findings
@@ -142,6 +143,18 @@ def test_run_whose_clients_all_departed_is_unfinished(tmp_path):
     run.depart_client(0)
     run.depart_client(1)
     assert not run.state.is_finished and not run.audit(tmp_path).is_finished
+
+
+def test_several_processes_give_the_same_result(tmp_path, monkeypatch):
+    run = RecordedRun([40] * 100, batch_size=8).commit_windows()
+    remove_last_row(run.records[3][0])
+    run.records[70][0].weights_version += 1
+    del run.records[99]
+    expected = run.audit(tmp_path)
+    assert (expected.status, expected.unverified_clients) == ("failed", ["clinic-3", "clinic-99"])
+    monkeypatch.setattr(client_evidence, "MIN_PARALLEL_ROWS", 0)
+    monkeypatch.setattr(client_evidence, "count_usable_cores", lambda: 2)
+    assert run.audit(tmp_path) == expected
 
 
 def test_overlapping_returns_across_many_blocks_pass(tmp_path):

@@ -6,14 +6,13 @@ import numpy as np
 
 from gpsl.audit.history import History
 from gpsl.audit.result import Findings
-from gpsl.client.records import SampleRecord
+from gpsl.client.records import CHAIN_FILE_NAME, SampleRecord
 from gpsl.ledger.chain import LINK_BYTES, MAGIC, count_valid_links, decode_links
 
 
 class ChainCheck:
     def __init__(self, history: History, findings: Findings) -> None:
         self.chain_count = 0
-        self.record_count = 0
         self._findings = findings
         self._history = history
         self._planned_versions = history.schedule.weights_versions if history.schedule else []
@@ -21,8 +20,16 @@ class ChainCheck:
         """The ledger's chain, extended by what clients saw after the ledger was copied."""
         self._weights_digests = [link.weights_digest for link in decode_links(self._links)]
 
-    def check_chain(self, name: str, path: Path) -> bool:
-        """Return whether `path` is a chain file."""
+    def check_chains(self, name: str, directory: Path) -> bool:
+        """Return whether `directory` has a chain file. Copies from before a disk was wiped count too."""
+        try:
+            paths = sorted(directory.glob(f"{CHAIN_FILE_NAME}*"))
+            return sum(self._check_chain(name, path) for path in paths) > 0
+        except OSError as error:
+            self._findings.add_missing_evidence(f"cannot read the records of client {name!r}: {error}")
+            return False
+
+    def _check_chain(self, name: str, path: Path) -> bool:
         content = path.read_bytes() if path.is_file() else b""
         if not content.startswith(MAGIC):
             return False
@@ -34,9 +41,8 @@ class ChainCheck:
             self._extend_chain(name, links[len(self._links) :])
         return True
 
-    def check_weights(self, name: str, records: list[SampleRecord]) -> None:
+    def check_weights(self, name: str, records: list[SampleRecord], findings: Findings) -> None:
         """Check all `records`: an obsolete attempt must not see uncommitted weights either."""
-        self.record_count += len(records)
         digests, planned = self._weights_digests, self._planned_versions
         for record in records:
             version = record.weights_version
@@ -50,7 +56,7 @@ class ChainCheck:
                 problem = "with other weights than the committed ones"
             else:
                 continue
-            self._findings.add_violation(
+            findings.add_violation(
                 "P3", f"for window {record.window}, client {name!r} received version {version} {problem}"
             )
 

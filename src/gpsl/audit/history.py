@@ -91,6 +91,11 @@ class History:
         return ScheduleReplay(self.initialization, windows) if self.initialization else None
 
     @functools.cached_property
+    def window_steps(self) -> Array:
+        """The completed steps before each committed window, and after the last."""
+        return np.array([0] + [commit.completed_steps for commit in self.commits])
+
+    @functools.cached_property
     def client_sizes(self) -> Array:
         """Each client's largest reported sample count."""
         sizes = np.zeros(len(self.client_names), np.int64)

@@ -141,6 +141,13 @@ class Findings:
     def add_note(self, promise: Promise, message: str) -> None:
         self._notes[promise].append(message)
 
+    def add_findings(self, other: "Findings") -> None:
+        self._violation_counts += other._violation_counts
+        for promise in STATEMENTS:
+            self._violations[promise] = (self._violations[promise] + other._violations[promise])[:MAX_DETAILS]
+            self._missing_evidence[promise] += other._missing_evidence[promise]
+            self._notes[promise] += other._notes[promise]
+
     def build_verdict(self, promise: Promise, passed_summary: str) -> Verdict:
         status: Status = "passed"
         summary = passed_summary

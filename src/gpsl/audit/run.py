@@ -4,20 +4,18 @@ from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
 
-import msgspec
 import numpy as np
 
 from gpsl.audit.chain_check import ChainCheck
+from gpsl.audit.client_evidence import EvidenceReader
 from gpsl.audit.history import History, extract_run
 from gpsl.audit.ledger_file import read_ledger
 from gpsl.audit.replay import replay_run
 from gpsl.audit.result import AuditResult, DecileSummary, EpochSummary, Findings, Promise, format_names
 from gpsl.audit.sample_check import SampleCheck
 from gpsl.audit.sampling_check import FALSE_REJECTION_PROBABILITY, check_sampling
-from gpsl.client.records import CHAIN_FILE_NAME, SampleRecord, read_sample_records
 from gpsl.consensus.interface import Entry
 from gpsl.deciles import DECILE_COUNT
-from gpsl.errors import GpslError
 from gpsl.ledger.epoch_loss import EpochLoss
 
 __all__ = ["AuditResult", "audit_entries", "audit_run", "format_audit"]
@@ -40,22 +38,19 @@ def audit_entries(
     if not history.commits:
         findings.add_missing_evidence("no step has committed")
     chains, samples = ChainCheck(history, findings), SampleCheck(history, findings)
-    unverified_clients = []
-    for client, name in enumerate(history.client_names):
-        records: list[SampleRecord] = []
-        has_chain = False
-        if records_directory:
-            directory = records_directory / name / history.run_id.hex()
-            try:
-                records = _read_records(directory, name, history.batch_size)
-                # The pattern includes copies from before a disk was wiped or restored.
-                for path in sorted(directory.glob(f"{CHAIN_FILE_NAME}*")):
-                    has_chain |= chains.check_chain(name, path)
-            except (OSError, GpslError, msgspec.DecodeError) as error:
-                findings.add_missing_evidence(f"cannot read the records of client {name!r}: {error}")
-        chains.check_weights(name, records)
-        if not samples.check_client(client, records) or (records and not has_chain):
-            unverified_clients.append(name)
+    names, directories = history.client_names, None
+    has_chains = [False] * len(names)
+    if records_directory:
+        directories = [records_directory / name / history.run_id.hex() for name in names]
+        has_chains = list(map(chains.check_chains, names, directories))
+    unverified_clients, record_count = [], 0
+    for client, evidence in enumerate(EvidenceReader(history, chains, directories).iterate_evidence()):
+        findings.add_findings(evidence.findings)
+        record_count += evidence.record_count
+        if not samples.check_client(client, evidence.samples) or (
+            evidence.record_count and not has_chains[client]
+        ):
+            unverified_clients.append(names[client])
     if unverified_clients:
         findings.add_missing_evidence(
             f"records are missing or incomplete for {len(unverified_clients):,} of "
@@ -80,7 +75,7 @@ def audit_entries(
         "P2": f"{len(history.row_clients):,} samples without a repeat; "
         f"closed epochs: {sum(epoch.is_closed for epoch in epochs):,}",
         "P3": f"{chains.chain_count:,} chains of up to {len(history.commits):,} commits, "
-        f"{chains.record_count:,} uses of weights",
+        f"{record_count:,} uses of weights",
         "P4": f"{dropped_samples:,} samples dropped; "
         f"epochs without a loss: {sum(loss.is_complete for loss in losses):,} of {len(losses):,}",
         "P5": f"{2 * len(statistics):,} tests at a family-wise level of {FALSE_REJECTION_PROBABILITY:g}",
@@ -126,15 +121,6 @@ def format_audit(result: AuditResult) -> str:
         lines.append(f"  further events ({counts}) are in `gpsl audit --json` and `gpsl report`")
     lines += [f"  {loss}" for loss in result.epoch_losses if not loss.is_complete]
     return "\n".join(lines)
-
-
-def _read_records(directory: Path, name: str, batch_size: int) -> list[SampleRecord]:
-    records = []
-    for header, file_records in read_sample_records(directory):
-        if (header.client_name, header.batch_size) != (name, batch_size):
-            raise GpslError(f"they belong to {header.client_name!r} with batch_size = {header.batch_size}")
-        records += file_records
-    return records
 
 
 def _summarize_epochs(history: History) -> list[EpochSummary]:

@@ -1,25 +1,16 @@
 """Checks P1, P2 and P4: the samples that each client loaded, against the rows that the ledger implies."""
 
 import functools
-from typing import NamedTuple
 
 import numpy as np
 
-from gpsl.audit.epoch_replay import CLIENT_DTYPE, UINT32, Array
+from gpsl.audit.epoch_replay import CLIENT_DTYPE, Array
 from gpsl.audit.history import History
 from gpsl.audit.labels import RowLabels
 from gpsl.audit.result import Findings
-from gpsl.client.records import SampleRecord
+from gpsl.audit.sample_decoding import ClientSamples
 
 NO_CLIENT = 2**16 - 1
-
-
-class _Samples(NamedTuple):
-    """One client's committed samples, in the order of its records."""
-
-    rows: Array
-    epochs: Array
-    indices: Array
 
 
 class SampleCheck:
@@ -32,9 +23,6 @@ class SampleCheck:
         self._history = history
         self._findings = findings
         self._observed_clients = np.full(row_count, NO_CLIENT, CLIENT_DTYPE)
-        self._attempts = {commit.window.window: commit.window.attempt for commit in history.commits}
-        self._window_steps = np.array([0] + [commit.completed_steps for commit in history.commits])
-        self._epoch_rows = np.array([epoch.first_row for epoch in history.epochs], np.int64)
         self._registered = np.array([epoch.registered for epoch in history.epochs])
         self._row_counts = sum(
             (epoch.used for epoch in history.epochs), np.zeros(len(history.client_names), np.int64)
@@ -46,70 +34,21 @@ class SampleCheck:
         np.copyto(observed, self._history.row_clients, where=observed == NO_CLIENT)
         return observed
 
-    def check_client(self, client: int, all_records: list[SampleRecord]) -> bool:
+    def check_client(self, client: int, samples: ClientSamples | None) -> bool:
         """Return whether the client has a record of every committed window in which it has a slot."""
-        name = self._history.client_names[client]
-        records = self._select_committed_records(name, all_records)
-        if not records:
-            return bool(self._row_counts[client] == 0)
-        samples = self._decode_samples(client, records)
         if samples is None:
             return False
+        if len(samples.windows) == 0:
+            return bool(self._row_counts[client] == 0)
         self._check_epochs(client, samples)
         self._check_boundary_steps(client, samples)
-        is_complete = self._check_rows(client, samples.rows, [record.window for record in records])
+        is_complete = self._check_rows(client, samples.rows, samples.windows)
         # The labels of only a part of the run would make a class look unevenly distributed.
         if is_complete and self.labels:
-            self.labels.add_labels(samples.rows, b"".join([record.labels for record in records]))
+            self.labels.add_labels(samples.rows, samples.labels)
         return is_complete
 
-    def _select_committed_records(self, name: str, records: list[SampleRecord]) -> list[SampleRecord]:
-        by_window: dict[int, SampleRecord] = {}
-        for record in records:
-            if self._attempts.get(record.window) == record.attempt:
-                first = by_window.setdefault(record.window, record)
-                if first is not record and (first.offsets, first.indices) != (record.offsets, record.indices):
-                    self._findings.add_violation(
-                        "P1",
-                        f"client {name!r} loaded two different sets of samples for window {record.window}",
-                    )
-        return [by_window[window] for window in sorted(by_window)]
-
-    def _decode_samples(self, client: int, records: list[SampleRecord]) -> _Samples | None:
-        history, name = self._history, self._history.client_names[client]
-        windows = np.array([record.window for record in records])
-        if (np.array([record.completed_steps for record in records]) != self._window_steps[windows]).any():
-            self._findings.add_violation("P3", f"client {name!r} saw a window start at an uncommitted step")
-        byte_counts = [len(record.offsets) for record in records]
-        segments = [segment for record in records for segment in record.segments]
-        segment_lengths = [segment[2] for segment in segments]
-        if (
-            byte_counts != [len(record.indices) for record in records]
-            or sum(byte_counts) != sum(segment_lengths) * UINT32.itemsize
-        ):
-            self._findings.add_violation("P1", f"client {name!r} did not load one sample for each slot")
-            return None
-        row_windows = np.repeat(windows, np.array(byte_counts) // UINT32.itemsize)
-        offsets = np.frombuffer(b"".join([record.offsets for record in records]), UINT32)
-        rows = self._window_steps[row_windows] * history.batch_size + offsets
-        if (is_outside := rows >= self._window_steps[row_windows + 1] * history.batch_size).any():
-            self._findings.add_violation(
-                "P1", f"client {name!r} loaded a sample beyond the end of window {row_windows[is_outside][0]}"
-            )
-            return None
-        epochs = np.searchsorted(self._epoch_rows, rows, side="right") - 1
-        if (np.repeat([segment[0] for segment in segments], segment_lengths) != epochs).any():
-            self._findings.add_violation("P2", f"client {name!r} counted a sample against the wrong epoch")
-            return None
-        for epoch, digest in {segment[:2] for segment in segments if segment[2]}:
-            allocation = history.epochs[epoch].allocations[client]
-            if allocation is None or allocation.digest != digest:
-                self._findings.add_violation(
-                    "P2", f"in epoch {epoch}, client {name!r} used a sample list that it did not commit"
-                )
-        return _Samples(rows, epochs, np.frombuffer(b"".join([record.indices for record in records]), UINT32))
-
-    def _check_rows(self, client: int, rows: Array, windows: list[int]) -> bool:
+    def _check_rows(self, client: int, rows: Array, windows: Array) -> bool:
         history, name = self._history, self._history.client_names[client]
         if (np.diff(rows) <= 0).any():
             rows, counts = np.unique(rows, return_counts=True)
@@ -131,7 +70,9 @@ class SampleCheck:
         if len(rows) - np.count_nonzero(is_foreign) == self._row_counts[client]:
             return True
         missing_rows = np.setdiff1d(self._get_expected_rows(client), rows, assume_unique=True)
-        missing_windows = np.searchsorted(self._window_steps, missing_rows // history.batch_size, "right") - 1
+        missing_windows = (
+            np.searchsorted(history.window_steps, missing_rows // history.batch_size, "right") - 1
+        )
         if (is_omitted := np.isin(missing_windows, windows)).any():
             self._findings.add_violation(
                 "P1",
@@ -140,9 +81,9 @@ class SampleCheck:
             )
         return False
 
-    def _check_epochs(self, client: int, samples: _Samples) -> None:
+    def _check_epochs(self, client: int, samples: ClientSamples) -> None:
         name = self._history.client_names[client]
-        rows, epochs, indices = samples
+        rows, epochs, indices = samples.rows, samples.epochs, samples.indices
         if (is_unregistered := indices >= self._registered[epochs, client]).any():
             step = self._get_step(rows[is_unregistered][0])
             self._findings.add_violation("P2", f"in step {step}, client {name!r} used an unregistered sample")
@@ -165,7 +106,7 @@ class SampleCheck:
                 step = (unique_keys[counts > 1][0] >> 32) + 1
                 self._findings.add_violation("P1", f"step {step} has a sample of client {name!r} twice")
 
-    def _check_boundary_steps(self, client: int, samples: _Samples) -> None:
+    def _check_boundary_steps(self, client: int, samples: ClientSamples) -> None:
         history, name = self._history, self._history.client_names[client]
         for epoch in history.epochs[1:]:
             allocation = epoch.allocations[client]

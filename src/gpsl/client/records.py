@@ -35,7 +35,7 @@ class RecordsHeader(msgspec.Struct, frozen=True):
     batch_size: int
 
 
-class SampleRecord(msgspec.Struct, array_like=True):
+class SampleRecord(msgspec.Struct, array_like=True, gc=False):
     attempt: int
     window: int
     completed_steps: int
@@ -88,7 +88,7 @@ def read_sample_records(run_directory: Path) -> Iterator[tuple[RecordsHeader, li
     for path in sorted(run_directory.glob("samples-*")):
         payloads = iterate_records(path.read_bytes())
         if header := _decode_header(path, payloads):
-            yield header, [decoder.decode(payload) for payload in payloads]
+            yield header, list(map(decoder.decode, payloads))
 
 
 def read_client_names(records_directory: Path) -> set[str]:

@@ -1,0 +1,87 @@
+"""Turns one client's records into the samples of its committed windows, and checks their form."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from gpsl.audit.epoch_replay import UINT32, Array
+from gpsl.audit.history import History
+from gpsl.audit.result import Findings
+from gpsl.client.records import SampleRecord
+
+
+class ClientSamples(NamedTuple):
+    """One client's committed samples, in the order of its records."""
+
+    rows: Array
+    epochs: Array
+    indices: Array
+    labels: bytes
+    windows: Array
+    """The committed windows of which the client has a record."""
+
+
+class SampleDecoder:
+    def __init__(self, history: History) -> None:
+        self._history = history
+        self._attempts = {commit.window.window: commit.window.attempt for commit in history.commits}
+        self._epoch_rows = np.array([epoch.first_row for epoch in history.epochs], np.int64)
+
+    def decode_records(
+        self, client: int, records: list[SampleRecord], findings: Findings
+    ) -> ClientSamples | None:
+        committed = self._select_committed_records(self._history.client_names[client], records, findings)
+        return self._decode_samples(client, committed, findings)
+
+    def _select_committed_records(
+        self, name: str, records: list[SampleRecord], findings: Findings
+    ) -> list[SampleRecord]:
+        by_window: dict[int, SampleRecord] = {}
+        for record in records:
+            if self._attempts.get(record.window) == record.attempt:
+                first = by_window.setdefault(record.window, record)
+                if first is not record and (first.offsets, first.indices) != (record.offsets, record.indices):
+                    findings.add_violation(
+                        "P1",
+                        f"client {name!r} loaded two different sets of samples for window {record.window}",
+                    )
+        return [by_window[window] for window in sorted(by_window)]
+
+    def _decode_samples(
+        self, client: int, records: list[SampleRecord], findings: Findings
+    ) -> ClientSamples | None:
+        history, name = self._history, self._history.client_names[client]
+        windows = np.array([record.window for record in records], np.int64)
+        if (np.array([record.completed_steps for record in records]) != history.window_steps[windows]).any():
+            findings.add_violation("P3", f"client {name!r} saw a window start at an uncommitted step")
+        byte_counts = [len(record.offsets) for record in records]
+        segments = [segment for record in records for segment in record.segments]
+        segment_lengths = [segment[2] for segment in segments]
+        if (
+            byte_counts != [len(record.indices) for record in records]
+            or sum(byte_counts) != sum(segment_lengths) * UINT32.itemsize
+        ):
+            findings.add_violation("P1", f"client {name!r} did not load one sample for each slot")
+            return None
+        row_windows = np.repeat(windows, np.array(byte_counts, np.int64) // UINT32.itemsize)
+        offsets = np.frombuffer(b"".join([record.offsets for record in records]), UINT32)
+        rows = history.window_steps[row_windows] * history.batch_size + offsets
+        if (is_outside := rows >= history.window_steps[row_windows + 1] * history.batch_size).any():
+            findings.add_violation(
+                "P1", f"client {name!r} loaded a sample beyond the end of window {row_windows[is_outside][0]}"
+            )
+            return None
+        epochs = np.searchsorted(self._epoch_rows, rows, side="right") - 1
+        if (
+            np.repeat([segment[0] for segment in segments], np.array(segment_lengths, np.int64)) != epochs
+        ).any():
+            findings.add_violation("P2", f"client {name!r} counted a sample against the wrong epoch")
+            return None
+        for epoch, digest in {segment[:2] for segment in segments if segment[2]}:
+            allocation = history.epochs[epoch].allocations[client]
+            if allocation is None or allocation.digest != digest:
+                findings.add_violation(
+                    "P2", f"in epoch {epoch}, client {name!r} used a sample list that it did not commit"
+                )
+        indices = np.frombuffer(b"".join([record.indices for record in records]), UINT32)
+        return ClientSamples(rows, epochs, indices, b"".join([record.labels for record in records]), windows)
