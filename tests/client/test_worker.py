@@ -1,6 +1,7 @@
 """`ClientWorker` on an `ImageDataset`, without a cluster."""
 
 import errno
+import os
 import random
 import subprocess
 import sys
@@ -21,6 +22,7 @@ from gpsl.client.worker import ClientWorker
 from gpsl.data import image_dataset, image_files
 from gpsl.data.image_files import load_image
 from gpsl.errors import DataError
+from gpsl.ledger.chain import LINK_BYTES, MAGIC
 from gpsl.ledger.commands import Allocation
 from gpsl.model.task import ClientContext
 from gpsl.model.tensors import WeightsCodec
@@ -59,14 +61,14 @@ def decodings(monkeypatch):
     return calls
 
 
-def start_worker(directory, epochs=1, **task_methods):
+def start_worker(directory, epochs=1, syncs_records=False, **task_methods):
     training = TrainingSettings(task=TASK_NAME, epochs=epochs, client_chunk_size=2)
     settings = RunSettings(training, task={"classes": CLASSES})
     engine = ClientEngine(settings, torch.device("cpu"))
     vars(engine.task).update(task_methods)
     announcement = SimpleNamespace(run_id=bytes(16), client_index=0)
     context = ClientContext("North", 0, directory)
-    return ClientWorker(engine, announcement, context, directory, directory / "records", syncs_records=False)
+    return ClientWorker(engine, announcement, context, directory, directory / "records", syncs_records)
 
 
 def commit_allocation(worker):
@@ -265,3 +267,10 @@ finish_job(worker.run_backward(work, finish_job(worker.run_forward(work)).activa
 sys.exit("sympy" in sys.modules)
 """
     subprocess.run([sys.executable, "-c", program, tmp_path], check=True)
+
+
+def test_a_deployed_client_syncs_the_links_that_it_receives(tmp_path, monkeypatch):
+    worker, synced_sizes = start_worker(tmp_path, syncs_records=True), []
+    monkeypatch.setattr("os.fdatasync", lambda descriptor: synced_sizes.append(os.fstat(descriptor).st_size))
+    worker.chain.write_links(0, bytes(LINK_BYTES))
+    assert synced_sizes == [len(MAGIC) + LINK_BYTES]

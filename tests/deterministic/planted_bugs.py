@@ -1,6 +1,6 @@
 """Deliberate defects that the simulation must detect. Each function takes pytest's `monkeypatch`."""
 
-from gpsl.consensus import blob_store
+from gpsl.consensus import blob_store, stored_state
 from gpsl.consensus.leader import Leader
 from gpsl.consensus.log import ReplicatedLog
 from gpsl.consensus.log_segments import LogWriter, get_segment_path
@@ -42,6 +42,10 @@ def skip_pack_directory_fsync(monkeypatch):
 
 def reuse_packs_after_restart(monkeypatch):
     monkeypatch.setattr(PackPool, "_get_used_numbers", lambda self: set(self.locations.values()))
+
+
+def discard_records_behind_a_gap(monkeypatch):
+    monkeypatch.setattr(stored_state, "_find_gap", lambda file_system, first_index: None)
 
 
 def vote_before_recovery(monkeypatch):

@@ -22,6 +22,7 @@ def test_a_seed_replays_exactly(capsys):
         planted_bugs.acknowledge_before_blob_write,
         planted_bugs.skip_blob_directory_fsync,
         planted_bugs.skip_pack_directory_fsync,
+        planted_bugs.discard_records_behind_a_gap,
         planted_bugs.skip_recovery,
         planted_bugs.confirm_reads_without_a_majority,
     ],
