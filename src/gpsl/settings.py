@@ -55,6 +55,8 @@ class TrainingSettings(Table, frozen=True):
     client_threads: PositiveInt = 1
     trainer_threads: PositiveInt = 1
     checkpoint_interval_steps: PositiveInt = 10_000
+    keep_checkpoints: PositiveInt | None = None
+    """None keeps all, since a deleted checkpoint cannot be recomputed."""
     max_gradient_norm: PositiveFloat | None = None
     ema_decay: Annotated[float, Meta(ge=0, lt=1)] = 0.0
 

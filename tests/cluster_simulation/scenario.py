@@ -97,4 +97,5 @@ def _draw_training_settings(random):
         pipeline_depth=random.randint(1, 4),
         window_ramp_steps=random.choice([0, 0, 2]),
         checkpoint_interval_steps=random.choice([3, 10, 10_000]),
+        keep_checkpoints=2,
     )

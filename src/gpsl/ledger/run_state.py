@@ -291,7 +291,14 @@ class RunState(msgspec.Struct):
             released.append(self.weights_digests.pop(0))
         if is_checkpoint:
             self.checkpoints.append(self.latest_checkpoint)
+            released += self._expire_checkpoints()
         return Effects(tuple(released), self._extend_chain(command.attempt, payload))
+
+    def _expire_checkpoints(self) -> list[bytes]:
+        """Remove the checkpoints beyond `keep_checkpoints`, and return their state digests."""
+        kept_count = self.settings.training.keep_checkpoints or len(self.checkpoints)
+        expired, self.checkpoints = self.checkpoints[:-kept_count], self.checkpoints[-kept_count:]
+        return [checkpoint.state_digest for checkpoint in expired]
 
     def _plan_windows(self, schedule: WindowSchedule) -> None:
         self.schedule = schedule
