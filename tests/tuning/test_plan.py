@@ -16,7 +16,7 @@ def test_plan_names_the_slow_link_and_counts_its_bytes(tmp_path):
     (tmp_path / "population.toml").write_text(POPULATION)
     arguments = tmp_path / "cluster.toml", "--population", tmp_path / "population.toml"
     plan = json.loads(run_gpsl("plan", *arguments, "--json").stdout)
-    upload_bytes = 48_000 * (32 * 4 + 8) + 100 * 129 * 32 * 4
+    upload_bytes = 48_000 * (32 * 4 + 8) + 100 * 129 * 32 * 8  # A masked word has 64 bits.
     assert plan["total_steps"] == 1000
     assert plan["clients"][0]["upload_bytes"] == pytest.approx(upload_bytes, rel=0.02)
     assert next(iter(plan["lower_bounds_s"])) == "one client's uplink"

@@ -16,6 +16,7 @@ from gpsl.cli.plan import run_plan
 from gpsl.cli.reissue import run_reissue
 from gpsl.cli.simulate import run_simulate
 from gpsl.cli.status import run_status
+from gpsl.cli.tune import run_tune
 from gpsl.errors import GpslError
 from gpsl.release import RELEASE
 
@@ -28,6 +29,7 @@ app = typer.Typer(
 )
 app.command("simulate")(run_simulate)
 app.command("plan")(run_plan)
+app.command("tune")(run_tune)
 app.command("init")(run_init)
 app.command("reissue")(run_reissue)
 app.add_typer(coordinator.app, name="coordinator")

@@ -14,6 +14,7 @@ if TYPE_CHECKING:
 
 POPULATION_TABLES = ("population", "network", "stalls")
 SLOW_STEP_S = 0.1
+DEFAULT_LEADER_MBIT_S = 10_000
 
 DataDirectoryOption = Annotated[
     Path | None, typer.Option("--data-dir", help="Rehearsal data: one subdirectory for each client.")
@@ -34,7 +35,7 @@ def run_plan(
     overrides: OverridesOption = None,
     data_dir: DataDirectoryOption = None,
     device: DeviceOption = "cpu",
-    leader_mbit_s: LeaderBandwidthOption = 10_000,
+    leader_mbit_s: LeaderBandwidthOption = DEFAULT_LEADER_MBIT_S,
     step_ms: Annotated[
         float | None, typer.Option(min=0, help="Replaces the measured server-side step.")
     ] = None,
@@ -44,7 +45,7 @@ def run_plan(
     """Predict a run's time, bottleneck, traffic and memory, and what each cut reveals."""
     from gpsl.simulation.workload_files import list_data_directories, load_workload
     from gpsl.tuning.plan import PlanRequest, build_plan
-    from gpsl.tuning.workers import call_in_child
+    from gpsl.tuning.workers import WorkerPool
 
     directories = list_data_directories(data_dir) if data_dir else None
     if population:
@@ -53,7 +54,9 @@ def run_plan(
         workload = load_workload(path, overrides or [], directories)
     step_s = None if step_ms is None else step_ms / 1000
     paths = list(map(str, directories or []))
-    plan = call_in_child(build_plan, PlanRequest(workload, paths, device, leader_mbit_s, step_s, iterations))
+    request = PlanRequest(workload, paths, device, leader_mbit_s, step_s, iterations)
+    with WorkerPool() as pool:
+        plan = pool.submit_call(build_plan, request).result()
     if as_json:
         print_json(plan)
         return
@@ -103,6 +106,7 @@ def _format_plan(plan: "Plan") -> list[str]:
         ["Run:", f"{plan.total_steps:,} steps in {format_duration(plan.train_s)}"],
         ["Epoch:", format_duration(plan.epoch_s)],
         ["Schedule:", plan.schedule],
+        ["Exact training:", format_duration(plan.exact_train_s)],
         ["Bottleneck:", next(iter(plan.lower_bounds_s))],
         ["Trainer:", f"{costs.step_s * 1000:,.2f} ms a step, and {costs.window_s * 1000:,.1f} ms a window"],
         ["Client:", f"{(costs.client_forward_s + costs.client_backward_s) * 1000:,.3f} ms a sample"],

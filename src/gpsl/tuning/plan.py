@@ -36,12 +36,20 @@ class Plan(msgspec.Struct, frozen=True):
     schedule: str
     train_s: float
     epoch_s: float
+    exact_train_s: float
+    """At 1 x 1, which is the slowest that an automatic schedule can be."""
     lower_bounds_s: dict[str, float]
     """The run's time if nothing else cost any, in descending order. The first is the bottleneck."""
     in_flight_bytes: int
     costs: Costs
     clients: list[ClientTraffic]
     cuts: list[Cut]
+
+
+def get_tensor_sizes(costs: Costs) -> TensorSizes:
+    return TensorSizes(
+        costs.activation_bytes, costs.weight_bytes, costs.weight_gradient_bytes, costs.state_bytes
+    )
 
 
 def list_fastest_windows(
@@ -65,20 +73,24 @@ def list_fastest_windows(
     return windows
 
 
+def describe_schedule(pipeline: PipelineSettings, windows: list[WindowPlan]) -> str:
+    text = f"{pipeline.window_steps} x {pipeline.pipeline_depth}"
+    if pipeline.is_automatic:
+        text = f"automatic, if its measurements allow the fastest growth to {text}"
+    forward_only_steps = sum(window.step_count for window in windows if not window.trains_client)
+    return f"{text}; {forward_only_steps:,} steps without a backward phase" if forward_only_steps else text
+
+
 def build_plan(request: PlanRequest) -> Plan:
     workload, training = request.workload, request.workload.training
     sample_counts = build_population(workload.population, training.seed).sample_counts
     engine, loader = open_dataset(request)
     costs = measure_costs(request, engine, loader)
-    sizes = TensorSizes(
-        costs.activation_bytes, costs.weight_bytes, costs.weight_gradient_bytes, costs.state_bytes
-    )
-    total_steps = count_total_steps(workload)
+    sizes, total_steps = get_tensor_sizes(costs), count_total_steps(workload)
     pipeline = choose_pipeline_settings(training, total_steps, sample_counts, sizes)
     windows = list_fastest_windows(workload, pipeline, trains_client=costs.weight_gradient_bytes > 0)
     timing = estimate_timing(workload, windows, costs)
     bounds_s = timing.busy_s | {WAITING: estimate_timing(workload, windows, Costs()).train_s}
-    widest = max(windows, key=lambda window: window.step_count * (window.delay_windows + 1))
 
     cpu = torch.device("cpu")
     rows = np.linspace(0, loader.row_count - 1, min(loader.row_count, RECONSTRUCTION_SAMPLE_COUNT), dtype=int)
@@ -91,12 +103,20 @@ def build_plan(request: PlanRequest) -> Plan:
         )
     return Plan(
         total_steps,
-        f"up to {widest.step_count} x {widest.delay_windows + 1}",
+        describe_schedule(pipeline, windows),
         timing.train_s,
         timing.train_s * workload.population.pool_size / (total_steps * training.batch_size),
+        estimate_timing(workload, [WindowPlan(1, 0)] * total_steps, costs).train_s,
         dict(sorted(bounds_s.items(), key=lambda item: -item[1])),
-        estimate_in_flight_bytes(
-            widest.step_count, widest.delay_windows + 1, training.batch_size, sample_counts, sizes
+        max(
+            estimate_in_flight_bytes(
+                step_count,
+                delay_windows + 1,
+                training.batch_size,
+                sample_counts,
+                sizes if trains_client else msgspec.structs.replace(sizes, client_gradient_bytes=0),
+            )
+            for step_count, delay_windows, trains_client in {window[:3] for window in windows}
         ),
         costs,
         [

@@ -104,7 +104,7 @@ def plan_windows(
 
 def estimate_timing(workload: Workload, windows: Iterable[WindowPlan], costs: Costs) -> Timing:
     simulated_windows: list[tuple[WindowPlan, float]] = []
-    for plan, series in itertools.groupby(windows):
+    for plan, series in itertools.groupby(windows, lambda plan: plan._replace(weights_version=0)):
         window_count = sum(1 for _ in series)
         simulated_count = min(window_count, max(MAX_REPEATED_WINDOWS, 16 * plan.delay_windows))
         simulated_windows += [(plan, window_count / simulated_count)] * simulated_count

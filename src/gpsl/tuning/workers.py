@@ -1,20 +1,22 @@
-"""Calls a function in a child process that has the trainer's allocator and floating-point settings."""
+"""Calls functions in child processes that have the trainer's allocator and floating-point settings."""
 
 import importlib
 import logging
 import socket
+import threading
 import typing
 import warnings
 from collections.abc import Callable
-from typing import Any, TypeVar
+from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
+from typing import Any, Self, TypeVar
 
 import msgspec
 
 from gpsl.errors import GpslError
-from gpsl.processes import start_child
+from gpsl.processes import Child, start_child
 
 Request = TypeVar("Request", bound=msgspec.Struct)
-Result = TypeVar("Result", bound=msgspec.Struct)
+Result = TypeVar("Result")
 
 
 class WorkerConfig(msgspec.Struct):
@@ -23,22 +25,45 @@ class WorkerConfig(msgspec.Struct):
     request: bytes
 
 
-def call_in_child(function: Callable[[Request], Result], request: Request) -> Result:
-    """`function` is annotated, and its parameter is named `request`. Its GpslError is raised here."""
-    config = WorkerConfig(function.__module__, function.__name__, msgspec.msgpack.encode(request))
-    child = start_child(function.__name__, f"{__name__}:serve_call", config)
-    try:
+class WorkerPool:
+    """Runs each call in a new process, `job_count` at a time. Leaving the context ends those that run."""
+
+    def __init__(self, job_count: int = 1) -> None:
+        self._executor = ThreadPoolExecutor(job_count, "worker")
+        self._lock = threading.Lock()
+        self._children: list[Child] = []
+        self._is_closed = False
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        with self._lock:
+            self._is_closed = True
+            for child in self._children:
+                child.process.kill()
+        self._executor.shutdown(cancel_futures=True)
+
+    def submit_call(self, function: Callable[[Request], Result], request: Request) -> Future[Result]:
+        """`function` is annotated, and its parameter is named `request`. The future has its GpslError."""
+        return self._executor.submit(self._call_in_child, function, request)
+
+    def _call_in_child(self, function: Callable[[Request], Result], request: Request) -> Result:
+        config = WorkerConfig(function.__module__, function.__name__, msgspec.msgpack.encode(request))
+        with self._lock:
+            if self._is_closed:
+                raise CancelledError
+            self._children.append(child := start_child(function.__name__, f"{__name__}:serve_call", config))
         with child.socket, child.socket.makefile("rb") as file:
             reply = file.read()
         if not reply:
             raise GpslError(f"the process for {function.__name__} exited with status {child.process.wait()}")
-    finally:
         child.kill()
-    result_type: Any = typing.get_type_hints(function)["return"]
-    result: Result | str = msgspec.msgpack.decode(reply, type=result_type | str)
-    if isinstance(result, str):
-        raise GpslError(result)
-    return result
+        result_type: Any = typing.get_type_hints(function)["return"]
+        result: Result | str = msgspec.msgpack.decode(reply, type=result_type | str)
+        if isinstance(result, str):
+            raise GpslError(result)
+        return result
 
 
 def serve_call(config: WorkerConfig, parent_socket: socket.socket) -> None:

@@ -1,0 +1,107 @@
+"""`gpsl tune`'s decision: the fastest candidate whose metrics stay within a tolerance of exact training.
+
+Candidates are screened in order of speed on one seed. One that passes is judged on other seeds, so that the
+luck which selected it is no part of its verdict. Each seed is compared with exact training on the same seed.
+"""
+
+import math
+import statistics
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future
+from typing import Any, NamedTuple
+
+import msgspec
+
+from gpsl.errors import ConfigurationError, GpslError
+from gpsl.tuning.rehearsal import Rehearsal
+
+Settings = dict[str, Any]
+"""Keys of the `[training]` table."""
+
+EXACT_SETTINGS: Settings = {"window_steps": 1, "pipeline_depth": 1}
+SCREENING_FACTOR = 1.5
+"""One seed is noisy, so screening rejects only a deficit of this many tolerances."""
+
+
+class Candidate(NamedTuple):
+    settings: Settings
+    train_s: float
+
+
+class Verdict(msgspec.Struct, frozen=True):
+    settings: Settings
+    train_s: float
+    has_passed: bool
+    seed_count: int
+    metric: str = ""
+    """The one that is worst against the tolerance."""
+    deficit: float = math.nan
+    """The mean amount by which it is worse than exact training's."""
+    standard_error: float = 0.0
+    error: str = ""
+
+
+def search_candidates(
+    candidates: Sequence[Candidate],
+    submit_rehearsal: Callable[[Settings, int], Future[Rehearsal]],
+    seeds: Sequence[int],
+    metric_names: Sequence[str],
+    tolerance: float,
+    job_count: int,
+) -> Iterator[Verdict]:
+    """Yield a verdict for each of `candidates`, until one passes. The first of `seeds` screens."""
+    exact = [submit_rehearsal(EXACT_SETTINGS, seed) for seed in seeds]
+    screenings: list[Future[Rehearsal]] = []
+    for index, candidate in enumerate(candidates):
+        for later in candidates[len(screenings) : index + job_count]:
+            screenings.append(submit_rehearsal(later.settings, seeds[0]))
+        names = _select_metrics(exact[0].result().metrics, metric_names)
+        verdict = _judge_candidate(
+            candidate, [screenings[index]], exact[:1], names, SCREENING_FACTOR * tolerance
+        )
+        if verdict.has_passed:
+            futures = [submit_rehearsal(candidate.settings, seed) for seed in seeds[1:]]
+            verdict = _judge_candidate(candidate, futures, exact[1:], names, tolerance)
+        yield verdict
+        if verdict.has_passed:
+            return
+
+
+def _select_metrics(metrics: dict[str, float], names: Sequence[str]) -> list[str]:
+    if unknown_names := [name for name in names if name not in metrics]:
+        raise ConfigurationError(
+            f"--metric {unknown_names[0]} is not one of the Task's: {', '.join(metrics)}"
+        )
+    defaults = [name for name in metrics if name.endswith("accuracy") or name == "auroc_mean"]
+    if not (names or defaults or "loss" in metrics):
+        raise ConfigurationError("the Task has no validation samples; define load_validation_dataset")
+    return list(names) or defaults or ["loss"]
+
+
+def _judge_candidate(
+    candidate: Candidate,
+    futures: list[Future[Rehearsal]],
+    exact_futures: list[Future[Rehearsal]],
+    names: list[str],
+    tolerance: float,
+) -> Verdict:
+    """Pass if each metric's mean deficit plus its standard error is within `tolerance`."""
+    exact_results = [future.result().metrics for future in exact_futures]
+    try:
+        results = [future.result().metrics for future in futures]
+    except GpslError as error:
+        return Verdict(*candidate, False, len(futures), error=str(error))
+    verdicts = []
+    for name in names:
+        sign = -1 if name.endswith(("loss", "error")) else 1
+        deficits = [
+            sign * (exact[name] - result.get(name, math.nan))
+            for exact, result in zip(exact_results, results, strict=True)
+        ]
+        if not all(map(math.isfinite, deficits)):
+            return Verdict(*candidate, False, len(futures), error=f"{name} is not finite")
+        mean = statistics.fmean(deficits)
+        standard_error = statistics.stdev(deficits) / math.sqrt(len(deficits)) if len(deficits) > 1 else 0.0
+        has_passed = mean + standard_error <= tolerance
+        verdicts.append(Verdict(*candidate, has_passed, len(futures), name, mean, standard_error))
+    return max(verdicts, key=lambda verdict: verdict.deficit + verdict.standard_error)
