@@ -13,7 +13,7 @@ from gpsl.deployment.bundle import ReplicaAddress
 from gpsl.deployment.cluster_file import load_cluster_file
 from gpsl.deployment.replica_change import check_addresses, check_replica_counts
 from gpsl.errors import ConfigurationError
-from tests.cli.harness import LOOPBACK, Deployment, wait_until
+from tests.cli.harness import LOOPBACK, Deployment, run_gpsl, wait_until
 from tests.cli.image_task import write_clinic
 from tests.transport.http_proxy import HttpProxy
 
@@ -107,6 +107,13 @@ def test_a_run_has_the_same_result_across_changes_of_the_replicas(tmp_path):
         for name in CLIENTS:
             path = deployment.get_state_directory(name) / FILE_NAME
             wait_until(lambda path=path: str(moved_port) in path.read_text())
+        options = (
+            "--bundle",
+            deployment.bundles / "clients" / "North",
+            "--data-dir",
+            deployment.get_data_directory("North"),
+        )
+        assert f"{moved_port}): connected" in run_gpsl("client", "--check", *options).stdout
         deployment.terminate_nodes(0, "South")
         start_client("South")
         deployment.run_to_step(60)

@@ -121,14 +121,14 @@ def _check_client(bundle: "Bundle", settings: "RunSettings", data_dir: Path | No
     from gpsl.processes import run_event_loop
 
     results = run_event_loop(check_connections(bundle))
-    for index, (replica, result) in enumerate(zip(bundle.replicas, results, strict=True)):
-        print_lines(f"Replica {index} ({replica.host}:{replica.client_port}): {result.detail}")
+    for index, result in enumerate(results):
+        print_lines(f"Replica {index} ({result.address[0]}:{result.address[1]}): {result.detail}")
     problems = []
     if failure_count := sum(not result.is_authenticated for result in results):
         problems.append(f"no TLS connection to {failure_count} of {len(results)} replicas")
 
     engine = ClientEngine(settings, select_device(device))
-    client_index = next((result.client_index for result in results if result.client_index is not None), None)
+    client_index = next((result.admission.client_index for result in results if result.admission), None)
     if client_index is None:
         print_lines(
             "note: no replica has admitted the client, so a random split may differ from that of a run"

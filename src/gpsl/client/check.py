@@ -16,17 +16,18 @@ from gpsl.deployment.bundle import Bundle
 from gpsl.errors import GpslError
 from gpsl.model.loading import convert_task_errors, describe_exception
 from gpsl.protocol import client_messages as wire
-from gpsl.transport.dialing import Connector
+from gpsl.transport.dialing import Address, Connector
 from gpsl.transport.tls import build_client_context
 
 GREETING_TIMEOUT_S = 10.0
 
 
 class ConnectionResult(NamedTuple):
+    address: Address
     is_authenticated: bool
     """Whether both sides accepted the other's certificate. Registration is a separate step."""
     detail: str
-    client_index: int | None = None
+    admission: wire.Admission | None = None
 
 
 @dataclass
@@ -57,17 +58,20 @@ class DatasetScan:
 async def check_connections(bundle: Bundle) -> list[ConnectionResult]:
     """Greet each replica. A greeting opens no session, so it does not disturb a running client."""
     context = build_client_context(bundle.credentials)
-    return await asyncio.gather(
-        *(
-            _check_connection(index, (replica.host, replica.client_port), context)
-            for index, replica in enumerate(bundle.replicas)
-        )
+    addresses = [(replica.host, replica.client_port) for replica in bundle.replicas]
+    results = await asyncio.gather(*(_check_connection(*item, context) for item in enumerate(addresses)))
+    reported_addresses = next((r.admission.replica_addresses for r in results if r.admission), None)
+    if not reported_addresses or reported_addresses == addresses:
+        return results
+    # The replicas have changed since the bundle was issued. Like a client, use whichever address works.
+    working_results = {index: result for index, result in enumerate(results) if result.is_authenticated}
+    results = await asyncio.gather(
+        *(_check_connection(*item, context) for item in enumerate(reported_addresses))
     )
+    return [working_results.get(index, result) for index, result in enumerate(results)]
 
 
-async def _check_connection(
-    replica: int, address: tuple[str, int], context: ssl.SSLContext
-) -> ConnectionResult:
+async def _check_connection(replica: int, address: Address, context: ssl.SSLContext) -> ConnectionResult:
     outcomes: asyncio.Queue[wire.GatewayMessage | Exception | None] = asyncio.Queue()
     dialer = Dialer(Connector(uses_proxy=True))
     connection = dialer.create_connection(replica, outcomes.put_nowait, outcomes.put_nowait)
@@ -75,26 +79,29 @@ async def _check_connection(
         await dialer.open_connection(replica, address, context, connection)
     except ssl.SSLCertVerificationError as error:
         return ConnectionResult(
-            False, f"its certificate is not valid for this bundle: {error.verify_message}"
+            address, False, f"its certificate is not valid for this bundle: {error.verify_message}"
         )
     except (OSError, GpslError) as error:
-        return ConnectionResult(False, f"unreachable: {str(error) or 'timed out'}")
+        return ConnectionResult(address, False, f"unreachable: {str(error) or 'timed out'}")
     try:
         connection.send(wire.Hello(wire.PROTOCOL_VERSION))
         outcome = await asyncio.wait_for(outcomes.get(), GREETING_TIMEOUT_S)
     except TimeoutError:
         return ConnectionResult(
-            True, "TLS works, but the replica has no roster yet; is every replica started?"
+            address, True, "TLS works, but the replica has no roster yet; is every replica started?"
         )
     finally:
         connection.abort()
     if isinstance(outcome, wire.Refusal):
-        return ConnectionResult(True, f"TLS works, but the replica refuses the client: {outcome.detail}")
+        return ConnectionResult(
+            address, True, f"TLS works, but the replica refuses the client: {outcome.detail}"
+        )
     if outcome is None or isinstance(outcome, Exception):
         # In TLS 1.3, the server verifies the client's certificate after the client's handshake has ended.
         return ConnectionResult(
+            address,
             False,
             f"it closed the connection; is this certificate expired or foreign? {outcome or ''}".strip(),
         )
-    client_index = outcome.client_index if isinstance(outcome, wire.Admission) else None
-    return ConnectionResult(True, "connected and registered", client_index)
+    admission = outcome if isinstance(outcome, wire.Admission) else None
+    return ConnectionResult(address, True, "connected and registered", admission)
