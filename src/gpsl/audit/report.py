@@ -10,6 +10,7 @@ from gpsl.audit.markup import create_details, create_element, create_note, creat
 from gpsl.audit.report_sampling import create_sampling_section
 from gpsl.audit.report_training import (
     create_evaluation_section,
+    create_history_section,
     create_progress_section,
     create_schedule_section,
     find_failovers,
@@ -25,6 +26,7 @@ def render_report(result: AuditResult, history: History) -> str:
         "Training": create_progress_section(history),
         "Schedule": create_schedule_section(history),
         "Sampling": create_sampling_section(result),
+        "Validation history": create_history_section(history),
         "Validation by clinic size": create_evaluation_section(history),
         "Epochs": _create_epoch_section(result),
         "Drops": _create_drop_section(result),

@@ -8,12 +8,13 @@ import numpy as np
 
 from gpsl.audit.charts import Axis, Chart
 from gpsl.audit.history import Commit, History
-from gpsl.audit.markup import create_details, create_element, create_note, create_table
+from gpsl.audit.markup import Content, create_details, create_element, create_note, create_table
 from gpsl.deciles import DECILE_COUNT
 
 _LOSS_POINTS = 300
 _RATE_INTERVALS = 80
 _MIN_COMMITS_PER_INTERVAL = 4
+_HISTORY_COLUMNS = 12
 _PREFERRED_METRICS = ("accuracy", "auroc_mean")
 
 
@@ -58,6 +59,40 @@ def create_schedule_section(history: History) -> list[Element]:
     return [create_note(text), create_details("Schedules", create_table(headers, rows, (3, 4)))]
 
 
+def create_history_section(history: History) -> list[Element]:
+    evaluations = [evaluation for evaluation in history.evaluations if evaluation.metrics]
+    names = list({name: None for evaluation in evaluations for name in evaluation.metrics})
+    if not names:
+        return [create_note("The ledger holds no validation metrics.")]
+    metric, steps = _choose_metric(names), [evaluation.step for evaluation in evaluations]
+    pooled_rows: list[list[Content | int]] = [
+        [e.step, e.sample_count, *(_format_metric(e.metrics, name) for name in names)] for e in evaluations
+    ]
+    recent = [{entry.client: entry.metrics for entry in e.clients} for e in evaluations[-_HISTORY_COLUMNS:]]
+    client_rows = [
+        [name, *(_format_metric(results.get(client, {}), metric) for results in recent)]
+        for client, name in enumerate(history.client_names)
+        if any(client in results for results in recent)
+    ]
+    client_headers = ["Clinic", *(f"Step {step:,}" for step in steps[-_HISTORY_COLUMNS:])]
+    charts = []
+    for name in dict.fromkeys(["loss", metric]):
+        points = [
+            (e.step, e.metrics[name]) for e in evaluations if math.isfinite(e.metrics.get(name, math.nan))
+        ]
+        if values := [value for _, value in points]:
+            axes = Axis.from_range("step", 0, steps[-1]), Axis.from_range(name, min(values), max(values))
+            charts.append(chart := Chart(f"Pooled {name}", *axes))
+            chart.add_line(points)
+            for step, value in points:
+                chart.add_point((step, value), f"Step {step:,}: {value:.4g}")
+    return [
+        create_element("div", *(chart.figure for chart in charts), class_="columns"),
+        create_details("Pooled metrics", create_table(["Step", "Samples", *names], pooled_rows)),
+        create_details(f"Each clinic's {metric}", create_table(client_headers, client_rows)),
+    ]
+
+
 def create_evaluation_section(history: History) -> list[Element]:
     evaluations = [evaluation for evaluation in history.evaluations if not evaluation.error]
     if not evaluations:
@@ -70,8 +105,7 @@ def create_evaluation_section(history: History) -> list[Element]:
         text += f" Clinics that had departed or did not answer: {len(evaluation.missing_clients):,}."
     if evaluation.unreadable_samples:
         text += f" Unreadable validation samples, left out: {sum(evaluation.unreadable_samples.values()):,}."
-    names = [name for entry in evaluation.clients for name in entry.metrics]
-    metric = next((name for name in (*_PREFERRED_METRICS, *names) if name in names), "")
+    metric = _choose_metric([name for entry in evaluation.clients for name in entry.metrics])
     entries = [
         entry
         for entry in evaluation.clients
@@ -104,6 +138,14 @@ def create_evaluation_section(history: History) -> list[Element]:
         ],
     )
     return [create_note(text), create_element("div", chart.figure, table, class_="columns")]
+
+
+def _choose_metric(names: list[str]) -> str:
+    return next((name for name in (*_PREFERRED_METRICS, *names) if name in names), "")
+
+
+def _format_metric(metrics: dict[str, float], name: str) -> str:
+    return f"{metrics[name]:.4g}" if name in metrics else ""
 
 
 def _create_loss_chart(history: History) -> Chart:

@@ -69,9 +69,13 @@ def write_report(
     bundle: BundleOption = None,
     records: RecordsOption = None,
     run_id: RunIdOption = None,
+    tensorboard_directory: Annotated[
+        Path | None, typer.Option("--tensorboard", metavar="DIR", help="Also write TensorBoard event files.")
+    ] = None,
 ) -> None:
     """Audit a run and write one self-contained HTML page."""
     from gpsl.audit.report import render_report
+    from gpsl.audit.tensorboard import write_event_files
     from gpsl.storage.files import write_file_atomically
 
     output = output or (directory or Path()) / "report.html"
@@ -82,6 +86,13 @@ def write_report(
     except OSError as error:
         raise GpslError(f"cannot write --output {output}: {error.strerror}") from error
     typer.echo(f"Wrote {output} (audit {result.status})")
+    if tensorboard_directory:
+        try:
+            typer.echo(f"Wrote {write_event_files(history, tensorboard_directory)}")
+        except OSError as error:
+            raise GpslError(
+                f"cannot write --tensorboard {tensorboard_directory}: {error.strerror}"
+            ) from error
 
 
 def _audit_source(

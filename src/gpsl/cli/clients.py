@@ -55,7 +55,7 @@ def add_client(
         context.fail("--issued excludes --output-dir and --issue-only.")
     name = validate_client_name(name)
     operator = load_operator(bundle, timeout_s)
-    client = _find_client(_fetch_clients(operator), name)
+    client = _find_client(fetch_clients(operator), name)
     name = client.name if client else name
     if issued_dir:
         registration, directory = _load_registration(bundle, issued_dir, name), issued_dir
@@ -82,7 +82,7 @@ def renew_client(
 ) -> None:
     """Issue and register a new bundle for a client. Its earlier certificates stay valid."""
     operator = load_operator(bundle, timeout_s)
-    client = _require_client(_fetch_clients(operator), name)
+    client = require_client(fetch_clients(operator), name)
     if _is_excluded_by_operator(operator, client):  # Registering a certificate would readmit it.
         raise GpslError(f"client {client.name!r} is dropped or revoked; `gpsl clients add` readmits it")
     _register_certificate(operator, *_issue_bundle(bundle, client.name, output_dir), revokes_old)
@@ -99,7 +99,7 @@ def revoke_client(
     from gpsl.protocol import operator_messages as api
 
     operator = load_operator(bundle, timeout_s)
-    name = _require_client(_fetch_clients(operator), name).name
+    name = require_client(fetch_clients(operator), name).name
     call_leader(operator, api.RevokeClient(name), api.Done)
     _print_drops("Revoked", operator, [name])
 
@@ -124,8 +124,8 @@ def drop_clients(
         context.fail("Give either client names or --timed-out.")
     operator = load_operator(bundle, timeout_s)
     if names:
-        clients = _fetch_clients(operator)
-        names = [_require_client(clients, name).name for name in names]
+        clients = fetch_clients(operator)
+        names = [require_client(clients, name).name for name in names]
         call_leader(operator, api.DropClients(names), api.Done)
     else:
         leader = call_leader(operator, api.GetStatus(), api.ReplicaStatus).leader
@@ -144,7 +144,7 @@ def accept_inputs(
     from gpsl.protocol import operator_messages as api
 
     operator = load_operator(bundle, timeout_s)
-    name = _require_client(_fetch_clients(operator), name).name
+    name = require_client(fetch_clients(operator), name).name
     call_leader(operator, api.AcceptInputs([name]), api.Done)
     print_lines(f"Accepted the inputs of {name!r}.")
 
@@ -154,7 +154,7 @@ def list_clients(
     bundle: OperatorBundleOption, is_json: JsonOption = False, timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S
 ) -> None:
     """List the clients, with their sample counts in the current epoch."""
-    clients = list(_fetch_clients(load_operator(bundle, timeout_s)).values())
+    clients = list(fetch_clients(load_operator(bundle, timeout_s)).values())
     if is_json:
         print_json(clients)
         return
@@ -171,7 +171,7 @@ def list_clients(
     print_lines(*format_table([["NAME", "STATE", "SESSION", "SAMPLES", "USED", "DROPPED", "EXPIRES"], *rows]))
 
 
-def _fetch_clients(operator: "Operator") -> "dict[str, ClientStatus]":
+def fetch_clients(operator: "Operator") -> "dict[str, ClientStatus]":
     """Return the roster, keyed by folded name."""
     from gpsl.deployment.client_names import fold_client_name
     from gpsl.protocol import operator_messages as api
@@ -186,7 +186,7 @@ def _find_client(clients: "dict[str, ClientStatus]", name: str) -> "ClientStatus
     return clients.get(fold_client_name(validate_client_name(name)))
 
 
-def _require_client(clients: "dict[str, ClientStatus]", name: str) -> "ClientStatus":
+def require_client(clients: "dict[str, ClientStatus]", name: str) -> "ClientStatus":
     if client := _find_client(clients, name):
         return client
     raise GpslError(f"no client is named {name!r}; `gpsl clients list` shows the names")
@@ -257,7 +257,7 @@ def _format_register_command(name: str, directory: Path) -> str:
 
 
 def _print_drops(verb: str, operator: "Operator", names: list[str]) -> None:
-    clients = {client.name: client for client in _fetch_clients(operator).values()}
+    clients = {client.name: client for client in fetch_clients(operator).values()}
     print_lines(
         *(
             f"{verb} {name!r}; {clients[name].dropped_samples:,} of its samples in this epoch are dropped."

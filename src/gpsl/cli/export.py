@@ -9,11 +9,13 @@ from gpsl.cli.common import (
     DEFAULT_TIMEOUT_S,
     OperatorBundleOption,
     TimeoutOption,
+    call_leader,
     load_operator,
     print_lines,
     resolve_output_file,
 )
-from gpsl.errors import GpslError, TaskError
+from gpsl.cli.metrics import fetch_evaluations
+from gpsl.errors import ConfigurationError, GpslError, TaskError
 
 if TYPE_CHECKING:
     from gpsl.deployment.operator import Operator
@@ -27,6 +29,10 @@ def run_export(
     output: Annotated[Path, typer.Option(metavar="FILE", help="The safetensors file to write.")],
     bundle: OperatorBundleOption,
     step: Annotated[int | None, typer.Option(help="A checkpoint's step. Default: the last commit.")] = None,
+    best_metric: Annotated[
+        str | None,
+        typer.Option("--best", metavar="METRIC[:min|:max]", help="The checkpoint with the best validation."),
+    ] = None,
     run_prefix: Annotated[
         str, typer.Option("--run", metavar="ID", help="A run id or its prefix. Default: the latest run.")
     ] = "",
@@ -39,7 +45,12 @@ def run_export(
     from gpsl.processes import run_event_loop
 
     target = resolve_output_file(output)
-    run, checkpoint, state = run_event_loop(fetch_state(load_operator(bundle, timeout_s), run_prefix, step))
+    operator = load_operator(bundle, timeout_s)
+    if best_metric is not None:
+        if step is not None:
+            raise ConfigurationError("--best excludes --step")
+        run_prefix, step = _find_best_step(operator, run_prefix, best_metric)
+    run, checkpoint, state = run_event_loop(fetch_state(operator, run_prefix, step))
 
     from gpsl.model.export import export_weights
     from gpsl.model.loading import load_task
@@ -78,6 +89,29 @@ async def fetch_state(
         f"a later commit replaced the last state in {MAX_READ_ATTEMPTS} attempts to read it; "
         "pass a checkpoint's --step, or run `gpsl run pause` first"
     )
+
+
+def _find_best_step(operator: "Operator", run_prefix: str, metric: str) -> tuple[str, int]:
+    """Return the run's id and the step of its best kept state. Of equal ones, the earliest is best."""
+    from gpsl.ledger.metric_goal import MetricGoal
+    from gpsl.protocol import operator_messages as api
+
+    goal = MetricGoal.parse(metric)
+    run = _select_run(call_leader(operator, api.ListRuns(), api.RunList).runs, run_prefix)
+    kept_steps = {checkpoint.step for checkpoint in run.checkpoints}
+    evaluations = {e.step: e for e in fetch_evaluations(operator, run.run_id) if e.step in kept_steps}
+    scores = {step: score for step, e in evaluations.items() if (score := goal.get_score(e)) is not None}
+    if not scores:
+        names = ", ".join({name: None for e in evaluations.values() for name in e.metrics}) or "none"
+        raise GpslError(
+            f"no kept checkpoint has a validation result for {goal.name!r}; the metrics are: {names}"
+        )
+    best = evaluations[max(scores, key=scores.__getitem__)]
+    print_lines(
+        f"Of {len(scores):,} evaluated checkpoints, step {best.step:,} has the best {goal.name}: "
+        f"{best.metrics[goal.name]:.4f} on {best.sample_count:,} samples"
+    )
+    return run.run_id.hex(), best.step
 
 
 def _select_run(runs: "list[PastRun]", prefix: str) -> "PastRun":

@@ -9,16 +9,14 @@ import typer
 
 from gpsl.cli.common import (
     DEFAULT_TIMEOUT_S,
-    JsonOption,
     OperatorBundleOption,
     OverridesOption,
     TimeoutOption,
     call_leader,
-    format_table,
     load_operator,
-    print_json,
     print_lines,
 )
+from gpsl.cli.metrics import show_metrics
 from gpsl.cli.status import describe_loss, format_delay, format_losses, format_progress
 from gpsl.errors import ConfigurationError, GpslError, TaskError
 
@@ -66,6 +64,13 @@ def start_run(
     if status.run and status.run.phase == "finished" and status.leader and status.leader.is_evaluating:
         print_lines("Waiting for the final evaluation of the previous run, which a new run would cancel.")
         _wait_for_run(operator, status.run.run_id, None)
+    runs = call_leader(operator, api.ListRuns(), api.RunList).runs if weights else []
+    if runs and runs[-1].settings.training.seed == settings.training.seed:
+        print_lines(
+            "note: training.seed is the previous run's, so the samples come in the same order again; "
+            "set another seed, or use `gpsl run continue`",
+            to_stderr=True,
+        )
     run_id = os.urandom(16)
     request = api.StartRun(run_id, settings, None if weights is None else memoryview(weights), pause_step)
     call_leader(operator, request, api.Done)
@@ -143,56 +148,7 @@ def stop_run(bundle: OperatorBundleOption, timeout_s: TimeoutOption = DEFAULT_TI
     print_lines("The run has ended.")
 
 
-@app.command("metrics")
-def show_metrics(
-    bundle: OperatorBundleOption, is_json: JsonOption = False, timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S
-) -> None:
-    """Show the run's latest validation result, pooled and for each client."""
-    from gpsl.protocol import operator_messages as api
-
-    operator = load_operator(bundle, timeout_s)
-    run_list = call_leader(operator, api.ListRuns(), api.RunList)
-    if (evaluation := run_list.runs[-1].evaluation if run_list.runs else None) is None:
-        raise GpslError(
-            "there is no validation result yet; a Task with load_validation_dataset is evaluated "
-            "at checkpoints and at the end of the run"
-        )
-    if evaluation.error:
-        raise GpslError(f"the evaluation of step {evaluation.step} failed: {evaluation.error}")
-    names = [client.name for client in call_leader(operator, api.ListClients(), api.ClientList).clients]
-    missing_names = [names[client] for client in evaluation.missing_clients]
-    unreadable_counts = {names[client]: count for client, count in evaluation.unreadable_samples.items()}
-    if is_json:
-        print_json(
-            {
-                "run_id": run_list.runs[-1].run_id.hex(),
-                "step": evaluation.step,
-                "sample_count": evaluation.sample_count,
-                "metrics": evaluation.metrics,
-                "clients": [
-                    {"name": names[row.client], "sample_count": row.sample_count, "metrics": row.metrics}
-                    for row in evaluation.clients
-                ],
-                "missing_clients": missing_names,
-                "unreadable_samples": unreadable_counts,
-            }
-        )
-        return
-    results = [("(pooled)", evaluation.sample_count, evaluation.metrics)]
-    results += [(names[row.client], row.sample_count, row.metrics) for row in evaluation.clients]
-    keys = list(dict.fromkeys(key for _, _, metrics in results for key in metrics))
-    rows = [
-        [name, f"{sample_count:,}", *(f"{metrics[key]:.4f}" if key in metrics else "-" for key in keys)]
-        for name, sample_count, metrics in results
-    ]
-    print_lines(
-        f"Validation of step {evaluation.step:,}", *format_table([["CLIENT", "SAMPLES", *keys], *rows])
-    )
-    if missing_names:
-        print_lines(f"Departed or not answering, so missing or incomplete: {'; '.join(missing_names)}")
-    if unreadable_counts:
-        entries = "; ".join(f"{name}: {count:,}" for name, count in unreadable_counts.items())
-        print_lines(f"Unreadable samples, which are left out: {entries}")
+app.command("metrics")(show_metrics)
 
 
 def _load_settings(path: Path, overrides: list[str], bundle: "Bundle") -> "RunSettings":

@@ -1,0 +1,124 @@
+"""`gpsl run metrics`."""
+
+from collections.abc import Iterator
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from gpsl.cli.clients import fetch_clients, require_client
+from gpsl.cli.common import (
+    DEFAULT_TIMEOUT_S,
+    JsonOption,
+    OperatorBundleOption,
+    TimeoutOption,
+    call_leader,
+    format_table,
+    load_operator,
+    print_json,
+    print_lines,
+)
+from gpsl.errors import GpslError
+
+if TYPE_CHECKING:
+    from gpsl.deployment.operator import Operator
+    from gpsl.ledger.commands import RecordEvaluation
+
+_Row = tuple[str, int, dict[str, float]]
+"""A title, the sample count and the metrics."""
+
+
+def show_metrics(
+    bundle: OperatorBundleOption,
+    has_history: Annotated[bool, typer.Option("--history", help="Show every evaluation, pooled.")] = False,
+    client_name: Annotated[
+        str | None, typer.Option("--client", metavar="NAME", help="Show one client's history. JSON has all.")
+    ] = None,
+    is_json: JsonOption = False,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Show the run's latest validation result, pooled and for each client, or its history."""
+    from gpsl.protocol import operator_messages as api
+
+    operator = load_operator(bundle, timeout_s)
+    runs = call_leader(operator, api.ListRuns(), api.RunList).runs
+    if (evaluation := runs[-1].evaluation if runs else None) is None:
+        raise GpslError(
+            "there is no validation result yet; a Task with load_validation_dataset is evaluated "
+            "at checkpoints and at the end of the run"
+        )
+    run_id, clients = runs[-1].run_id, fetch_clients(operator)
+    names = [client.name for client in clients.values()]
+    if has_history or client_name:
+        client = names.index(require_client(clients, client_name).name) if client_name else None
+        history = fetch_evaluations(operator, run_id)
+        if is_json:
+            print_json([_build_document(run_id, entry, names) for entry in history])
+        else:
+            print_lines(*_format_history(history, client))
+    elif evaluation.error:
+        raise GpslError(f"the evaluation of step {evaluation.step} failed: {evaluation.error}")
+    elif is_json:
+        print_json(_build_document(run_id, evaluation, names))
+    else:
+        print_lines(*_format_evaluation(evaluation, names))
+
+
+def fetch_evaluations(operator: "Operator", run_id: bytes) -> "list[RecordEvaluation]":
+    """Return a run's evaluations from the ledger, oldest first. The replicated state has only the last."""
+    from gpsl.audit.history import extract_run
+    from gpsl.audit.result import Findings
+    from gpsl.ledger.commands import RecordEvaluation
+    from gpsl.processes import run_event_loop
+
+    log = extract_run(run_event_loop(operator.read_ledger()), run_id.hex(), Findings())
+    return [logged.command for logged in log.commands if isinstance(logged.command, RecordEvaluation)]
+
+
+def _build_document(run_id: bytes, evaluation: "RecordEvaluation", names: list[str]) -> dict[str, object]:
+    return {
+        "run_id": run_id.hex(),
+        "step": evaluation.step,
+        "sample_count": evaluation.sample_count,
+        "metrics": evaluation.metrics,
+        "clients": [
+            {"name": names[row.client], "sample_count": row.sample_count, "metrics": row.metrics}
+            for row in evaluation.clients
+        ],
+        "missing_clients": [names[client] for client in evaluation.missing_clients],
+        "unreadable_samples": {names[c]: count for c, count in evaluation.unreadable_samples.items()},
+        "error": evaluation.error,
+    }
+
+
+def _format_evaluation(evaluation: "RecordEvaluation", names: list[str]) -> Iterator[str]:
+    rows = [("(pooled)", evaluation.sample_count, evaluation.metrics)]
+    rows += [(names[row.client], row.sample_count, row.metrics) for row in evaluation.clients]
+    yield f"Validation of step {evaluation.step:,}"
+    yield from _format_rows("CLIENT", rows)
+    if missing_names := "; ".join(names[client] for client in evaluation.missing_clients):
+        yield f"Departed or not answering, so missing or incomplete: {missing_names}"
+    if entries := "; ".join(f"{names[c]}: {count:,}" for c, count in evaluation.unreadable_samples.items()):
+        yield f"Unreadable samples, which are left out: {entries}"
+
+
+def _format_history(history: "list[RecordEvaluation]", client: int | None) -> Iterator[str]:
+    rows = [(f"{entry.step:,}", entry.sample_count, entry.metrics) for entry in history if client is None]
+    rows += [
+        (f"{evaluation.step:,}", result.sample_count, result.metrics)
+        for evaluation in history
+        for result in evaluation.clients
+        if result.client == client
+    ]
+    yield from _format_rows("STEP", rows)
+    for evaluation in history:
+        if evaluation.error:
+            yield f"The evaluation of step {evaluation.step:,} failed: {evaluation.error}"
+
+
+def _format_rows(header: str, rows: list[_Row]) -> Iterator[str]:
+    keys = list(dict.fromkeys(key for _, _, metrics in rows for key in metrics))
+    cells = [
+        [title, f"{sample_count:,}", *(f"{metrics[key]:.4f}" if key in metrics else "-" for key in keys)]
+        for title, sample_count, metrics in rows
+    ]
+    yield from format_table([[header, "SAMPLES", *keys], *cells])
