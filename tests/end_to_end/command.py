@@ -52,7 +52,11 @@ class Simulation:
         self.workload_path, self.output_directory = directory / "workload.toml", directory / "output"
         self.workload_path.write_text(
             "".join(
-                header + "\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in table.items())
+                header
+                + "\n"
+                + "".join(
+                    f"{key} = {json.dumps(value)}\n" for key, value in table.items() if value is not None
+                )
                 for header, table in sections
             )
         )

@@ -86,13 +86,6 @@ def test_pipelined_run_equals_the_reference(
     assert_weights_close(result.weights, train_pipelined(task, windows, depth, client_lr_power))
 
 
-@pytest.mark.parametrize(("optimizer", "expected_depth"), [("adamw", 2), ("momentum", 1)])
-def test_automatic_settings_depend_on_the_client_optimizer(cluster, optimizer, expected_depth):
-    config = {"optimizer": optimizer, "sample_counts": [64 * BATCH_SIZE] * len(SAMPLE_COUNTS)}
-    cluster.start_run(config, pause_step=1, max_steps=128, window_steps=None, pipeline_depth=None)
-    assert cluster.wait_for_pause().run.pipeline.pipeline_depth == expected_depth
-
-
 def test_frozen_client_layers_prefetch_the_epoch_and_equal_plain_pytorch(cluster):
     config = {"variant": "frozen_client", "sample_counts": SAMPLE_COUNTS}
     result = cluster.train(config, window_steps=2, pipeline_depth=None)

@@ -1,0 +1,37 @@
+"""The automatic schedule against exact training, on Tasks that a fixed staleness trained wrongly."""
+
+from pathlib import Path
+
+import pytest
+
+from gpsl.simulation.workload_files import load_workload
+from gpsl.tuning.rehearsal import rehearse_run
+
+pytestmark = pytest.mark.filterwarnings("ignore:Detected call of `lr_scheduler.step")
+
+SUITE_DIRECTORY = Path(__file__).parents[2] / "benchmarks/accuracy"
+EXACT = ("training.window_steps=1", "training.pipeline_depth=1")
+
+
+def rehearse_workload(name, *overrides):
+    return rehearse_run(load_workload(SUITE_DIRECTORY / f"{name}.toml", list(overrides), None))
+
+
+def test_example_of_the_docs_keeps_its_accuracy_in_few_rounds():
+    automatic, exact = rehearse_workload("docs_4000"), rehearse_workload("docs_4000", *EXACT)
+    assert automatic.metrics["accuracy"] > exact.metrics["accuracy"] - 0.005 > 0.98
+    assert sum(1 / (window.delay_windows + 1) for window in automatic.windows) < 100
+
+
+def test_sequence_model_trains_exactly():
+    rehearsal = rehearse_workload("sequence", "training.max_steps=200")
+    assert "much to learn" in rehearsal.last_schedule.reason
+    assert {window[:3] for window in rehearsal.windows} == {(1, 0, True)}
+
+
+@pytest.mark.slow
+def test_sequence_model_keeps_the_accuracy_that_a_fixed_staleness_loses():
+    exact = rehearse_workload("sequence", *EXACT).metrics["accuracy"]
+    assert rehearse_workload("sequence").metrics["accuracy"] > exact - 0.005
+    fixed = rehearse_workload("sequence", "training.window_steps=11", "training.pipeline_depth=8")
+    assert fixed.metrics["accuracy"] < exact - 0.02
