@@ -22,9 +22,7 @@ def measure_rounds(get_signal, round_count):
 def test_residual_is_the_excess_loss_of_a_gaussian_mean(distance):
     """Each of the parameters is `distance` standard deviations from its optimum."""
     measurement = measure_rounds(lambda _: distance * SAMPLE_COUNT**0.5, 2)
-    assert measurement.residual_loss == pytest.approx(
-        SHAPE[0] * SHAPE[1] * distance**2 / 2, rel=0.1, abs=0.1
-    )
+    assert measurement.residual_loss == pytest.approx(SHAPE[0] * SHAPE[1] * distance**2 / 2, rel=0.1, abs=0.1)
 
 
 def test_drift_tells_an_advance_from_an_overshoot():
