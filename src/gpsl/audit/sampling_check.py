@@ -8,6 +8,7 @@ used rows, so the class strata also end at the slots of unreadable samples.
 """
 
 import math
+from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 import numpy as np
@@ -72,7 +73,9 @@ def check_sampling(
         bounds = np.unique([*first_rows, *drop_rows, len(used_clients)])
         names = [str(index) for index in range(labels.class_count)]
         families.append(_Categories("class", names, labels.values, np.arange(len(names)), bounds, None))
-    statistics = [entry for family in families for entry in _compute_statistics(family, history.batch_size)]
+    with ThreadPoolExecutor() as executor:  # NumPy releases the interpreter lock.
+        results = executor.map(lambda family: _compute_statistics(family, history.batch_size), families)
+    statistics = [entry for result in results for entry in result]
     threshold = math.log10(FALSE_REJECTION_PROBABILITY / max(1, 2 * len(statistics)))
     for entry in sorted(statistics, key=lambda entry: min(entry.mean_log10_p, entry.variance_log10_p)):
         subject = f"{entry.family} {entry.name!r} in spans of {entry.span_steps} steps"
@@ -116,17 +119,21 @@ def _compute_statistics(categories: _Categories, batch_size: int) -> list[CountS
     else:
         pools, pool_sizes = categories.pools, categories.pools.sum(axis=1)
     fractions = (pools * (np.diff(bounds) / np.maximum(pool_sizes, 1))[:, None]).sum(axis=0) / bounds[-1]
-    statistics = []
-    for span_steps in SPAN_STEPS:
+
+    def test_spans(span_steps: int) -> list[CountStatistics]:
         span_rows = span_steps * batch_size
         min_fraction = 0 if span_steps == SPAN_STEPS[-1] else MIN_EXPECTED_COUNT / span_rows
         selected = np.flatnonzero(fractions > min_fraction)
         if len(selected) == 0:
-            continue
+            return []
         pool_ends = pools[:, selected] + cumulative[:-1, selected]
         sums = compute_span_sums(categories.build_counter(selected), bounds, pool_sizes, pool_ends, span_rows)
-        for category, *values in zip(selected.tolist(), *(column.tolist() for column in sums), strict=True):
-            statistics.append(
-                CountStatistics(categories.family, categories.names[category], span_steps, *values)
+        return [
+            CountStatistics(categories.family, categories.names[category], span_steps, *values)
+            for category, *values in zip(
+                selected.tolist(), *(column.tolist() for column in sums), strict=True
             )
-    return statistics
+        ]
+
+    with ThreadPoolExecutor() as executor:
+        return [entry for result in executor.map(test_spans, SPAN_STEPS) for entry in result]
