@@ -19,12 +19,10 @@ import torch
 from gpsl.ledger.layout import Layout, RowType
 from gpsl.model.loading import load_task
 from gpsl.model.tensors import encode_tensor
-from gpsl.protocol import trainer_messages as messages
-from gpsl.protocol.fixed_point import GradientFormat, encode_sum
 from gpsl.settings import PipelineSettings, RunSettings, load_toml
 from gpsl.simulation.synthetic import CUT_SIZE, SyntheticDataset, build_task_config
 from gpsl.simulation.workload import Workload
-from gpsl.trainer.core import Trainer
+from gpsl.trainer.local_trainer import LocalTrainer
 
 WORKLOAD_PATH = Path(__file__).parents[1] / "workloads" / "lan.toml"
 WINDOW_STEPS, WINDOW_COUNT = 256, 32
@@ -40,28 +38,16 @@ def generate_rows(settings: RunSettings, row_count: int) -> tuple[memoryview, me
 
 def measure_step_ms(thread_count: int) -> float:
     workload = load_toml(WORKLOAD_PATH, Workload, [f"training.trainer_threads={thread_count}"])
-    replies, pipeline, total_steps = [], PipelineSettings(WINDOW_STEPS, 16), 100_000
     layout = Layout(RowType("float32", (CUT_SIZE,)), RowType("int64", ()), "float32")
-    trainer = Trainer(torch.device("cpu"), replies.append)
     settings = RunSettings(workload.training, task=build_task_config(workload))
-    trainer.handle_request(messages.Prepare(b"", settings))
-    trainer.handle_request(messages.Initialize(1, pipeline, total_steps, None))
-    trainer.handle_request(messages.Restore(2, pipeline, total_steps, layout, replies[1].state))
-    row_count = WINDOW_STEPS * workload.training.batch_size
-    activations, labels = generate_rows(settings, row_count)
+    trainer = LocalTrainer(settings, PipelineSettings(WINDOW_STEPS, 16), 100_000, layout, torch.device("cpu"))
+    activations, labels = generate_rows(settings, WINDOW_STEPS * workload.training.batch_size)
+    gradient, durations_s = encode_tensor(torch.randn(trainer.prepared.gradient_bytes // 4)), []
     gc.freeze()  # As in the trainer process.
-    gradient_format = GradientFormat.from_layout(layout, replies[0].gradient_sizes)
-    gradient = encode_sum(encode_tensor(torch.randn(replies[0].gradient_bytes // 4)), gradient_format)
-    durations_s = []
-    for window in range(WINDOW_COUNT):
+    for _ in range(WINDOW_COUNT):
         started_at = time.perf_counter()
-        trainer.handle_request(messages.TrainWindow(2, window, window * WINDOW_STEPS, activations, labels))
-        while trainer.has_work:
-            trainer.run_next_step()
-        trainer.handle_request(messages.ApplyGradient(2, window, *gradient))
+        trainer.train_window(activations, labels, gradient, WINDOW_STEPS)
         durations_s.append(time.perf_counter() - started_at)
-        assert isinstance(replies[-1], messages.WindowFinished), replies[-1]
-        replies.clear()
     return round(statistics.median(durations_s) / WINDOW_STEPS * 1000, 3)
 
 

@@ -7,15 +7,12 @@ from gpsl.coordinator.environment import broadcast_command
 from gpsl.coordinator.pipeline import Pipeline
 from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.run_leader import RunLeader
-from gpsl.coordinator.window import Phase, Window
+from gpsl.coordinator.window import Phase
+from gpsl.gateway.windows import GatewayWindow
 from gpsl.ledger.commands import CommitWindow
 from gpsl.ledger.run_state import RunState
 from gpsl.protocol.gateway_messages import ChainExtended
 from gpsl.sampling.schedule import EpochSchedule
-
-
-def encode_zeros(window):
-    return memoryview(bytes(window.gradient_format.encoded_bytes))
 
 
 def release_weights_before_commit(monkeypatch):
@@ -45,14 +42,10 @@ def release_weights_before_commit(monkeypatch):
 
 def apply_obsolete_gradient(monkeypatch):
     """A gradient survives the end of its attempt, and replaces the client's next one for the same window."""
-    add_reply, first_gradients = Window.add_reply, {}
+    add_gradient, first_gradients = GatewayWindow.add_gradient, {}
 
-    def add_first_reply(self, phase, client, *tensors):
-        if phase is Phase.BACKWARD:
-            tensors = first_gradients.setdefault(
-                (self.spec.weights_digest, self.spec.window, client), tensors
-            )
-        return add_reply(self, phase, client, *tensors)
+    def add_first_gradient(self, client, gradient, batch):
+        return add_gradient(self, client, first_gradients.setdefault((batch.window, client), gradient), batch)
 
     initialize = RunLeader.__init__
 
@@ -60,7 +53,7 @@ def apply_obsolete_gradient(monkeypatch):
         first_gradients.clear()
         initialize(self, *arguments)
 
-    monkeypatch.setattr(Window, "add_reply", add_first_reply)
+    monkeypatch.setattr(GatewayWindow, "add_gradient", add_first_gradient)
     monkeypatch.setattr(RunLeader, "__init__", initialize_without_gradients)
 
 
@@ -71,8 +64,8 @@ def commit_without_one_gradient(monkeypatch):
     def advance_without_last_gradient(self):
         for window in self.windows.values():
             is_late = self._environment.get_time() > window.phase_started_at + 0.5
-            if is_late and len(window.missing_clients) == 1:
-                window.add_reply(Phase.BACKWARD, min(window.missing_clients), encode_zeros(window))
+            if is_late and window.phase is Phase.BACKWARD and len(window.missing_clients) == 1:
+                window.missing_clients.clear()
         advance(self)
 
     monkeypatch.setattr(Pipeline, "send_ready_requests", advance_without_last_gradient)
@@ -134,7 +127,9 @@ def commit_window_with_unreadable_backward_pass(monkeypatch):
     invalidate_window = Pipeline.invalidate_window
 
     def void_forward_pass_only(self, window, client):
-        if not window.add_reply(Phase.BACKWARD, client, encode_zeros(window)):
+        if window.phase is Phase.BACKWARD and client in window.missing_clients:
+            window.missing_clients.remove(client)
+        else:
             invalidate_window(self, window, client)
 
     monkeypatch.setattr(Pipeline, "invalidate_window", void_forward_pass_only)

@@ -17,9 +17,16 @@ from gpsl.protocol import operator_messages as api
 from gpsl.protocol.trainer_messages import TrainerHeartbeat
 from gpsl.storage.files import StorageError
 from gpsl.trainer.process import HEARTBEAT_INTERVAL_S
+from gpsl.transport.shared_buffer import build_blob
 from tests.cluster_simulation.keys import encode_certificate
 from tests.cluster_simulation.trainer import HashTrainer
-from tests.cluster_simulation.transport import MemoryChain, Stream, build_connection, copy_message
+from tests.cluster_simulation.transport import (
+    MemoryArena,
+    MemoryChain,
+    Stream,
+    build_connection,
+    copy_message,
+)
 from tests.deterministic.file_system import SimulatedCrash
 from tests.deterministic.processes import Subprocess
 
@@ -32,6 +39,14 @@ _DECODERS = {
     "client": (msgspec.msgpack.Decoder(wire.GatewayMessage), msgspec.msgpack.Decoder(wire.ClientMessage)),
     "operator": (msgspec.msgpack.Decoder(api.ToOperator), msgspec.msgpack.Decoder(api.FromOperator)),
 }
+
+
+def collect_weights(message):
+    """Act as the gateway's `BlobTransfers`."""
+    if isinstance(message, api.StartRun) and message.initial_weights:
+        weights = build_blob([message.initial_weights])
+        return local.StartRunFromWeights(message.run_id, message.settings, weights=weights)
+    return message
 
 
 class DerivedFiles:
@@ -64,7 +79,7 @@ class GatewayProcess:
         self.process, max_delays = replica.start_subprocess(f"gateway-{index}"), [0.002, 0.02, 0.08]
         self.commands = Stream(cluster, self.process, cluster.random.choice(max_delays))
         self.events = Stream(cluster, replica.process.coordinator, cluster.random.choice(max_delays))
-        self.gateway = Gateway(self._emit_event, replica.open_chain)
+        self.gateway = Gateway(self._emit_event, replica.open_chain, replica.arena)
         self._replica = replica
         self._index = index
         self._timer_interval = None
@@ -79,7 +94,7 @@ class GatewayProcess:
         peer = self.gateway.add_peer(
             identity, encode_certificate(identity), datetime(2100, 1, 1, tzinfo=UTC), endpoint
         )
-        endpoint.on_message = lambda message: self.gateway.handle_peer_message(peer, message)
+        endpoint.on_message = lambda message: self.gateway.handle_peer_message(peer, collect_weights(message))
         endpoint.on_close = lambda: self.gateway.remove_peer(peer)
 
     def _emit_event(self, event):
@@ -105,6 +120,8 @@ class ReplicaApplication:
     def __init__(self, simulation, process, files):
         self.process = process
         self.read_blob = process.read_blob
+        self.arena = MemoryArena()
+        self.free_arena_pages = self.arena.free_pages
         self.replica_count = len(simulation.cluster.nodes)
         self._simulation = simulation
         self._cluster = cluster = simulation.cluster
@@ -191,6 +208,8 @@ class ReplicaApplication:
         self.trainer = HashTrainer(
             lambda reply: self.trainer_replies.send(self._handle_trainer_reply, reply),
             self._simulation.scenario.has_validation,
+            self.arena,
+            self.read_blob,
         )
         self._send_trainer_heartbeat(process)
 

@@ -7,6 +7,7 @@ from collections import Counter
 from unittest.mock import patch
 
 from gpsl.coordinator import evaluation, run_leader
+from gpsl.protocol import client_messages as wire
 from gpsl.protocol import operator_messages as api
 from gpsl.sampling import draws, schedule
 from tests.cluster_simulation import model
@@ -172,6 +173,7 @@ def run_scenario(seed, scenario, injector_type, is_tracing=False):
     with (
         patch.object(draws, "BLOCK_SLOTS", scenario.block_slots),
         patch.object(schedule, "MAX_RETURN_FRACTION", scenario.max_return_fraction),
+        patch.object(wire, "MAX_PART_BYTES", 8),
         patch.object(evaluation, "MAX_REPLY_ROWS", 2),
         patch.object(run_leader, "MIN_EVALUATION_INTERVAL_S", 1.0),
     ):

@@ -5,15 +5,24 @@ from collections import deque
 from gpsl.errors import GpslError
 from gpsl.ledger.commands import ClientMetrics, RecordEvaluation
 from gpsl.protocol import trainer_messages as messages
-from gpsl.protocol.fixed_point import GradientRangeError, decode_mean_gradient
+from gpsl.protocol.fixed_point import GradientRangeError, add_partial_sums, decode_mean_gradient
+from gpsl.protocol.window_buffer import WindowBuffer
+from gpsl.storage.blobs import BlobError
+from gpsl.transport.shared_buffer import build_blob
 from tests.cluster_simulation import model
 from tests.deterministic.checker import SafetyViolation
 
 INJECTED_ERROR = "injected trainer failure"
 
 
+def build_blobs(state):
+    return build_blob([state[:4]]), build_blob([state])
+
+
 class HashTrainer:
-    def __init__(self, send, has_validation):
+    def __init__(self, send, has_validation, arena, read_blob):
+        self._arena = arena
+        self._read_blob = read_blob
         self.fails_next_window = False
         self._send = send
         self._has_validation = has_validation
@@ -21,6 +30,15 @@ class HashTrainer:
         self._trained_windows = deque()
 
     def handle_request(self, request):
+        try:
+            self._run_request(request)
+        except BlobError as error:
+            is_evaluation = isinstance(request, messages.BeginEvaluation)
+            self._attempt = self._attempt if is_evaluation else None
+            request_id = request.evaluation_id if is_evaluation else request.attempt
+            self._send(messages.StateUnreadable(request_id, str(error)))
+
+    def _run_request(self, request):
         match request:
             case messages.Prepare():
                 self._attempt, self._training = None, request.settings.training
@@ -32,13 +50,19 @@ class HashTrainer:
             case messages.Initialize():
                 self._attempt = None
                 state = model.encode_values(*model.build_initial_state(self._training.seed))
-                state = request.initial_weights or state
+                if request.initial_weights_digest:
+                    state = self._read_blob(request.initial_weights_digest)
                 schedule = model.choose_schedule(self._training.seed, *model.decode_values(state))
-                self._send(messages.Initialized(request.attempt, state[:4], state, schedule))
+                self._send(messages.Initialized(request.attempt, *build_blobs(state), schedule))
             case messages.Restore():
                 self._attempt = request.attempt
-                self._client_weight, self._server_weight = model.decode_values(request.state)
+                self._client_weight, self._server_weight = model.decode_values(
+                    self._read_blob(request.state_digest)
+                )
                 self._trained_windows.clear()
+            case messages.EndAttempt():
+                self._attempt = None if request.attempt == self._attempt else self._attempt
+                self._send(messages.AttemptEnded(request.attempt))
             case messages.TrainWindow() | messages.ApplyGradient() if (
                 self.fails_next_window and self._attempt
             ):
@@ -55,8 +79,9 @@ class HashTrainer:
                 except GpslError as error:
                     raise SafetyViolation(f"window {request.window}: {error}") from error
             case messages.BeginEvaluation():
-                self._evaluated_weight, self._rows = model.decode_values(request.state)[1], {}
-                self._send(messages.EvaluationBegun(request.evaluation_id, request.state[:4]))
+                state = memoryview(self._read_blob(request.state_digest))
+                self._evaluated_weight, self._rows = model.decode_values(state)[1], {}
+                self._send(messages.EvaluationBegun(request.evaluation_id, state[:4]))
             case messages.EvaluateRows():
                 activations, labels = self._rows.setdefault(request.client, ([], []))
                 activations += model.decode_values(request.activations)
@@ -66,7 +91,10 @@ class HashTrainer:
                 self._finish_evaluation(request)
 
     def _train_window(self, request):
-        activations, labels = model.decode_values(request.activations), model.decode_values(request.labels)
+        buffer = WindowBuffer(self._arena, request.span)
+        activations, labels = (
+            model.decode_values(rows.tobytes()) for rows in (buffer.activations, buffer.labels)
+        )
         batch_size, gradients = self._training.batch_size, []
         starts = range(0, len(labels), batch_size)
         for step, start in enumerate(starts, request.completed_steps):
@@ -76,21 +104,24 @@ class HashTrainer:
             )
             gradients += step_gradients
         self._trained_windows.append((request, self._server_weight, len(starts)))
-        gradients = gradients if request.trains_client else []
-        self._send(messages.WindowTrained(request.attempt, request.window, model.encode_values(*gradients)))
+        if request.trains_client:
+            buffer.activation_gradients.view("<f4")[:, 0] = gradients
+        self._send(messages.WindowTrained(request.attempt, request.window))
 
     def _finish_window(self, request):
         trained, server_weight, step_count = self._trained_windows.popleft()
         if (window := trained.window) != request.window:
             raise SafetyViolation(f"window {request.window} is updated before window {window}")
         if trained.trains_client:
-            (gradient,) = decode_mean_gradient(request.gradient, request.gradient_format).tolist()
+            sums = WindowBuffer(self._arena, trained.span).gradient_sums[request.sum_indices]
+            words = add_partial_sums(sums, request.gradient_format)
+            (gradient,) = decode_mean_gradient(words, request.gradient_format).tolist()
             self._client_weight = model.step_client(
                 self._client_weight, gradient, step_count, trained.weights_version
             )
         state = model.encode_values(self._client_weight, server_weight)
         schedule = model.choose_schedule(self._training.seed, self._client_weight, server_weight)
-        self._send(messages.WindowFinished(request.attempt, window, 0.0, state[:4], state, schedule))
+        self._send(messages.WindowFinished(request.attempt, window, 0.0, *build_blobs(state), schedule))
 
     def _finish_evaluation(self, request):
         clients = [

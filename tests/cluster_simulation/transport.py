@@ -3,12 +3,16 @@
 Every message is encoded and decoded, as between real processes.
 """
 
+from collections import deque
+
 import msgspec
+import numpy as np
 
 from gpsl.ledger.chain import LINK_BYTES
 from gpsl.protocol import client_messages as wire
 
 BACKLOG_BYTES = 2**30
+BLOCKED_WRITE_PROBABILITY = 0.1
 
 _encoder = msgspec.msgpack.Encoder()
 
@@ -23,15 +27,18 @@ class Stream:
     def __init__(self, cluster, receiver, max_delay):
         self.receiver = receiver
         self._scheduler = cluster.scheduler
-        self._random = cluster.random.random
+        self.draw_random = cluster.random.random
         self._max_delay = max_delay
         self._arrival_time = 0.0
 
     def send(self, callback, *arguments):
-        arrival_time = self._scheduler.now + self._random() * self._max_delay
+        arrival_time = self._scheduler.now + self.draw_delay()
         if arrival_time > self._arrival_time:
             self._arrival_time = arrival_time
         self._scheduler.schedule_at(self._arrival_time, self.receiver.run_event, callback, arguments)
+
+    def draw_delay(self):
+        return self.draw_random() * self._max_delay
 
     def is_held(self):
         return self._arrival_time > self._scheduler.now + self._max_delay + 1e-9
@@ -52,9 +59,27 @@ class Endpoint:
         self.is_discarding = False
         """Whether everything that this end sends is lost, including its close."""
         self._decoder = decoder
+        self._backlog = deque()
 
     def send(self, *messages):
-        for message in messages if self.is_open else ():
+        self._backlog.append(iter(messages))
+        if len(self._backlog) == 1:
+            self._write_backlog()
+
+    def send_lazily(self, messages, byte_count):
+        self._backlog.append(messages)
+        if len(self._backlog) == 1:
+            self._write_backlog(may_block=True)
+
+    def _write_backlog(self, may_block=False):
+        owner = self.remote.outgoing.receiver
+        while self._backlog and self.is_open:
+            if may_block and self.outgoing.draw_random() < BLOCKED_WRITE_PROBABILITY:
+                owner.schedule(self.outgoing.draw_delay(), self._write_backlog, True)
+                return
+            if (message := next(self._backlog[0], None)) is None:
+                self._backlog.popleft()
+                continue
             if type(message) is not wire.Heartbeat:
                 self.on_send(message)
             if not self.is_discarding:
@@ -90,6 +115,19 @@ def build_connection(cluster, max_delay, processes, decoders):
     second = Endpoint(Stream(cluster, processes[0], max_delay), decoders[1])
     first.remote, second.remote = second, first
     return first, second
+
+
+class MemoryArena:
+    """Implements `gpsl.transport.arena.SharedMemory`."""
+
+    def __init__(self, byte_count=2**20):
+        self._content = np.zeros(byte_count, np.uint8)
+
+    def view_bytes(self, offset, byte_count):
+        return self._content[offset : offset + byte_count]
+
+    def free_pages(self, offset, byte_count):
+        self.view_bytes(offset, byte_count)[:] = 0
 
 
 class MemoryChain:

@@ -11,17 +11,19 @@ from gpsl.ledger.chain import read_link
 from gpsl.ledger.state import ClientEntry
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import gateway_messages as local
+from gpsl.protocol.window_buffer import WindowShape, WindowSpan
 from gpsl.settings import RunSettings
 from gpsl.transport.framing import encode_frames
 from gpsl.transport.tls import Identity
 from tests.cluster_simulation.model import FINGERPRINT, LAYOUT
+from tests.cluster_simulation.transport import MemoryArena
 from tests.storage.chains import RUN_ID, build_chain
 
 TERM = 2
 LINK_COUNT = 3
 EXPIRES_AT = datetime(2100, 1, 1, tzinfo=UTC)
 CERTIFICATE_IN_USE = local.CertificateInUse(0, EXPIRES_AT)
-BEGIN_ATTEMPT = local.BeginAttempt(LAYOUT, 4, [None, None], None)
+BEGIN_ATTEMPT = local.BeginAttempt([None, None], None)
 
 
 class RecordingChannel:
@@ -33,6 +35,9 @@ class RecordingChannel:
         self.messages, self.state = [], "open"
 
     def send(self, *messages):
+        self.messages += messages
+
+    def send_lazily(self, messages, byte_count):
         self.messages += messages
 
     def close(self):
@@ -55,7 +60,7 @@ def events():
 
 @pytest.fixture
 def gateway(events):
-    gateway = Gateway(events.append, lambda run_id: build_chain(LINK_COUNT))
+    gateway = Gateway(events.append, lambda run_id: build_chain(LINK_COUNT), MemoryArena())
     gateway.handle_command(local.Roster([ClientEntry("0", [1]), ClientEntry("1", [1])], 300.0))
     gateway.handle_command(local.Leadership(TERM, RUN_ID, RunSettings(), FINGERPRINT, LINK_COUNT))
     return gateway
@@ -78,7 +83,8 @@ def send_weights(gateway, window, byte_count):
     rows = memoryview(bytes(4))
     spec = wire.WindowSpec(1, window, window, 0, random.randbytes(32))
     assignments = [(client, rows, rows) for client in (0, 1)]
-    gateway.handle_command(local.ForwardBatch(spec, memoryview(bytes(byte_count)), assignments))
+    span = WindowSpan(0, WindowShape(LAYOUT, 2, 1, 4))
+    gateway.handle_command(local.ForwardBatch(spec, memoryview(bytes(byte_count)), assignments, span, True))
 
 
 @pytest.mark.parametrize("link_count", [1, LINK_COUNT])

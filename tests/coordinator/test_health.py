@@ -39,7 +39,11 @@ def test_first_operations_of_a_name_give_no_duration():
 def test_trainer_logs_an_unreadable_request_and_fails(tmp_path):
     with (tmp_path / "log").open("wb") as log_file:
         trainer = start_child(
-            "trainer", "gpsl.trainer.process:serve_trainer", TrainerConfig("cpu"), (), log_file
+            "trainer",
+            "gpsl.trainer.process:serve_trainer",
+            TrainerConfig("cpu", str(tmp_path), -1),
+            (),
+            log_file,
         )
     with trainer.socket:
         trainer.socket.sendall(HEADER.pack(1) + b"\xc1")

@@ -23,7 +23,7 @@ def draw_head(seed, found, tail_indices):
     """Return the head's clients and sample indices, after a tail of one sample of client 0."""
     run = RunState(b"run", RunSettings(TrainingSettings(BATCH_SIZE, seed=seed)), 1, None, None, b"run")
     selection = Selection(np.zeros(1, SLOT_DTYPE), np.zeros(1, int), None)
-    inventory = InventoryRound(1, run, selection, [0, 1, 2], Sessions(None), 0.0)
+    inventory = InventoryRound(1, run, selection, [0, 1, 2], Sessions(None, None), 0.0)
     for client, sample_count in enumerate(SAMPLE_COUNTS):
         tail, unreadable = [] if client else tail_indices, [index for c, index in found if c == client]
         ranks = find_head_ranks(sample_count, seed, 0, client, tail, unreadable)
@@ -61,6 +61,6 @@ def test_the_head_is_uniform_among_the_readable_samples():
 )
 def test_inventory_with_inconsistent_ranks_is_ignored(excluded, ranks):
     run = RunState(b"run", RunSettings(TrainingSettings(BATCH_SIZE)), 1, None, None, b"run")
-    inventory = InventoryRound(1, run, None, [0], Sessions(None), 0.0)
+    inventory = InventoryRound(1, run, None, [0], Sessions(None, None), 0.0)
     assert not inventory.add_inventory(0, Inventory(1, 6, b"", excluded, None, ranks))
     assert inventory.add_inventory(0, Inventory(1, 6, b"", (0, 1), None, (4,)))

@@ -1,32 +1,29 @@
 """When the pipeline opens a window: the bound of `pipeline_depth`, pacing, and unreadable samples."""
 
-import itertools
-
 import numpy as np
 import pytest
 
 from gpsl.coordinator.pipeline import (
     MAX_PACING_DELAY_S,
-    MAX_TRAINER_QUEUE_BYTES,
     MAX_UNANSWERED_WEIGHTS_BYTES,
     Pipeline,
 )
 from gpsl.coordinator.sessions import Sessions
+from gpsl.coordinator.spans import Spans
 from gpsl.coordinator.window import Phase
 from gpsl.ledger import commands
 from gpsl.ledger.commands import Allocation
 from gpsl.ledger.run_state import RunState
 from gpsl.protocol import trainer_messages as trainer
-from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.sampling.draws import SLOT_DTYPE
 from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings, WindowSchedule
+from gpsl.transport.shared_buffer import Blob
 from tests.cluster_simulation.model import FINGERPRINT, LAYOUT
 
 CLIENTS = (0, 1)
 STEP_COUNT = 40
 DIGEST = bytes(32)
-ROW = memoryview(bytes(4))
-GRADIENT = memoryview(bytes(GradientFormat.from_layout(LAYOUT, (1,)).encoded_bytes))
+PREPARED = trainer.Prepared(b"run", FINGERPRINT, 4, 4, 8, False, gradient_sizes=(1,))
 
 
 class Leader:
@@ -45,7 +42,9 @@ class Leader:
             commands.DrawBlock(0, 0, np.array(CLIENTS * STEP_COUNT, SLOT_DTYPE).tobytes()),
         ):
             self.run.apply_command(command, b"")
-        self.pipeline = Pipeline(1, self.run, self, Sessions(self), (1,))
+        self.spans = Spans(self)
+        self.sessions = Sessions(self, self.spans)
+        self.pipeline = Pipeline(1, self.run, self, self.sessions, self.spans, PREPARED)
 
     def get_time(self):
         return self.now
@@ -63,20 +62,21 @@ class Leader:
         return list(self.pipeline.windows)
 
     def answer_forward(self, window, clients=CLIENTS):
-        rows = memoryview(bytes(ROW) * self.pipeline.windows[window].step_count)
         for client in clients:
-            self.pipeline.windows[window].add_reply(Phase.FORWARD, client, rows, rows)
+            self.pipeline.windows[window].add_reply(Phase.FORWARD, client, 0)
 
     def finish_window(self, window, schedule=None):
         """Return the window's commit, which is not yet applied."""
         self.answer_forward(window)
         self.pipeline.send_ready_requests()
-        self.pipeline.handle_window_trained(trainer.WindowTrained(1, window, memoryview(bytes(8))))
+        self.pipeline.handle_window_trained(trainer.WindowTrained(1, window))
         for client in CLIENTS:
-            self.pipeline.windows[window].add_reply(Phase.BACKWARD, client, GRADIENT)
+            self.pipeline.windows[window].add_reply(Phase.BACKWARD, client, 0)
         self.pipeline.send_ready_requests()
-        reply = trainer.WindowFinished(1, window, 0.0, memoryview(self.weights), ROW, schedule)
-        return self.pipeline.finish_window(reply, DIGEST, DIGEST)
+        reply = trainer.WindowFinished(
+            1, window, 0.0, Blob(DIGEST, self.weights), Blob(DIGEST, b""), schedule
+        )
+        return self.pipeline.finish_window(reply)
 
 
 @pytest.mark.parametrize("depth", [1, 4])
@@ -144,26 +144,6 @@ def test_without_replies_one_window_opens_per_pacing_delay(paced_leader):
     assert len(paced_leader.advance_pipeline(MAX_PACING_DELAY_S)) == 8
 
 
-@pytest.mark.parametrize(
-    ("window_bytes", "queue_length"),
-    [(MAX_TRAINER_QUEUE_BYTES, 3), (MAX_TRAINER_QUEUE_BYTES // 4, 4), (16, 6)],
-)
-def test_completed_windows_wait_for_the_trainer_beyond_its_queue_limit(window_bytes, queue_length):
-    leader = Leader(depth=6)
-    pipeline, tensor = leader.pipeline, memoryview(bytes(window_bytes // len(CLIENTS)))
-    windows = leader.advance_pipeline()
-
-    def list_requested_windows(request_type):
-        pipeline.send_ready_requests()
-        return [request.window for request in leader.trainer_requests if type(request) is request_type]
-
-    for window, client in itertools.product(windows, CLIENTS):
-        pipeline.windows[window].add_reply(Phase.FORWARD, client, tensor[len(ROW) :], ROW)
-    for window in windows:
-        assert list_requested_windows(trainer.TrainWindow) == windows[: window + queue_length]
-        pipeline.handle_window_trained(trainer.WindowTrained(1, window, memoryview(bytes(8))))
-
-
 @pytest.mark.parametrize("is_committed", [False, True])
 def test_membership_change_voids_a_rescaling_that_no_window_has_used(is_committed):
     leader = Leader(depth=1)
@@ -199,8 +179,8 @@ def test_sample_that_is_unreadable_only_in_the_backward_pass_prevents_the_update
     for window in leader.advance_pipeline():
         leader.answer_forward(window)
         leader.advance_pipeline()
-        pipeline.handle_window_trained(trainer.WindowTrained(1, window, memoryview(bytes(8))))
-    pipeline.windows[0].add_reply(Phase.BACKWARD, 0, GRADIENT)
+        pipeline.handle_window_trained(trainer.WindowTrained(1, window))
+    pipeline.windows[0].add_reply(Phase.BACKWARD, 0, 0)
     pipeline.invalidate_window(pipeline.windows[0], 1)
     leader.advance_pipeline()
     assert pipeline.is_invalidated

@@ -1,5 +1,7 @@
 """Two processes with one bundle at different gateways."""
 
+from unittest.mock import Mock
+
 import pytest
 
 from gpsl.coordinator.session_arbiter import SessionArbiter
@@ -12,7 +14,7 @@ CLIENT, FIRST_PROCESS, SECOND_PROCESS = 7, 100, 200
 class Leader:
     def __init__(self):
         self.now, self.commands = 0.0, []
-        self.sessions = Sessions(self)
+        self.sessions = Sessions(self, Mock())
         self.arbiter = SessionArbiter(self.sessions, lambda: self.now, departure_timeout_s=300)
 
     def send_to_gateway(self, gateway, command):

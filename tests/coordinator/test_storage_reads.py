@@ -1,36 +1,40 @@
 """An operator's read of corrupt data fails with the cause, and starts a repair."""
 
+import asyncio
 from unittest.mock import Mock
-
-import pytest
 
 from gpsl.consensus.interface import VerifyBlob, VerifyEntry
 from gpsl.consensus.log_segments import CorruptLogError
 from gpsl.coordinator.core import Coordinator
+from gpsl.gateway.blob_transfers import BlobTransfers
 from gpsl.ledger.state import ClusterState
 from gpsl.protocol import operator_messages as api
 from gpsl.protocol.gateway_messages import FromOperator, ReplyToOperator
-from gpsl.storage.blobs import BlobError
+from gpsl.storage.blobs import get_blob_path
 
 DIGEST = bytes(32)
 
 
-@pytest.mark.parametrize(
-    ("read_request", "error", "expected_message"),
-    [
-        (api.ReadLedger(9), CorruptLogError(7, "log/1.log"), VerifyEntry(7)),
-        (api.ReadBlob(DIGEST), BlobError("the blob is corrupt"), VerifyBlob(DIGEST)),
-    ],
-    ids=["log", "blob"],
-)
-def test_failed_read_is_reported_to_the_consensus_process(read_request, error, expected_message):
-    environment = Mock(
-        replica_count=3,
-        gateway_count=1,
-        read_entries=Mock(side_effect=error),
-        read_blob=Mock(side_effect=error),
-    )
+def test_failed_ledger_read_is_reported_to_the_consensus_process():
+    error = CorruptLogError(7, "log/1.log")
+    environment = Mock(replica_count=3, gateway_count=1, read_entries=Mock(side_effect=error))
     coordinator = Coordinator(0, ClusterState(), [], environment)
-    coordinator.handle_gateway_events(0, [FromOperator(5, "operator", read_request)])
-    environment.send_to_consensus.assert_called_with(expected_message)
+    coordinator.handle_gateway_events(0, [FromOperator(5, "operator", api.ReadLedger(9))])
+    environment.send_to_consensus.assert_called_with(VerifyEntry(7))
     environment.send_to_gateway.assert_called_once_with(0, ReplyToOperator(5, api.Failed(str(error))))
+
+
+def test_failed_blob_read_is_reported_to_the_consensus_process(tmp_path):
+    (tmp_path / get_blob_path(DIGEST)).parent.mkdir()
+    (tmp_path / get_blob_path(DIGEST)).write_bytes(b"other content")
+    environment, peer = Mock(replica_count=3, gateway_count=1), Mock()
+
+    async def read_blob():
+        events = asyncio.Queue()
+        BlobTransfers(Mock(), peer, events.put_nowait, tmp_path).handle_message(api.ReadBlob(DIGEST))
+        return await events.get()
+
+    Coordinator(0, ClusterState(), [], environment).handle_gateway_events(0, [asyncio.run(read_blob())])
+    environment.send_to_consensus.assert_called_with(VerifyBlob(DIGEST))
+    ((reply,),) = (call.args for call in peer.channel.send.call_args_list)
+    assert "is corrupt" in reply.detail

@@ -13,7 +13,14 @@ from gpsl.settings import PipelineSettings
 from gpsl.trainer.averaging import MovingAverage
 from tests.training.reference import assert_weights_close, split_into_windows
 from tests.training.tasks import OPTIMIZERS, build_task
-from tests.training.test_trainer import STEP_COUNT, WINDOW_LENGTHS, SplitRun, TrainerFailedError, fail_over
+from tests.training.test_trainer import (
+    DIGEST,
+    STEP_COUNT,
+    WINDOW_LENGTHS,
+    SplitRun,
+    TrainerFailedError,
+    fail_over,
+)
 
 
 class ShiftingSGD(torch.optim.SGD):
@@ -70,7 +77,7 @@ def test_export_and_validation_use_the_average_and_training_does_not(lengths):
     assert_weights_close(weights, expected)
     assert_weights_close(read_trained_weights(run), history[-1], 0)
 
-    (reply,) = run.send_request(messages.BeginEvaluation(1, run.layout, run.state))
+    (reply,) = run.send_request(messages.BeginEvaluation(1, run.layout, DIGEST))
     assert reply.weights == run.versions[-1]  # A client refuses weights that were not committed.
     model, inputs = build_task(config).build_client_model(), run.batches[0][0]
     model.load_state_dict(read_state_dicts(run.state)[0])

@@ -17,7 +17,6 @@ from gpsl.client.engine import ClientEngine
 from gpsl.model.loading import select_device
 from gpsl.protocol import trainer_messages as messages
 from gpsl.settings import PipelineSettings
-from gpsl.trainer.core import Trainer
 from tests.cli.harness import REPOSITORY_ROOT, Deployment
 from tests.cli.image_task import write_clinic
 from tests.training.reference import assert_weights_close, train_unsplit
@@ -43,7 +42,7 @@ class DeviceRun(SplitRun):
         self.engine = ClientEngine(self.settings, select_device(client_device))
 
     def replace_trainer(self):
-        self.trainer = Trainer(select_device(self.trainer_devices[0]), self.replies.append)
+        self.trainer = self.build_trainer(select_device(self.trainer_devices[0]))
         self.trainer_devices.append(self.trainer_devices.pop(0))
         self.send_request(messages.Prepare(b"run", self.settings))
 

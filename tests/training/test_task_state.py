@@ -15,7 +15,7 @@ from gpsl.protocol import trainer_messages as messages
 from gpsl.settings import RunSettings, TrainingSettings
 from tests.training.reference import assert_weights_close
 from tests.training.tasks import CLASSES, CUT, FEATURES, TASK_NAME, VARIANTS, ClientDataset, ConfigurableTask
-from tests.training.test_trainer import CPU, STEP_COUNT, SplitRun, TrainerFailedError
+from tests.training.test_trainer import CPU, DIGEST, STEP_COUNT, SplitRun, TrainerFailedError
 
 
 def build_network():
@@ -68,7 +68,7 @@ def start_run(task_class, **config):
 
 def train_with_evaluations(run):
     """Begin an evaluation of the initial state before every window. Return the weights and the replies."""
-    request, replies = messages.BeginEvaluation(1, run.layout, run.state), []
+    request, replies = messages.BeginEvaluation(1, run.layout, DIGEST), []
     weights = run.train_windows(before_window=lambda run: replies.extend(run.send_request(request)))
     assert len(replies) == STEP_COUNT
     return weights, replies
@@ -76,7 +76,7 @@ def train_with_evaluations(run):
 
 def test_metric_that_fails_for_one_client_keeps_the_other_results():
     run = start_run(FragileMetricsTask)
-    run.send_request(messages.BeginEvaluation(1, run.layout, run.state))
+    run.send_request(messages.BeginEvaluation(1, run.layout, DIGEST))
     for client, row_count in enumerate([1, 2]):
         rows = (bytes(row_count * kind.row_bytes) for kind in (run.layout.activation, run.layout.label))
         run.send_request(messages.EvaluateRows(1, client, *map(memoryview, rows)))

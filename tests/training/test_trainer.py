@@ -14,8 +14,10 @@ from gpsl.model.task import prefix_state_dicts
 from gpsl.model.tensors import WeightsCodec, encode_tensor
 from gpsl.protocol import trainer_messages as messages
 from gpsl.protocol.fixed_point import GradientFormat, encode_sum
+from gpsl.protocol.window_buffer import WindowBuffer, WindowShape, WindowSpan
 from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings
 from gpsl.trainer.core import Trainer
+from gpsl.transport.arena import Arena
 from tests.training.reference import (
     assert_weights_close,
     split_into_windows,
@@ -27,6 +29,9 @@ from tests.training.tasks import OPTIMIZERS, SCHEDULERS, TASK_NAME, VARIANTS, bu
 pytestmark = pytest.mark.filterwarnings("ignore:Detected call of `lr_scheduler.step")
 
 CPU = torch.device("cpu")
+ARENA = Arena.create()
+DIGEST = bytes(32)
+"""Names the last state of a `SplitRun`."""
 BATCH_SIZE = 6
 STEP_COUNT = 12
 WINDOW_LENGTHS = [1, 2, 3, 3, 1, 2]
@@ -49,7 +54,10 @@ class SplitRun:
         self.replies, self.attempt, self.completed_steps = [], 0, 0
         self.replace_trainer()
         (initialized,) = self.send_request(messages.Initialize(0, self.pipeline, STEP_COUNT, None))
-        self.versions, self.state = [initialized.weights], initialized.state
+        self.versions, self.state = (
+            [memoryview(initialized.weights.content)],
+            memoryview(initialized.state.content),
+        )
         self.restore_state()
 
     def send_request(self, request):
@@ -61,14 +69,20 @@ class SplitRun:
             raise TrainerFailedError(self.replies[-1].detail)
         return list(self.replies)
 
+    def build_trainer(self, device):
+        def collect_reply(reply):
+            self.replies.append(reply() if callable(reply) else reply)
+
+        return Trainer(device, collect_reply, ARENA, lambda _: self.state)
+
     def replace_trainer(self):
-        self.trainer = Trainer(CPU, self.replies.append)
+        self.trainer = self.build_trainer(CPU)
         (prepared,) = self.send_request(messages.Prepare(b"run", self.settings))
         self.sizes = prepared.gradient_sizes
 
     def restore_state(self):
         self.attempt += 1
-        self.send_request(messages.Restore(self.attempt, self.pipeline, STEP_COUNT, self.layout, self.state))
+        self.send_request(messages.Restore(self.attempt, self.pipeline, STEP_COUNT, self.layout, DIGEST))
 
     def train_server(self, batches):
         """Return the weights, and each batch's inputs, random key and activation gradients."""
@@ -78,31 +92,28 @@ class SplitRun:
         chunks = [(inputs, (window, 0, index)) for index, (inputs, _) in enumerate(batches)]
         activations = b"".join(self.engine.run_forward(weights, *chunk) for chunk in chunks)
         labels = b"".join(encode_tensor(labels) for _, labels in batches)
-        (reply,) = self.send_request(
-            messages.TrainWindow(
-                self.attempt,
-                window,
-                self.completed_steps,
-                memoryview(activations),
-                memoryview(labels),
-                version,
-                weights=weights,
-            )
+        sum_bytes = GradientFormat(self.sizes, 8, ()).encoded_bytes
+        span = WindowSpan(0, WindowShape(self.layout, len(batches) * BATCH_SIZE, 1, sum_bytes))
+        self.buffer = WindowBuffer(ARENA, span)
+        self.buffer.activations.flat = np.frombuffer(activations, np.uint8)
+        self.buffer.labels.flat = np.frombuffer(labels, np.uint8)
+        (_,) = self.send_request(
+            messages.TrainWindow(self.attempt, window, self.completed_steps, span, version, weights=weights)
         )
-        parts = np.split(np.frombuffer(reply.activation_gradients, np.uint8), len(batches))
+        parts = np.split(self.buffer.activation_gradients.flatten(), len(batches))
         return weights, [(*chunk, part.data) for chunk, part in zip(chunks, parts, strict=True)]
 
     def train_window(self, batches):
         weights, chunks = self.train_server(batches)
         gradient = sum(self.engine.run_backward(weights, *chunk, self.layout) for chunk in chunks)
         gradient_format = GradientFormat(self.sizes, 8, (0,) * len(self.sizes), len(batches))
+        words, gradient_format = encode_sum(encode_tensor(gradient), gradient_format)
+        self.buffer.gradient_sums[0] = np.frombuffer(words, np.uint8)
         (reply,) = self.send_request(
-            messages.ApplyGradient(
-                self.attempt, len(self.versions) - 1, *encode_sum(encode_tensor(gradient), gradient_format)
-            )
+            messages.ApplyGradient(self.attempt, len(self.versions) - 1, [0], gradient_format)
         )
-        self.versions.append(reply.weights)
-        self.state = reply.state
+        self.versions.append(memoryview(reply.weights.content))
+        self.state = memoryview(reply.state.content)
         self.completed_steps += len(batches)
 
     def train_windows(self, lengths=(1,) * STEP_COUNT, before_window=lambda run: None):
@@ -223,9 +234,8 @@ def test_requests_of_a_discarded_attempt_are_ignored():
     run = SplitRun({})
     run.train_server(run.batches[:1])
     run.restore_state()
-    empty = memoryview(b"")
-    assert run.send_request(messages.ApplyGradient(run.attempt - 1, 0, empty, None)) == []
-    assert run.send_request(messages.TrainWindow(run.attempt - 1, 1, 1, empty, empty)) == []
+    assert run.send_request(messages.ApplyGradient(run.attempt - 1, 0, [0], None)) == []
+    assert run.send_request(messages.TrainWindow(run.attempt - 1, 1, 1, None)) == []
     assert_weights_close(run.train_windows(), train_unsplit(build_task({}), run.batches))
 
 

@@ -51,6 +51,7 @@ class WindowJob:
     link_count: int
     is_recorded: bool = False
     is_backward: bool = False
+    gradient_parts: list[memoryview] = dataclasses.field(default_factory=list)
 
     @property
     def request_key(self) -> wire.RequestKey:
@@ -195,6 +196,9 @@ class ClientProtocol:
                 pass
             case wire.ForwardRequest():
                 self._begin_forward(worker, message)
+            case wire.GradientRows():
+                if message.attempt == self._attempt and (job := self._work.get(message.window)):
+                    job.gradient_parts.append(message.activation_gradients)
             case wire.BackwardRequest():
                 self._begin_backward(worker, message)
             case wire.InventoryRequest():
@@ -254,6 +258,9 @@ class ClientProtocol:
         if job is None or request.attempt != self._attempt or job.is_backward:
             return
         job.is_backward = True
+        if parts := job.gradient_parts:
+            request.activation_gradients = memoryview(b"".join([*parts, request.activation_gradients]))
+            parts.clear()
         certificates = [self._neighbor_certificates[neighbor] for neighbor in request.neighbors]
         self._schedule(
             Priority(request.window, False),
@@ -342,7 +349,10 @@ class ClientProtocol:
 
     def _send(self, message: wire.ClientMessage) -> None:
         if self.leader is not None:
-            self._environment.send(self.leader, message)
+            for part in (
+                wire.split_forward_reply(message) if isinstance(message, wire.ForwardReply) else [message]
+            ):
+                self._environment.send(self.leader, part)
 
 
 class RefusedError(GpslError):

@@ -26,6 +26,7 @@ from gpsl.errors import ConfigurationError, GpslError
 from gpsl.model.task import ClientContext
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.masking import GradientMasker
+from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.settings import ClusterSettings
 from gpsl.transport.connection import Connection
 from gpsl.transport.dialing import Connector
@@ -165,7 +166,10 @@ class ClientRunner:
         if link := self._links.get(replica):
             link.connection.send(message)
             if isinstance(message, wire.ForwardReply):
-                self._last_upload_bytes = len(message.activations)
+                row_count = len(message.request_key.positions) // INDEX_DTYPE.itemsize
+                self._last_upload_bytes = (
+                    len(message.activations) * row_count // (row_count - message.first_row)
+                )
 
     def schedule_job(self, priority: Priority, job: Iterator[None]) -> None:
         self._resources.schedule_job(

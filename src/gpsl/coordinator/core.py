@@ -21,6 +21,7 @@ from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.reachability import ReachabilityMonitor
 from gpsl.coordinator.read_barrier import ReadBarrier
 from gpsl.coordinator.run_leader import RunLeader
+from gpsl.coordinator.spans import Spans
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
 from gpsl.ledger.state import ClusterState
@@ -28,7 +29,6 @@ from gpsl.protocol import gateway_messages as local
 from gpsl.protocol import operator_messages as api
 from gpsl.protocol import trainer_messages as trainer
 from gpsl.settings import RunSettings
-from gpsl.storage.blobs import BlobError
 
 logger = logging.getLogger(__name__)
 event_logger = logging.getLogger("gpsl.events")
@@ -54,6 +54,7 @@ class Coordinator:
         self.consensus_status = consensus.ConsensusStatus("recovering", 0, None)
         self.health = HealthMonitor(environment)
         self._reachability = ReachabilityMonitor(replica_id, state, environment)
+        self.spans = Spans(environment)
         self._reads = ReadBarrier(environment)
         self._committed_at = environment.get_time()
         self._replica_id = replica_id
@@ -93,6 +94,8 @@ class Coordinator:
         elif isinstance(reply, trainer.TrainerFailed) and reply.attempt is None:
             logger.error("the trainer cannot load the Task: %s", reply.detail)
             self._prepare_error = reply.detail
+        elif isinstance(reply, trainer.AttemptEnded):
+            self.spans.handle_attempt_ended(reply.attempt)
         elif self._run_leader:
             self._run_leader.handle_trainer_reply(reply)
 
@@ -103,12 +106,17 @@ class Coordinator:
                 self._admit_operator_request((gateway, event.connection_id), event.operator, event.request)
             elif isinstance(event, local.HeardClients):
                 self._reachability.handle_heard_clients(gateway, event.clients)
+            elif isinstance(event, local.BarrierPassed):
+                self.spans.handle_barrier_passed(event.barrier_id)
+            elif isinstance(event, local.BlobUnreadable):
+                self._environment.send_to_consensus(consensus.VerifyBlob(event.digest))
             elif isinstance(event, local.CertificateInUse):
                 self._certificate_expiries[event.client] = event.expires_at
             elif self._run_leader:
                 self._run_leader.handle_session_event(gateway, event)
 
     def handle_tick(self) -> None:
+        self.spans.handle_tick()
         self.health.check_processes()
         self._report_health()
         if self.health.is_consensus_suspected:
@@ -126,6 +134,7 @@ class Coordinator:
     def handle_worker_restart(self) -> None:
         """New processes have replaced the trainer and all gateways."""
         self.health.handle_worker_restart()
+        self.spans.handle_worker_restart()
         self._reachability.handle_gateway_restart()
         self._reads.discard_reads()
         self._awaiting_commit.clear()
@@ -147,13 +156,15 @@ class Coordinator:
             self._environment.send_to_trainer(trainer.Prepare(run.run_id, run.settings))
         if run and proposer and proposer.is_idle and self._run_leader is None:
             if self._prepared:
-                self._run_leader = RunLeader(proposer, self._prepared, self._environment)
+                self._run_leader = RunLeader(proposer, self._prepared, self._environment, self.spans)
             elif self._prepare_error and not (run.is_paused or run.is_finished):
                 proposer.propose(
                     commands.PauseRun(run.step_count, f"replica {self._replica_id}: {self._prepare_error}")
                 )
         if self._run_leader:
             self._run_leader.process_changes()
+        pipeline = self._run_leader and self._run_leader.pipeline
+        self.spans.end_other_attempts(pipeline.attempt if pipeline else None)
 
     def get_status(self) -> api.ReplicaStatus:
         state, role = self.state, self.consensus_status
@@ -239,9 +250,9 @@ class Coordinator:
     def _admit_operator_request(
         self, requester: _Requester, operator: str, request: api.OperatorRequest
     ) -> None:
-        """Committed entries, blobs and a step's commit never change, so only they need no confirmation."""
+        """Committed entries and a step's commit never change, so only they need no confirmation."""
         handle_request = functools.partial(self._handle_operator_request, requester, operator, request)
-        is_immutable = isinstance(request, api.ReadLedger | api.ReadBlob | api.WaitForStep)
+        is_immutable = isinstance(request, api.ReadLedger | api.WaitForStep)
         if self._proposer is None or is_immutable or self.health.is_consensus_suspected:
             handle_request()
         else:
@@ -265,8 +276,8 @@ class Coordinator:
                 logger.warning("operator %r overrides recovery", operator)
                 self._environment.send_to_consensus(consensus.OverrideRecovery())
                 self._reply(requester, api.Done())
-            elif isinstance(request, api.ReadLedger | api.ReadBlob):
-                self._reply(requester, self._read_storage(request))
+            elif isinstance(request, api.ReadLedger):
+                self._reply(requester, self._read_ledger(request))
             elif proposer is None:
                 self._reply(requester, api.NotLeader())
             elif isinstance(request, api.ListClients):
@@ -276,6 +287,7 @@ class Coordinator:
             elif isinstance(request, api.ListRuns):
                 self._reply(requester, status.list_runs(self.state))
             else:
+                assert not isinstance(request, api.ReadBlob), "the gateway answers it"
                 previous_run = proposer.proposed.run
                 propose_change(request, operator, proposer, self._run_leader)
                 if proposer.proposed.run is not previous_run:
@@ -289,18 +301,12 @@ class Coordinator:
         if requester in self._awaiting_commit:
             self._reply(requester, api.Done())
 
-    def _read_storage(self, request: api.ReadLedger | api.ReadBlob) -> api.OperatorReply:
+    def _read_ledger(self, request: api.ReadLedger) -> api.LedgerPage:
         """A failed read starts a repair. Meanwhile the operator reads from another replica."""
         try:
-            if isinstance(request, api.ReadBlob):
-                return api.Blob(memoryview(self._environment.read_blob(request.digest)))
             return self._read_ledger_page(max(request.first_index, 1))
         except CorruptLogError as error:
             self._environment.send_to_consensus(consensus.VerifyEntry(error.index))
-            raise
-        except BlobError:
-            assert isinstance(request, api.ReadBlob)
-            self._environment.send_to_consensus(consensus.VerifyBlob(request.digest))
             raise
 
     def _read_ledger_page(self, first_index: int) -> api.LedgerPage:

@@ -13,7 +13,7 @@ from gpsl.coordinator.inventory import InventoryRound
 from gpsl.coordinator.membership import Membership
 from gpsl.coordinator.memory import TensorSizes
 from gpsl.coordinator.pipeline import Pipeline
-from gpsl.coordinator.proposer import Proposer, digest_blob
+from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.session_arbiter import SessionArbiter
 from gpsl.coordinator.sessions import Sessions
 from gpsl.coordinator.tuning import choose_pipeline_settings
@@ -142,15 +142,15 @@ class EpochOpener:
             return
         _, layout, settings, total_steps = self.initialization
         self.initialization = None
-        weights, state, prepared = digest_blob(reply.weights), digest_blob(reply.state), self._prepared
+        weights, state, prepared = reply.weights, reply.state, self._prepared
         command = commands.InitializeRun(
             prepared.fingerprint,
             layout,
             settings,
             total_steps,
             prepared.gradient_bytes,
-            weights[0],
-            state[0],
+            weights.digest,
+            state.digest,
             reply.schedule,
         )
         self._proposer.propose(command, [weights, state])
@@ -174,7 +174,6 @@ class EpochOpener:
             self._fail_run(str(error))
             return
         digest = self._run.initial_weights_digest
-        initial_weights = memoryview(self._environment.read_blob(digest)) if digest else None
         attempt = next(self._proposer.ids)
         self.initialization = PendingInitialization(attempt, layout, settings, total_steps)
-        self._environment.send_to_trainer(trainer.Initialize(attempt, settings, total_steps, initial_weights))
+        self._environment.send_to_trainer(trainer.Initialize(attempt, settings, total_steps, digest))

@@ -32,7 +32,7 @@ class Evaluation:
         sessions: Sessions,
     ) -> None:
         assert run.initialization and run.epoch
-        self._id = evaluation_id
+        self.evaluation_id = evaluation_id
         self._checkpoint = checkpoint
         self._environment = environment
         self._sessions = sessions
@@ -52,13 +52,14 @@ class Evaluation:
             MAX_REPLY_BYTES, run.settings.training.max_in_flight_bytes * MEMORY_FRACTION / len(members)
         )
         self._max_rows = min(max(1, int(reply_bytes / self._row_bytes)), MAX_REPLY_ROWS)
-        state = memoryview(environment.read_blob(checkpoint.state_digest))
-        environment.send_to_trainer(trainer.BeginEvaluation(evaluation_id, self._layout, state))
+        environment.send_to_trainer(
+            trainer.BeginEvaluation(evaluation_id, self._layout, checkpoint.state_digest)
+        )
 
     def request_rows(self, client: int) -> None:
         if self._weights is not None and client in self._next_rows and client not in self._clients_at_trainer:
             request = ValidationRequest(
-                self._id,
+                self.evaluation_id,
                 self._weights_version,
                 self._weights,
                 self._next_rows[client],
@@ -68,7 +69,7 @@ class Evaluation:
 
     def handle_client_reply(self, client: int, reply: ValidationReply) -> str:
         """Return what is wrong with `reply`, or an empty string."""
-        if reply.evaluation_id != self._id or reply.first_row != self._next_rows.get(client):
+        if reply.evaluation_id != self.evaluation_id or reply.first_row != self._next_rows.get(client):
             return ""
         if reply.error:
             return self._exclude_client(
@@ -89,7 +90,7 @@ class Evaluation:
         if row_count:
             self._clients_at_trainer.add(client)
             self._environment.send_to_trainer(
-                trainer.EvaluateRows(self._id, client, reply.activations, reply.labels)
+                trainer.EvaluateRows(self.evaluation_id, client, reply.activations, reply.labels)
             )
         else:
             self._continue_client(client)
@@ -97,7 +98,7 @@ class Evaluation:
 
     def handle_trainer_reply(self, reply: trainer.EvaluationReply) -> RecordEvaluation | None:
         """Return the result once there is one."""
-        if reply.evaluation_id != self._id:
+        if reply.evaluation_id != self.evaluation_id:
             return None
         self._last_progress_at = self._environment.get_time()
         match reply:
@@ -128,7 +129,7 @@ class Evaluation:
             missing_clients = sorted([*self._missing_clients, *self._next_rows])
             self._next_rows.clear()
             self._environment.send_to_trainer(
-                trainer.FinishEvaluation(self._id, self._checkpoint.step, missing_clients)
+                trainer.FinishEvaluation(self.evaluation_id, self._checkpoint.step, missing_clients)
             )
 
     def _count_unreadable_samples(self, result: RecordEvaluation) -> dict[int, int]:

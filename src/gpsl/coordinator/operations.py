@@ -3,11 +3,12 @@
 from collections import Counter
 
 from gpsl.coordinator.membership import build_departure, is_excluded_by_operator
-from gpsl.coordinator.proposer import Proposer, digest_blob
+from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.run_leader import RunLeader
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
 from gpsl.protocol import operator_messages as api
+from gpsl.protocol.gateway_messages import StartRunFromWeights
 from gpsl.sampling.draws import MAX_CLIENTS
 
 
@@ -23,9 +24,9 @@ def propose_change(
                 return
             if run:
                 raise GpslError(f"run {run.run_id.hex()} has not finished; `gpsl run stop` ends it")
-            blobs = [] if request.initial_weights is None else [digest_blob(request.initial_weights)]
+            blobs = [request.weights] if isinstance(request, StartRunFromWeights) else []
             command = commands.StartRun(
-                request.run_id, request.settings, blobs[0][0] if blobs else None, request.pause_step
+                request.run_id, request.settings, blobs[0].digest if blobs else None, request.pause_step
             )
             proposer.propose(command, blobs, operator)
         case api.RegisterClients():

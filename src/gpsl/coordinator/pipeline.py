@@ -4,6 +4,8 @@ Rules:
 - A window opens when the committed state has planned it and holds its slots.
 - Windows train in order, once all their activations are in, and update in order, once all their weight
   gradients are in. Who answers first never matters. A window without a backward phase needs no gradients.
+- A window waits for its span of the arena, if the spans of earlier ones leave no room.
+- Only one gateway at a time may store a client's reply: requests are repeated after the previous one is done.
 - A reply counts only for the attempt that requested it.
 - A boundary step is an attempt of its own.
 - An unreadable sample invalidates its window and the later ones. The earlier windows still commit.
@@ -15,6 +17,7 @@ from collections.abc import Iterable
 
 from gpsl.coordinator.environment import Environment, broadcast_command
 from gpsl.coordinator.sessions import Sessions
+from gpsl.coordinator.spans import Spans
 from gpsl.coordinator.window import Phase, Window
 from gpsl.ledger.commands import CommitWindow
 from gpsl.ledger.run_state import RunState
@@ -22,6 +25,7 @@ from gpsl.protocol import gateway_messages as local
 from gpsl.protocol import trainer_messages as trainer
 from gpsl.protocol.client_messages import WindowSpec
 from gpsl.protocol.fixed_point import GradientFormat
+from gpsl.protocol.window_buffer import WindowShape, WindowSpan
 from gpsl.sampling.schedule import Selection
 
 MAX_UNANSWERED_WEIGHTS_BYTES = 16 * 2**20
@@ -34,11 +38,6 @@ while the unanswered requests carry more than the bytes above. See journal/failo
 MAX_UNCHECKED_FRACTION = 0.05
 """An invalid window does not wait for its slowest clients, which may be stalled.
 See journal/unreadable-samples.md."""
-MIN_TRAINER_QUEUE_LENGTH = 3
-MAX_TRAINER_QUEUE_BYTES = 16 * 2**20
-"""The end of a long stall completes many windows at once. Merging all their replies in one call
-would delay the first one's next phase. So once this many windows and bytes of one phase are at the trainer,
-the others wait for its next reply. See journal/reference-epoch.md."""
 
 
 class Pipeline:
@@ -48,7 +47,8 @@ class Pipeline:
         run: RunState,
         environment: Environment,
         sessions: Sessions,
-        gradient_sizes: tuple[int, ...],
+        spans: Spans,
+        prepared: trainer.Prepared,
     ) -> None:
         """Start from `run`, the committed state, which the caller keeps up to date."""
         assert run.epoch and run.initialization
@@ -64,6 +64,9 @@ class Pipeline:
         self._settings = run.initialization.pipeline
         self._environment = environment
         self._sessions = sessions
+        self._spans = spans
+        self._layout = run.initialization.layout
+        self._snapshot_bytes = prepared.state_bytes + prepared.weights_bytes
         self._opened_steps = self._first_step = run.step_count
         self._next_to_open = self._next_to_train = self._next_to_update = run.window_count
         self._first_invalid_window = sys.maxsize
@@ -75,22 +78,15 @@ class Pipeline:
 
         initialization = run.initialization
         self._gradient_format = GradientFormat.from_layout(
-            initialization.layout, gradient_sizes, run.gradient_exponents
+            initialization.layout, prepared.gradient_sizes, run.gradient_exponents
         )
-        state = memoryview(environment.read_blob(run.state_digest))
         environment.send_to_trainer(
-            trainer.Restore(attempt, self._settings, initialization.total_steps, initialization.layout, state)
+            trainer.Restore(
+                attempt, self._settings, initialization.total_steps, initialization.layout, run.state_digest
+            )
         )
         head_allocations = run.opening.allocations if run.opening else None
-        broadcast_command(
-            environment,
-            local.BeginAttempt(
-                initialization.layout,
-                self._gradient_format.encoded_bytes,
-                run.epoch.allocations,
-                head_allocations,
-            ),
-        )
+        broadcast_command(environment, local.BeginAttempt(run.epoch.allocations, head_allocations))
 
     @property
     def is_complete(self) -> bool:
@@ -126,23 +122,22 @@ class Pipeline:
 
     def handle_window_trained(self, reply: trainer.WindowTrained) -> None:
         window = self.windows[reply.window]
-        window.begin_backward(reply.activation_gradients, self._environment.get_time())
+        window.begin_backward(self._environment.get_time())
         self._send_backward(window, window.missing_clients - self._new_sessions)
 
-    def finish_window(
-        self, reply: trainer.WindowFinished, weights_digest: bytes, state_digest: bytes
-    ) -> CommitWindow:
+    def finish_window(self, reply: trainer.WindowFinished) -> CommitWindow:
         """Return the window's commit. Its weights stay here until the committed state names them."""
         window = self.windows.pop(reply.window)
         assert window.phase is Phase.UPDATING
-        self._weights[weights_digest] = memoryview(bytes(reply.weights))
+        self._spans.release_span(self.attempt, window.span.offset)
+        self._weights[reply.weights.digest] = memoryview(reply.weights.content)
         return CommitWindow(
             reply.window,
             self.attempt,
             window.step_count,
             window.samples_digest,
-            weights_digest,
-            state_digest,
+            reply.weights.digest,
+            reply.state.digest,
             reply.mean_loss,
             window.requested_at,
             reply.schedule,
@@ -153,29 +148,32 @@ class Pipeline:
 
     def send_ready_requests(self) -> None:
         """Send every request whose inputs are ready."""
-        while window := self._get_ready_window(self._next_to_update, Phase.BACKWARD, Phase.UPDATING):
+        while window := self._begin_phase(self._next_to_update, Phase.BACKWARD, Phase.UPDATING):
             self._environment.send_to_trainer(
                 trainer.ApplyGradient(
-                    self.attempt, self._next_to_update, window.take_gradient_sum(), window.gradient_format
+                    self.attempt,
+                    self._next_to_update,
+                    sorted(window.summing_gateways),
+                    window.gradient_format,
                 )
             )
             self._next_to_update += 1
-        while window := self._get_ready_window(self._next_to_train, Phase.FORWARD, Phase.TRAINING):
+        while window := self._begin_phase(self._next_to_train, Phase.FORWARD, Phase.TRAINING):
             self._environment.send_to_trainer(
                 trainer.TrainWindow(
                     self.attempt,
                     self._next_to_train,
                     window.spec.completed_steps,
-                    *window.assemble_batches(),
+                    window.span,
                     window.spec.weights_version,
                     window.spec.trains_client,
                     weights=window.weights,
                 )
             )
             self._next_to_train += 1
-        if self._new_sessions:
-            self._repeat_requests(self._new_sessions)
-            self._new_sessions = set()
+        if self._new_sessions and (clients := self._new_sessions - self._sessions.moving_clients.keys()):
+            self._repeat_requests(clients)
+            self._new_sessions -= clients
         while self._open_window():
             pass
 
@@ -187,14 +185,13 @@ class Pipeline:
             or (index == self._first_invalid_window and window.phase is Phase.FORWARD)
         ]
 
-    def _get_ready_window(self, index: int, phase: Phase, next_phase: Phase) -> Window | None:
+    def _begin_phase(self, index: int, previous_phase: Phase, phase: Phase) -> Window | None:
+        """Return the window if it had every reply of `previous_phase`: partial steps are never applied."""
         window = self.windows.get(index) if index < self._first_invalid_window else None
-        if window is None or window.phase is not phase or window.missing_clients:
+        if window is None or window.phase is not previous_phase or window.missing_clients:
             return None
-        sizes = [queued.reply_bytes for queued in self.windows.values() if queued.phase is next_phase]
-        return (
-            window if len(sizes) < MIN_TRAINER_QUEUE_LENGTH or sum(sizes) < MAX_TRAINER_QUEUE_BYTES else None
-        )
+        window.phase = phase
+        return window
 
     def _get_max_step_count(self) -> int:
         """Return the most steps that the next window can have, or 0 if this attempt has none."""
@@ -217,6 +214,11 @@ class Pipeline:
         self.needs_slots = selection is None
         if selection is None:
             return False
+        if (span := self._allocate_span(len(selection.clients), plan.trains_client)) is None:
+            return False
+        if not self.is_boundary:
+            self.cursor = selection.end
+            self.remaining_samples -= len(selection.clients)
         digest = self._run.get_weights_digest(plan.weights_version)
         spec = WindowSpec(
             self.attempt,
@@ -228,6 +230,7 @@ class Pipeline:
         )
         window = Window(
             spec,
+            span,
             self._weights[digest],
             selection,
             step_count,
@@ -240,6 +243,16 @@ class Pipeline:
         self._opened_steps += step_count
         self._send_forward(window, window.missing_clients)
         return True
+
+    def _allocate_span(self, row_count: int, trains_client: bool) -> WindowSpan | None:
+        sum_count = self._environment.gateway_count if trains_client else 0
+        shape = WindowShape(self._layout, row_count, sum_count, self._gradient_format.encoded_bytes)
+        uncommitted_count = self._next_to_open + 1 - self._run.window_count
+        limit_bytes = (
+            self._run.settings.training.max_in_flight_bytes - uncommitted_count * self._snapshot_bytes
+        )
+        offset = self._spans.allocate_span(self.attempt, sum(shape.region_bytes), limit_bytes)
+        return None if offset is None else WindowSpan(offset, shape)
 
     def _is_paced(self) -> bool:
         windows = [window for window in self.windows.values() if window.phase is Phase.FORWARD]
@@ -255,13 +268,7 @@ class Pipeline:
     def _select_samples(self, step_count: int) -> Selection | None:
         if self.is_boundary:
             return self._run.select_boundary_samples()
-        selection = self._schedule.select_samples(
-            step_count * self._run.settings.training.batch_size, self.cursor
-        )
-        if selection:
-            self.cursor = selection.end
-            self.remaining_samples -= len(selection.clients)
-        return selection
+        return self._schedule.select_samples(step_count * self._run.settings.training.batch_size, self.cursor)
 
     def _repeat_requests(self, clients: set[int]) -> None:
         """A new session may be a restarted client, so it gets each unfinished window's forward request."""
@@ -269,14 +276,17 @@ class Pipeline:
             if not window.spec.trains_client:
                 self._send_forward(window, clients & window.missing_clients)
             elif window.phase in (Phase.FORWARD, Phase.TRAINING):
-                self._send_forward(window, [client for client in clients if client in window])
+                self._send_forward(window, clients & window.missing_clients)
+                answered = [client for client in clients - window.missing_clients if client in window]
+                self._send_forward(window, answered, needs_rows=False)
             elif missing_clients := clients & window.missing_clients:
-                self._send_forward(window, missing_clients)
+                self._send_forward(window, missing_clients, needs_rows=False)
                 self._send_backward(window, missing_clients)
 
-    def _send_forward(self, window: Window, clients: Iterable[int]) -> None:
+    def _send_forward(self, window: Window, clients: Iterable[int], needs_rows: bool = True) -> None:
         for gateway, group in self._sessions.group_by_gateway(clients).items():
-            batch = local.ForwardBatch(window.spec, window.weights, list(map(window.get_assignment, group)))
+            assignments = list(map(window.get_assignment, group))
+            batch = local.ForwardBatch(window.spec, window.weights, assignments, window.span, needs_rows)
             self._environment.send_to_gateway(gateway, batch)
 
     def _send_backward(self, window: Window, clients: Iterable[int]) -> None:
@@ -285,7 +295,8 @@ class Pipeline:
             batch = local.BackwardBatch(
                 self.attempt,
                 window.spec.window,
-                list(map(window.get_gradients, group)),
+                group,
+                gateway,
                 window.gradient_format,
                 window.participants,
             )

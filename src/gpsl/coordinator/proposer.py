@@ -1,6 +1,5 @@
 """The leader's view of the state, including the entries that it has proposed."""
 
-import hashlib
 import itertools
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -9,12 +8,7 @@ from gpsl.consensus.interface import Propose
 from gpsl.coordinator.environment import Environment
 from gpsl.ledger.commands import Command, encode_record
 from gpsl.ledger.state import ClusterState
-
-Blob = tuple[bytes, memoryview]
-
-
-def digest_blob(content: memoryview) -> Blob:
-    return hashlib.sha256(content).digest(), content
+from gpsl.transport.shared_buffer import Blob
 
 
 class Proposer:

@@ -13,17 +13,18 @@ from gpsl.coordinator.epoch_opener import EpochOpener
 from gpsl.coordinator.evaluation import Evaluation, find_unevaluated_checkpoint
 from gpsl.coordinator.membership import Membership
 from gpsl.coordinator.pipeline import Pipeline
-from gpsl.coordinator.proposer import Proposer, digest_blob
+from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.sample_reports import SampleReports
 from gpsl.coordinator.session_arbiter import SessionArbiter
 from gpsl.coordinator.sessions import Sessions
+from gpsl.coordinator.spans import Spans
 from gpsl.coordinator.timeouts import ClientTimers
 from gpsl.coordinator.window import Phase
 from gpsl.ledger import commands
-from gpsl.ledger.layout import is_finite
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import gateway_messages as local
 from gpsl.protocol import trainer_messages as trainer
+from gpsl.storage.blobs import BlobError
 
 MIN_EVALUATION_INTERVAL_S = 60.0
 """Evaluations share the trainer with training, so checkpoints that come faster than this are passed over."""
@@ -47,13 +48,16 @@ class LeaderPhase(enum.Enum):
 
 
 class RunLeader:
-    def __init__(self, proposer: Proposer, prepared: trainer.Prepared, environment: Environment) -> None:
+    def __init__(
+        self, proposer: Proposer, prepared: trainer.Prepared, environment: Environment, spans: Spans
+    ) -> None:
         assert proposer.is_idle and proposer.committed.run and proposer.proposed.run
-        self.sessions = Sessions(environment)
+        self.sessions = Sessions(environment, spans)
         self.pipeline: Pipeline | None = None
         self.evaluation: Evaluation | None = None
         self._proposer = proposer
         self._prepared = prepared
+        self._spans = spans
         self._environment = environment
         self._committed = proposer.committed.run
         self._run = run = proposer.proposed.run
@@ -107,15 +111,17 @@ class RunLeader:
         match event:
             case local.ForwardResult():
                 window = self.pipeline and self.pipeline.get_window(event.attempt, event.window)
-                if window and window.add_reply(Phase.FORWARD, event.client, event.activations, event.labels):
+                if window and window.add_reply(Phase.FORWARD, event.client, gateway):
                     timers.record_progress(event.client)
                     if not window.spec.trains_client:
                         self.membership.problems.pop(event.client, None)
             case local.BackwardResult():
                 window = self.pipeline and self.pipeline.get_window(event.attempt, event.window)
-                if window and window.add_reply(Phase.BACKWARD, event.client, event.gradient):
+                if window and window.add_reply(Phase.BACKWARD, event.client, gateway):
                     timers.record_progress(event.client)
                     self.membership.problems.pop(event.client, None)
+            case local.NonFiniteGradients() if self.pipeline and event.attempt == self.pipeline.attempt:
+                self.fail_run(f"the activation gradients of window {event.window} are not finite")
             case local.Contact():
                 for client in event.clients:
                     timers.record_contact(client)
@@ -134,16 +140,9 @@ class RunLeader:
         pipeline = self.pipeline
         match reply:
             case trainer.WindowTrained() if pipeline and reply.attempt == pipeline.attempt:
-                assert self._run.initialization
-                if is_finite(
-                    reply.activation_gradients, self._run.initialization.layout.activation_gradient.dtype
-                ):
-                    pipeline.handle_window_trained(reply)
-                else:
-                    self.fail_run(f"the activation gradients of window {reply.window} are not finite")
+                pipeline.handle_window_trained(reply)
             case trainer.WindowFinished() if pipeline and reply.attempt == pipeline.attempt:
-                weights, state = digest_blob(reply.weights), digest_blob(reply.state)
-                self._proposer.propose(pipeline.finish_window(reply, weights[0], state[0]), [weights, state])
+                self._proposer.propose(pipeline.finish_window(reply), [reply.weights, reply.state])
                 pipeline.retain_weights([*self._committed.weights_digests, *self._run.weights_digests])
             case trainer.GradientOutOfRange() if pipeline and reply.attempt == pipeline.attempt:
                 self.discard_speculation()
@@ -151,6 +150,13 @@ class RunLeader:
                     self._proposer.propose(commands.RescaleGradients(reply.exponents))
             case trainer.Initialized():
                 self.opener.handle_initialized(reply)
+            case trainer.StateUnreadable():
+                work = pipeline or self.opener.initialization
+                if reply.request_id in (
+                    work and work.attempt,
+                    self.evaluation and self.evaluation.evaluation_id,
+                ):
+                    raise BlobError(reply.detail)  # The replica's restart repairs the blob.
             case trainer.TrainerFailed():
                 work = pipeline or self.opener.initialization
                 if work and reply.attempt == work.attempt:
@@ -195,7 +201,8 @@ class RunLeader:
                     self._committed,
                     self._environment,
                     self.sessions,
-                    self._prepared.gradient_sizes,
+                    self._spans,
+                    self._prepared,
                 )
                 self.pipeline.send_ready_requests()
             else:

@@ -1,9 +1,10 @@
 """The leader's table of client sessions."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 
 from gpsl.coordinator.environment import Environment, broadcast_command
+from gpsl.coordinator.spans import Spans
 from gpsl.protocol.client_messages import ControlRequest
 from gpsl.protocol.gateway_messages import ClientCertificates, CloseSession, SendToClient
 
@@ -11,7 +12,11 @@ from gpsl.protocol.gateway_messages import ClientCertificates, CloseSession, Sen
 class Sessions:
     """Maps each client with a session to its gateway. A request for any other client is discarded."""
 
-    def __init__(self, environment: Environment) -> None:
+    def __init__(self, environment: Environment, spans: Spans) -> None:
+        self.moving_clients: Counter[int] = Counter()
+        """Their previous gateway may still write their rows, or report a reply."""
+        self._spans = spans
+        self._last_gateways: dict[int, int] = {}
         self._environment = environment
         self._gateways: dict[int, int] = {}
         self._certificates: dict[int, bytes] = {}
@@ -25,9 +30,11 @@ class Sessions:
 
     def open_session(self, client: int, gateway: int) -> None:
         # If the two events were reordered, this closes the live session, and the client reconnects.
-        if self._gateways.get(client, gateway) != gateway:
-            self._environment.send_to_gateway(self._gateways[client], CloseSession(client))
-        self._gateways[client] = gateway
+        if (previous := self._last_gateways.get(client, gateway)) != gateway:
+            self._environment.send_to_gateway(previous, CloseSession(client))
+            self.moving_clients[client] += 1
+            self._spans.call_after_barrier(lambda: self._finish_move(client))
+        self._gateways[client] = self._last_gateways[client] = gateway
 
     def record_certificate(self, client: int, certificate: bytes) -> bool:
         """Return whether `certificate` replaces another one, whose masks the client can no longer derive."""
@@ -64,3 +71,6 @@ class Sessions:
             if (gateway := self._gateways.get(client)) is not None:
                 groups[gateway].append(client)
         return groups
+
+    def _finish_move(self, client: int) -> None:
+        self.moving_clients -= Counter([client])

@@ -58,16 +58,22 @@ class Operator:
     ) -> api.OperatorReply:
         """Return the reply of one replica. Raise `OSError` if it is unreachable or silent."""
         outcomes: asyncio.Queue[api.OperatorReply | Refusal | Exception | None] = asyncio.Queue()
+        content = bytearray()
 
         def handle_message(message: api.ToOperator) -> None:
-            if not isinstance(message, Heartbeat):
+            if isinstance(message, api.BlobPart | api.Blob):
+                content.extend(message.content)
+            if isinstance(message, api.Blob):
+                outcomes.put_nowait(api.Blob(memoryview(content)))
+            elif not isinstance(message, Heartbeat | api.BlobPart):
                 outcomes.put_nowait(message)
 
         connection = Connection(_decoder, handle_message, outcomes.put_nowait)
         address = self.addresses[replica]
         await self._connector.open_connection(address, connection, self._tls_context, idle_timeout_s)
         try:
-            connection.send(Hello(PROTOCOL_VERSION), request)
+            connection.send(Hello(PROTOCOL_VERSION))
+            _send_request(connection, request)
             outcome = await _wait_while_active(connection, outcomes, idle_timeout_s)
         finally:
             connection.abort()
@@ -213,14 +219,24 @@ class Operator:
         return outcomes
 
 
+def _send_request(connection: Connection, request: api.OperatorRequest) -> None:
+    if isinstance(request, api.StartRun) and (weights := request.initial_weights) is not None:
+        parts = api.split_content(
+            weights, lambda last: msgspec.structs.replace(request, initial_weights=last)
+        )
+        connection.send_lazily(parts, len(weights))
+    else:
+        connection.send(request)
+
+
 async def _wait_while_active(connection: Connection, outcomes: asyncio.Queue[T], idle_timeout_s: float) -> T:
     """Return the next outcome, however long the transfer takes. Raise `TimeoutError` if it stalls."""
-    silence = SilenceTimer((connection.received_bytes, connection.get_unsent_bytes()))
+    silence = SilenceTimer((connection.received_bytes, connection.written_bytes))
     while True:
         try:
             return await asyncio.wait_for(outcomes.get(), PROGRESS_INTERVAL_S)
         except TimeoutError:
-            counters = connection.received_bytes, connection.get_unsent_bytes()
+            counters = connection.received_bytes, connection.written_bytes
             if silence.update_counter(counters, PROGRESS_INTERVAL_S) >= idle_timeout_s:
                 raise
             if connection.received_bytes and not silence.duration:

@@ -6,26 +6,28 @@ Rules:
 - A session belongs to one process of the client until it closes or is silent.
 - A client gets the links up to a weights version before it gets those weights.
 - A session gets the weights of consecutive forward requests once.
-- Only a reply that echoes an outstanding request, with the right sizes and finite values, is passed on.
+- Only a reply that echoes an outstanding request, with the right sizes and finite values, is stored.
   An obsolete reply is ignored. An invalid one is reported, and ends the connection.
 """
 
 import dataclasses
 import itertools
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from datetime import datetime
 from typing import Protocol
 
 import msgspec
+import numpy as np
 
+from gpsl.gateway.windows import GatewayWindow, InvalidReplyError, NonFiniteGradientError, OpenRequest
 from gpsl.ledger.chain import LINK_BYTES, ChainError, ChainStore, count_valid_links, read_link
-from gpsl.ledger.layout import ElementType, is_finite
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import gateway_messages as local
 from gpsl.protocol import operator_messages
 from gpsl.protocol.masking import find_neighbors
 from gpsl.sampling.permutation import INDEX_DTYPE
+from gpsl.transport.arena import SharedMemory
 from gpsl.transport.silence import SilenceTimer
 from gpsl.transport.tls import Identity
 
@@ -39,17 +41,11 @@ class Channel(Protocol):
     received_bytes: int
 
     def send(self, *messages: msgspec.Struct) -> None: ...
+    def send_lazily(self, messages: Iterator[msgspec.Struct], byte_count: int) -> None: ...
     def close(self) -> None: ...
     def abort(self) -> None: ...
     def get_unsent_bytes(self) -> int: ...
     def set_max_frame_bytes(self, max_frame_bytes: int) -> None: ...
-
-
-@dataclasses.dataclass(slots=True)
-class _Outstanding:
-    request_key: wire.RequestKey
-    trains_client: bool
-    is_backward: bool = False
 
 
 @dataclasses.dataclass(slots=True, eq=False)
@@ -72,7 +68,7 @@ class Peer:
     """That of the session's last forward request."""
     neighbor_certificates: dict[int, bytes] = dataclasses.field(default_factory=dict)
     """Those that the session has been sent."""
-    outstanding: dict[int, _Outstanding] = dataclasses.field(default_factory=dict)
+    outstanding: dict[int, OpenRequest] = dataclasses.field(default_factory=dict)
     max_reply_bytes: int = 0
     silence: SilenceTimer = dataclasses.field(default_factory=SilenceTimer)
     """In heartbeat intervals."""
@@ -85,17 +81,19 @@ class Peer:
         return self.silence.get_duration(self.channel.received_bytes) >= wire.SILENT_HEARTBEAT_LIMIT
 
 
-class _InvalidReplyError(Exception):
-    pass
-
-
 class Gateway:
     def __init__(
-        self, emit: Callable[[local.GatewayEvent], None], open_chain: Callable[[bytes], ChainStore]
+        self,
+        emit: Callable[[local.GatewayEvent], None],
+        open_chain: Callable[[bytes], ChainStore],
+        arena: SharedMemory,
     ) -> None:
         self.replica_addresses: list[tuple[str, int]] = []
         self._emit = emit
         self._open_chain = open_chain
+        self._arena = arena
+        self._windows: dict[int, GatewayWindow] = {}
+        """By the offset of their span."""
         self._connection_ids = itertools.count()
         self._peers: dict[int, Peer] = {}
         self._sessions: dict[int, Peer] = {}
@@ -167,10 +165,10 @@ class Gateway:
         elif isinstance(message, wire.Problem):
             self._report_problem(peer, message.detail, message.is_outage)
         elif self._sessions.get(peer.client) is peer:
-            if isinstance(message, wire.ForwardReply | wire.BackwardReply | wire.UnreadableSamples):
+            if isinstance(message, wire.WindowReply):
                 try:
                     self._handle_reply(peer, peer.client, message)
-                except _InvalidReplyError as error:
+                except InvalidReplyError as error:
                     self._refuse_peer(peer, str(error))
             elif isinstance(message, wire.ClientEvent):
                 self._emit(local.FromClient(peer.client, message))
@@ -183,6 +181,10 @@ class Gateway:
                 self._send_backward_requests(command)
             case local.ClientCertificates():
                 self._certificates |= command.certificates
+            case local.Barrier():
+                for offset in self._windows.keys() & command.released_offsets:
+                    self._windows.pop(offset).release_span()
+                self._emit(local.BarrierPassed(command.barrier_id))
             case local.ChainExtended():
                 self._link_count = command.link_count
                 for peer in self._sessions.values() if command.is_final else ():
@@ -323,29 +325,57 @@ class Gateway:
     def _send_forward_requests(self, batch: local.ForwardBatch) -> None:
         attempt, spec = self._attempt, batch.spec
         assert spec.weights_version < self._link_count, "weights are released only after their commit"
-        row_bytes = attempt.layout.activation.row_bytes + attempt.layout.label.row_bytes
+        if (window := self._windows.get(batch.span.offset)) is None:
+            window = self._windows[batch.span.offset] = GatewayWindow(self._arena, batch.span)
+        activation_bytes, label_bytes = (
+            window.shape.layout.activation.row_bytes,
+            window.shape.layout.label.row_bytes,
+        )
+        part_bytes = max(wire.MAX_PART_BYTES, activation_bytes, window.shape.sum_bytes)
         for client, positions, offsets in batch.assignments:
             if (peer := self._sessions.get(client)) is None:
                 continue
             request_key = wire.RequestKey(
                 spec.attempt, spec.window, spec.weights_digest, memoryview(bytes(positions))
             )
-            peer.outstanding[spec.window] = _Outstanding(request_key, spec.trains_client)
-            forward_bytes = len(positions) // INDEX_DTYPE.itemsize * row_bytes
-            self._allow_reply(peer, max(forward_bytes, attempt.gradient_bytes) + 2 * len(positions))
+            slots = np.frombuffer(offsets, INDEX_DTYPE).astype(np.intp)
+            peer.outstanding[spec.window] = OpenRequest(window, client, request_key, slots, batch.needs_rows)
+            self._allow_reply(peer, part_bytes + len(slots) * label_bytes + 2 * len(positions))
             allocation = attempt.allocations[client] if client < len(attempt.allocations) else None
             head_allocation = attempt.head_allocations[client] if attempt.head_allocations else None
             weights = batch.weights[:0] if peer.weights_digest == spec.weights_digest else batch.weights
             peer.weights_digest = spec.weights_digest
             request = wire.ForwardRequest(spec, weights, allocation, head_allocation, positions, offsets)
-            peer.channel.send(*self._take_chain_updates(peer), request)
+            # Until they are sent, all requests share one copy of the weights.
+            peer.channel.send_lazily(iter([*self._take_chain_updates(peer), request]), len(weights))
 
     def _send_backward_requests(self, batch: local.BackwardBatch) -> None:
-        for client, gradients in batch.gradients:
+        for client in batch.clients:
             peer = self._sessions.get(client)
             # A new session lacks the forward request. The coordinator repeats both after `SessionOpened`.
-            if peer and (outstanding := peer.outstanding.get(batch.window)):
-                outstanding.is_backward = True
+            if (
+                peer
+                and (outstanding := peer.outstanding.get(batch.window))
+                and not outstanding.backward_batch
+            ):
+                outstanding.backward_batch = batch
+                byte_count = (
+                    len(outstanding.offsets) * outstanding.window.shape.layout.activation_gradient.row_bytes
+                )
+                peer.channel.send_lazily(self._build_backward_messages(peer, outstanding, batch), byte_count)
+
+    def _build_backward_messages(
+        self, peer: Peer, outstanding: OpenRequest, batch: local.BackwardBatch
+    ) -> Iterator[msgspec.Struct]:
+        """The rows stay in the arena until the connection can take them."""
+        client = outstanding.client
+        try:
+            for gradients, is_last in outstanding.window.read_gradient_parts(outstanding):
+                if peer.outstanding.get(batch.window) is not outstanding:
+                    return
+                if not is_last:
+                    yield wire.GradientRows(batch.attempt, batch.window, gradients)
+                    continue
                 neighbors = find_neighbors(batch.participants, client)
                 certificates = {
                     neighbor: self._certificates[neighbor]
@@ -353,43 +383,34 @@ class Gateway:
                     if peer.neighbor_certificates.get(neighbor) != self._certificates[neighbor]
                 }
                 peer.neighbor_certificates |= certificates
-                peer.channel.send(
+                yield (
                     wire.BackwardRequest(
                         batch.attempt, batch.window, gradients, batch.gradient_format, neighbors, certificates
                     )
                 )
+        except NonFiniteGradientError:
+            self._emit(local.NonFiniteGradients(batch.attempt, batch.window))
 
-    def _handle_reply(
-        self, peer: Peer, client: int, reply: wire.ForwardReply | wire.BackwardReply | wire.UnreadableSamples
-    ) -> None:
+    def _handle_reply(self, peer: Peer, client: int, reply: wire.WindowReply) -> None:
         request_key = reply.request_key
         outstanding = peer.outstanding.get(request_key.window)
         if outstanding is None or outstanding.request_key.attempt != request_key.attempt:
             return
         if outstanding.request_key != request_key:
-            raise _InvalidReplyError(
+            raise InvalidReplyError(
                 f"its reply for window {request_key.window} echoes other positions or weights"
             )
-        row_count = len(request_key.positions) // INDEX_DTYPE.itemsize
-        layout = self._attempt.layout
-        if isinstance(reply, wire.ForwardReply):
-            _check_tensor(
-                "activations",
-                reply.activations,
-                row_count * layout.activation.row_bytes,
-                layout.activation.dtype,
-            )
-            _check_tensor("labels", reply.labels, row_count * layout.label.row_bytes, layout.label.dtype)
-            if not outstanding.trains_client:
-                del peer.outstanding[request_key.window]
-            self._emit(
-                local.ForwardResult(
-                    client, request_key.attempt, request_key.window, reply.activations, reply.labels
-                )
-            )
+        window, row_count = outstanding.window, len(outstanding.offsets)
+        if isinstance(reply, wire.ActivationRows):
+            window.write_leading_rows(outstanding, reply)
+        elif isinstance(reply, wire.ForwardReply):
+            if window.write_last_rows(outstanding, reply):
+                if not window.shape.sum_count:
+                    del peer.outstanding[request_key.window]
+                self._emit(local.ForwardResult(client, request_key.attempt, request_key.window))
         elif isinstance(reply, wire.UnreadableSamples):
             if not reply.rows or max(reply.rows) >= row_count:
-                raise _InvalidReplyError(f"it reports unreadable rows outside the {row_count} requested")
+                raise InvalidReplyError(f"it reports unreadable rows outside the {row_count} requested")
             self._emit(
                 local.UnreadableResult(
                     client,
@@ -400,10 +421,10 @@ class Gateway:
                     reply.burst_size,
                 )
             )
-        elif outstanding.is_backward:
-            _check_tensor("weight gradients", reply.gradient, self._attempt.gradient_bytes, "uint8")
+        elif batch := outstanding.backward_batch:
             del peer.outstanding[request_key.window]
-            self._emit(local.BackwardResult(client, request_key.attempt, request_key.window, reply.gradient))
+            if window.add_gradient(client, reply.gradient, batch):
+                self._emit(local.BackwardResult(client, request_key.attempt, request_key.window))
 
     def _allow_reply(self, peer: Peer, reply_bytes: int) -> None:
         if reply_bytes > peer.max_reply_bytes:
@@ -425,12 +446,3 @@ class Gateway:
     def _abort_peer(self, peer: Peer) -> None:
         peer.channel.abort()
         self.remove_peer(peer)
-
-
-def _check_tensor(name: str, data: memoryview, expected_bytes: int, dtype: ElementType) -> None:
-    if len(data) != expected_bytes:
-        raise _InvalidReplyError(
-            f"its {name} have the wrong shape: {len(data)} bytes, expected {expected_bytes}"
-        )
-    if not is_finite(data, dtype):
-        raise _InvalidReplyError(f"its {name} contain NaN or infinity (if training diverges, lower the rate)")

@@ -5,20 +5,24 @@ import functools
 import gc
 import logging
 import socket
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
 
 from gpsl.errors import GpslError
+from gpsl.gateway.blob_transfers import BlobTransfers
 from gpsl.gateway.core import Gateway, Peer
 from gpsl.ledger.chain import ChainFile
 from gpsl.ledger.replica_files import ReplicaFiles
 from gpsl.protocol import client_messages, operator_messages
 from gpsl.protocol import gateway_messages as local
+from gpsl.transport.arena import Arena
 from gpsl.transport.connection import Connection, attach_local_socket
 from gpsl.transport.framing import MAX_FRAME_BYTES, FrameError
 from gpsl.transport.heartbeat import HeartbeatTimer
 from gpsl.transport.listening import LISTEN_BACKLOG
+from gpsl.transport.shared_buffer import BufferChannel
 from gpsl.transport.tls import (
     Credentials,
     build_server_context,
@@ -38,6 +42,8 @@ class GatewayConfig(msgspec.Struct):
     bundle_directory: str
     state_directory: str
     replica_addresses: list[tuple[str, int]]
+    arena_descriptor: int
+    buffer_descriptor: int = -1
 
 
 async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket) -> None:
@@ -60,17 +66,20 @@ async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket
         gateway.handle_command(command)
         timer.set_interval(gateway.heartbeat_interval_s)
 
-    gateway = Gateway(emit_event, lambda run_id: ChainFile(files.get_chain_path(run_id)))
+    gateway = Gateway(
+        emit_event, lambda run_id: ChainFile(files.get_chain_path(run_id)), Arena(config.arena_descriptor)
+    )
     gateway.replica_addresses = config.replica_addresses
     timer = HeartbeatTimer(gateway.heartbeat_interval_s, gateway.handle_heartbeat_timer)
     coordinator = Connection(
         msgspec.msgpack.Decoder(local.GatewayCommand), handle_command, lambda _: closed.set()
     )
+    coordinator.encoder = BufferChannel(config.buffer_descriptor).encoder
     await attach_local_socket(coordinator_socket, coordinator)
     context = build_server_context(Credentials.from_directory(Path(config.bundle_directory)))
     servers = [
         await loop.create_server(
-            lambda: _accept_connection(gateway),
+            lambda: _accept_connection(gateway, emit_event, files),
             sock=socket.socket(fileno=descriptor),
             ssl=context,
             backlog=LISTEN_BACKLOG,
@@ -83,7 +92,9 @@ async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket
         server.close()
 
 
-def _accept_connection(gateway: Gateway) -> Connection:
+def _accept_connection(
+    gateway: Gateway, emit: Callable[[local.GatewayEvent], None], files: ReplicaFiles
+) -> Connection:
     peer: Peer | None = None
 
     def handle_open() -> None:
@@ -94,14 +105,17 @@ def _accept_connection(gateway: Gateway) -> Connection:
             logger.warning("refused a connection: %s", error)
             connection.abort()
             return
-        if identity.role == "operator":
-            connection.decoder = _operator_decoder
-            connection.set_max_frame_bytes(MAX_FRAME_BYTES)
         transport = connection.transport
         peer = gateway.add_peer(
             identity, get_peer_certificate(transport), get_peer_expiry(transport), connection
         )
         connection.on_message = functools.partial(gateway.handle_peer_message, peer)
+        if identity.role == "operator":
+            connection.decoder = _operator_decoder
+            connection.set_max_frame_bytes(MAX_FRAME_BYTES)
+            connection.on_message = BlobTransfers(
+                gateway, peer, emit, files.consensus_directory
+            ).handle_message
 
     def handle_close(error: Exception | None) -> None:
         if peer:

@@ -16,6 +16,8 @@ from gpsl.errors import GpslError, TaskError
 from gpsl.model.tensors import decode_tensor, encode_tensor
 
 STATE_FORMAT_VERSION = 2
+_FIXMAP, _FIXARRAY = 0x80, 0x90
+"""MessagePack's headers for up to 15 items."""
 _SEQUENCE_TYPES = {"list": list, "tuple": tuple, "set": set}
 
 
@@ -23,13 +25,20 @@ class Snapshot:
     """Copies of state trees, which later training does not change."""
 
     def __init__(self) -> None:
-        self._trees: dict[str, msgspec.Raw] = {}
+        self._trees: dict[str, bytes] = {}
 
     def add_tree(self, name: str, tree: Any) -> None:
-        self._trees[name] = msgspec.Raw(msgspec.msgpack.encode(_flatten_tree(tree)))
+        self._trees[name] = msgspec.msgpack.encode(_flatten_tree(tree))
+
+    def list_parts(self) -> list[bytes]:
+        """Return the consecutive parts of the encoded state, without copying the trees."""
+        parts = [bytes([_FIXARRAY | 2, STATE_FORMAT_VERSION, _FIXMAP | len(self._trees)])]
+        for name, tree in self._trees.items():
+            parts += [msgspec.msgpack.encode(name), tree]
+        return parts
 
     def encode_state(self) -> bytes:
-        return msgspec.msgpack.encode([STATE_FORMAT_VERSION, self._trees])
+        return b"".join(self.list_parts())
 
 
 def decode_state(state: bytes | memoryview) -> dict[str, Any]:

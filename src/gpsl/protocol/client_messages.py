@@ -5,6 +5,7 @@ with `Join`, which opens a session. Requests flow only within a session. Every r
 repetition names the same samples.
 """
 
+import itertools
 from typing import Annotated, Literal
 
 import msgspec
@@ -13,6 +14,7 @@ from msgspec import Meta
 from gpsl.ledger.commands import Allocation
 from gpsl.ledger.layout import Layout
 from gpsl.protocol.fixed_point import GradientFormat
+from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.settings import RunSettings
 from gpsl.transport.framing import Message
 
@@ -20,6 +22,8 @@ PROTOCOL_VERSION = 1
 MAX_DETAIL_CHARACTERS = 2000
 SECOND_PROCESS_DETAIL = "two processes use its bundle, and one is refused; run each bundle on one host only"
 MAX_CONTROL_FRAME_BYTES = 2**20
+MAX_PART_BYTES = 2**18
+"""Activations and their gradients travel in parts of at most this size, or of one row."""
 
 Digest = Annotated[bytes, Meta(min_length=32, max_length=32)]
 Detail = Annotated[str, Meta(max_length=MAX_DETAIL_CHARACTERS)]
@@ -82,10 +86,20 @@ class Inventory(Message):
     """The largest absolute input value of the probed samples."""
 
 
+class ActivationRows(Message):
+    """A leading part of the activations. The `ForwardReply` holds the last one."""
+
+    request_key: RequestKey
+    first_row: Count
+    activations: memoryview
+
+
 class ForwardReply(Message):
     request_key: RequestKey
     activations: memoryview
     labels: memoryview
+    """Those of all rows."""
+    first_row: Count = 0
 
 
 class BackwardReply(Message):
@@ -198,6 +212,14 @@ class ForwardRequest(Message):
     """For each position, the uint32 offset of its slot in the window."""
 
 
+class GradientRows(Message):
+    """A leading part of the activation gradients. The `BackwardRequest` holds the last one."""
+
+    attempt: int
+    window: int
+    activation_gradients: memoryview
+
+
 class BackwardRequest(Message):
     attempt: int
     window: int
@@ -228,7 +250,8 @@ class Departed(Message):
 
 
 ClientEvent = Inventory | InputOutlier | ValidationReply | Leave | ReturnRequest | Problem
-ClientMessage = Hello | Heartbeat | Join | ForwardReply | BackwardReply | UnreadableSamples | ClientEvent
+WindowReply = ActivationRows | ForwardReply | BackwardReply | UnreadableSamples
+ClientMessage = Hello | Heartbeat | Join | WindowReply | ClientEvent
 ControlRequest = Heartbeat | InventoryRequest | ValidationRequest | ReturnOffer | Departed
 GatewayMessage = (
     Heartbeat
@@ -238,9 +261,32 @@ GatewayMessage = (
     | Probe
     | ChainUpdate
     | ForwardRequest
+    | GradientRows
     | BackwardRequest
     | ControlRequest
 )
+
+
+def get_part_rows(row_bytes: int) -> int:
+    return max(1, MAX_PART_BYTES // row_bytes)
+
+
+def split_forward_reply(reply: ForwardReply) -> list[ActivationRows | ForwardReply]:
+    activations = reply.activations
+    if len(activations) <= MAX_PART_BYTES:
+        return [reply]
+    row_count = len(reply.request_key.positions) // INDEX_DTYPE.itemsize
+    row_bytes = len(activations) // row_count
+    starts = range(0, row_count, get_part_rows(row_bytes))
+    return [
+        *(
+            ActivationRows(reply.request_key, start, activations[start * row_bytes : stop * row_bytes])
+            for start, stop in itertools.pairwise(starts)
+        ),
+        msgspec.structs.replace(
+            reply, activations=activations[starts[-1] * row_bytes :], first_row=starts[-1]
+        ),
+    ]
 
 
 def get_heartbeat_interval_s(departure_timeout_s: float) -> float:

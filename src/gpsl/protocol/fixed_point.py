@@ -17,6 +17,7 @@ from typing import NamedTuple, Self
 
 import msgspec
 import numpy as np
+import numpy.typing as npt
 
 from gpsl.errors import DataError, GpslError
 from gpsl.ledger.layout import Layout
@@ -118,6 +119,13 @@ def encode_gradient(gradient: memoryview, gradient_format: GradientFormat) -> Ar
     words[: len(values)].view(f"<i{words.itemsize}")[:] = np.rint(scaled, out=scaled)
     words[-1] = -int(words.sum()) % int(modulus)
     return words
+
+
+def add_partial_sums(sums: npt.NDArray[np.uint8], gradient_format: GradientFormat) -> memoryview:
+    """Return the modular sum of the rows of `sums`, in which the clients' masks cancel."""
+    dtype = gradient_format.word_dtype
+    total: npt.NDArray[np.uint8] = sums.view(dtype).sum(axis=0, dtype=dtype).view(np.uint8)
+    return total.data
 
 
 def decode_mean_gradient(total: memoryview, gradient_format: GradientFormat) -> Array:

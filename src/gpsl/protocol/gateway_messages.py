@@ -5,13 +5,14 @@ from datetime import datetime
 import msgspec
 
 from gpsl.ledger.commands import Allocation
-from gpsl.ledger.layout import Layout
 from gpsl.ledger.state import ClientEntry
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.fixed_point import GradientFormat
-from gpsl.protocol.operator_messages import OperatorReply, OperatorRequest
+from gpsl.protocol.operator_messages import OperatorReply, OperatorRequest, StartRun
+from gpsl.protocol.window_buffer import WindowSpan
 from gpsl.settings import RunSettings
 from gpsl.transport.framing import Message
+from gpsl.transport.shared_buffer import Blob
 
 
 class Roster(Message):
@@ -40,8 +41,6 @@ class ChainExtended(Message):
 
 
 class BeginAttempt(Message):
-    layout: Layout
-    gradient_bytes: int
     allocations: list[Allocation | None]
     head_allocations: list[Allocation | None] | None
 
@@ -51,12 +50,16 @@ class ForwardBatch(Message):
     weights: memoryview
     assignments: list[tuple[int, memoryview, memoryview]]
     """Client, positions and offsets."""
+    span: WindowSpan
+    needs_rows: bool
+    """If False, the rows are in use, and the request only prepares a new session for the backward phase."""
 
 
 class BackwardBatch(Message):
     attempt: int
     window: int
-    gradients: list[tuple[int, memoryview]]
+    clients: list[int]
+    sum_index: int
     gradient_format: GradientFormat
     participants: list[int]
     """All clients of the window, in order."""
@@ -66,6 +69,13 @@ class ClientCertificates(Message):
     """The certificates of the clients' latest sessions, from which their neighbors derive the masks."""
 
     certificates: dict[int, bytes]
+
+
+class Barrier(Message):
+    """Answered with `BarrierPassed`, after which the gateway never touches the spans at these offsets."""
+
+    barrier_id: int
+    released_offsets: list[int]
 
 
 class SendToClient(Message):
@@ -116,18 +126,40 @@ class Contact(Message):
 
 
 class ForwardResult(Message, gc=False):
+    """The client's rows are in the window's span."""
+
     client: int
     attempt: int
     window: int
-    activations: memoryview
-    labels: memoryview
 
 
 class BackwardResult(Message, gc=False):
+    """The client's weight gradient is in this gateway's sum."""
+
     client: int
     attempt: int
     window: int
-    gradient: memoryview
+
+
+class NonFiniteGradients(Message):
+    """The trainer's activation gradients hold NaN or infinity, so they were not sent."""
+
+    attempt: int
+    window: int
+
+
+class BarrierPassed(Message):
+    barrier_id: int
+
+
+class BlobUnreadable(Message):
+    digest: bytes
+
+
+class StartRunFromWeights(StartRun, kw_only=True):
+    """A `StartRun` whose `initial_weights` the gateway has collected."""
+
+    weights: Blob
 
 
 class UnreadableResult(Message):
@@ -158,7 +190,7 @@ class HeardClients(Message):
 class FromOperator(Message):
     connection_id: int
     operator: str
-    request: OperatorRequest
+    request: OperatorRequest | StartRunFromWeights
 
 
 GatewayCommand = (
@@ -170,6 +202,7 @@ GatewayCommand = (
     | ForwardBatch
     | BackwardBatch
     | ClientCertificates
+    | Barrier
     | SendToClient
     | CloseSession
     | ObserveClients
@@ -182,10 +215,11 @@ SessionEvent = (
     | Contact
     | ForwardResult
     | BackwardResult
+    | NonFiniteGradients
     | UnreadableResult
     | FromClient
 )
-GatewayEvent = SessionEvent | CertificateInUse | HeardClients | FromOperator
+GatewayEvent = SessionEvent | CertificateInUse | HeardClients | BarrierPassed | BlobUnreadable | FromOperator
 
 
 class GatewayEvents(msgspec.Struct, array_like=True):

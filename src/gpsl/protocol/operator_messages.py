@@ -3,6 +3,7 @@
 Without a new `PROTOCOL_VERSION`, a message may only gain fields and values (see deployment/versions.py).
 """
 
+from collections.abc import Callable, Iterator
 from datetime import datetime
 from typing import Literal
 
@@ -12,7 +13,7 @@ from gpsl.consensus.interface import Entry
 from gpsl.ledger.commands import DepartureReason, RecordEvaluation
 from gpsl.ledger.epoch_loss import EpochLoss
 from gpsl.ledger.state import PastRun
-from gpsl.protocol.client_messages import Heartbeat, Hello, Refusal
+from gpsl.protocol.client_messages import MAX_PART_BYTES, Heartbeat, Hello, Refusal
 from gpsl.settings import PipelineSettings, RunSettings, WindowSchedule
 from gpsl.transport.framing import Message
 
@@ -220,6 +221,12 @@ class LedgerPage(Message):
     """Committed entries from `first_index` on, at least one."""
 
 
+class BlobPart(Message):
+    """A leading part of the next `Blob`, or of the `initial_weights` of the next `StartRun`."""
+
+    content: memoryview
+
+
 class Blob(Message):
     content: memoryview
 
@@ -238,5 +245,12 @@ ChangeRequest = (
 ReadRequest = ListClients | ListRuns | ReadLedger | ReadBlob
 OperatorRequest = GetStatus | WaitForStep | OverrideRecovery | ReadRequest | ChangeRequest
 OperatorReply = Done | Failed | NotLeader | ReplicaStatus | ClientList | RunList | LedgerPage | Blob
-FromOperator = Hello | Heartbeat | OperatorRequest
-ToOperator = Heartbeat | Refusal | OperatorReply
+FromOperator = Hello | Heartbeat | BlobPart | OperatorRequest
+ToOperator = Heartbeat | Refusal | BlobPart | OperatorReply
+
+
+def split_content(content: memoryview, build_last: Callable[[memoryview], Message]) -> Iterator[Message]:
+    while len(content) > MAX_PART_BYTES:
+        yield BlobPart(content[:MAX_PART_BYTES])
+        content = content[MAX_PART_BYTES:]
+    yield build_last(content)

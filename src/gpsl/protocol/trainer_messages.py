@@ -5,12 +5,19 @@ import msgspec
 from gpsl.ledger.commands import RecordEvaluation
 from gpsl.ledger.layout import Layout
 from gpsl.protocol.fixed_point import GradientFormat
+from gpsl.protocol.window_buffer import WindowSpan
 from gpsl.settings import PipelineSettings, RunSettings, WindowSchedule
 from gpsl.transport.framing import Message
+from gpsl.transport.shared_buffer import Blob
+
+MAX_STATE_BYTES = 4 * 2**30
 
 
 class TrainerConfig(msgspec.Struct):
     device: str
+    consensus_directory: str
+    arena_descriptor: int
+    buffer_descriptor: int = -1
 
 
 class Prepare(Message):
@@ -24,7 +31,7 @@ class Initialize(Message):
     attempt: int
     pipeline: PipelineSettings
     total_steps: int
-    initial_weights: memoryview | None
+    initial_weights_digest: bytes | None
 
 
 class Restore(Message):
@@ -34,23 +41,28 @@ class Restore(Message):
     pipeline: PipelineSettings
     total_steps: int
     layout: Layout
-    state: memoryview
+    state_digest: bytes
+
+
+class EndAttempt(Message):
+    """Answered with `AttemptEnded`, after which the trainer never touches the attempt's spans."""
+
+    attempt: int
 
 
 class TrainWindow(Message):
-    """Run a window's server-side steps. Rows are in slot order."""
+    """Run a window's server-side steps, and replace its activations with their gradients."""
 
     attempt: int
     window: int
     completed_steps: int
-    activations: memoryview
-    labels: memoryview
+    span: WindowSpan
     weights_version: int = 0
     """The count of windows that the client-side weights behind `activations` include."""
     trains_client: bool = True
+    """If False, the window has no gradients."""
     weights: memoryview | None = None
     """The client-side weights of `weights_version`, which computed the activations."""
-    """If False, `WindowTrained` and `ApplyGradient` carry no gradients."""
 
 
 class ApplyGradient(Message):
@@ -58,14 +70,15 @@ class ApplyGradient(Message):
 
     attempt: int
     window: int
-    gradient: memoryview
+    sum_indices: list[int]
+    """The gateways that have written a partial sum into the window's span."""
     gradient_format: GradientFormat
 
 
 class BeginEvaluation(Message):
     evaluation_id: int
     layout: Layout
-    state: memoryview
+    state_digest: bytes
 
 
 class EvaluateRows(Message):
@@ -94,8 +107,8 @@ class Prepared(Message):
 
 class Initialized(Message):
     attempt: int
-    weights: memoryview
-    state: memoryview
+    weights: Blob
+    state: Blob
     schedule: WindowSchedule | None = None
     """None selects the one in the pipeline settings."""
 
@@ -103,15 +116,14 @@ class Initialized(Message):
 class WindowTrained(Message):
     attempt: int
     window: int
-    activation_gradients: memoryview
 
 
 class WindowFinished(Message):
     attempt: int
     window: int
     mean_loss: float
-    weights: memoryview
-    state: memoryview
+    weights: Blob
+    state: Blob
     schedule: WindowSchedule | None = None
     """None leaves it unchanged. It must follow from `state` and committed values alone."""
 
@@ -131,6 +143,18 @@ class GradientOutOfRange(Message):
 
     attempt: int
     exponents: tuple[int, ...]
+
+
+class AttemptEnded(Message):
+    attempt: int
+
+
+class StateUnreadable(Message):
+    """The blob that a request names is corrupt, or has been deleted because the request is obsolete."""
+
+    request_id: int
+    """The attempt or the evaluation."""
+    detail: str
 
 
 class TrainerFailed(Message):
@@ -163,13 +187,15 @@ class EvaluationFailed(Message):
 
 EvaluationRequest = BeginEvaluation | EvaluateRows | FinishEvaluation
 EvaluationReply = EvaluationBegun | RowsEvaluated | EvaluationFinished | EvaluationFailed
-TrainerRequest = Prepare | Initialize | Restore | TrainWindow | ApplyGradient | EvaluationRequest
+TrainerRequest = Prepare | Initialize | Restore | EndAttempt | TrainWindow | ApplyGradient | EvaluationRequest
 TrainerReply = (
     Prepared
     | Initialized
     | WindowTrained
     | WindowFinished
     | GradientOutOfRange
+    | AttemptEnded
+    | StateUnreadable
     | TrainerFailed
     | TrainerHeartbeat
     | EvaluationReply

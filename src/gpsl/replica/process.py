@@ -42,8 +42,10 @@ from gpsl.protocol.trainer_messages import TrainerConfig, TrainerReply, TrainerR
 from gpsl.replica.chain_writer import ChainWriter
 from gpsl.storage.blobs import BLOB_DIRECTORY, read_blob
 from gpsl.storage.files import create_directory, lock_directory
+from gpsl.transport.arena import Arena
 from gpsl.transport.connection import Connection, attach_local_socket
 from gpsl.transport.listening import ALL_ADDRESSES, open_listeners
+from gpsl.transport.shared_buffer import BufferChannel
 
 logger = logging.getLogger(__name__)
 
@@ -92,6 +94,8 @@ class _ReplicaProcess:
         self._schedule_processing = DeferredCall(lambda: self._coordinator.process_changes()).schedule
         self._chains = ChainWriter(files)
         self._held_commands: deque[tuple[int, GatewayCommand]] = deque()
+        self._arena = Arena.create()
+        self.free_arena_pages = self._arena.free_pages
         self._children: dict[str, tuple[Child, Connection]] = {}
         stack.callback(self._kill_children)
         self.replica_count = len(self._bundle.replicas)
@@ -165,8 +169,11 @@ class _ReplicaProcess:
             config.bundle_directory,
             bundle.election_timeout_ms,
         )
-        self._consensus = self._add_child(
-            start_child("consensus", "gpsl.consensus.process:serve_consensus", consensus_config),
+        self._consensus = self._start_child(
+            "consensus",
+            "gpsl.consensus.process:serve_consensus",
+            consensus_config,
+            [],
             ConsensusOutput,
             lambda output: self._coordinator.handle_consensus_output(output),
         )
@@ -176,11 +183,14 @@ class _ReplicaProcess:
         config = self._config
         for listener in open_listeners(config.listen_host, self._client_port):
             listener.close()  # SO_REUSEPORT alone would share the port with another replica.
-        self._gateways = []
+        self._gateways, arena = [], self._arena.descriptor
         self._held_commands.clear()
         addresses = [] if config.ports else [(r.host, r.client_port) for r in self._bundle.replicas]
-        self._trainer = self._add_child(
-            start_child("trainer", "gpsl.trainer.process:serve_trainer", TrainerConfig(config.device)),
+        self._trainer = self._start_child(
+            "trainer",
+            "gpsl.trainer.process:serve_trainer",
+            TrainerConfig(config.device, str(self._files.consensus_directory), arena),
+            [arena],
             TrainerReply,
             lambda reply: self._coordinator.handle_trainer_reply(reply),
         )
@@ -189,13 +199,17 @@ class _ReplicaProcess:
                 listeners = open_listeners(config.listen_host, self._client_port, reuses_port=True)
                 descriptors = [stack.enter_context(listener).fileno() for listener in listeners]
                 gateway_config = GatewayConfig(
-                    descriptors, config.bundle_directory, config.state_directory, addresses
+                    descriptors, config.bundle_directory, config.state_directory, addresses, arena
                 )
-                function_name = "gpsl.gateway.process:serve_gateway"
-                child = start_child(f"gateway-{index}", function_name, gateway_config, descriptors)
-            self._gateways.append(
-                self._add_child(child, GatewayEvents, functools.partial(self._handle_gateway_events, index))
-            )
+                connection = self._start_child(
+                    f"gateway-{index}",
+                    "gpsl.gateway.process:serve_gateway",
+                    gateway_config,
+                    [*descriptors, arena],
+                    GatewayEvents,
+                    functools.partial(self._handle_gateway_events, index),
+                )
+            self._gateways.append(connection)
         return self._list_workers()
 
     def _list_workers(self) -> list[tuple[Child, Connection]]:
@@ -220,7 +234,15 @@ class _ReplicaProcess:
         for child, _ in self._children.values():
             child.kill()
 
-    def _add_child(self, child: Child, message_type: Any, handler: Callable[[Any], None]) -> Connection:
+    def _start_child(
+        self,
+        name: str,
+        function_name: str,
+        config: ConsensusConfig | TrainerConfig | GatewayConfig,
+        descriptors: list[int],
+        message_type: Any,
+        handler: Callable[[Any], None],
+    ) -> Connection:
         def handle_message(message: Any) -> None:
             try:
                 handler(message)
@@ -228,9 +250,14 @@ class _ReplicaProcess:
                 raise GpslError(f"cannot use {self._config.state_directory}: {error}") from error
             self._schedule_processing()
 
+        buffers, child_end = BufferChannel.create_pair()
+        with child_end:
+            config.buffer_descriptor = child_end.fileno()
+            child = start_child(name, function_name, config, [*descriptors, child_end.fileno()])
         connection = Connection(
-            msgspec.msgpack.Decoder(message_type), handle_message, lambda _: self._end(child)
+            buffers.build_decoder(message_type), handle_message, lambda _: self._end(child)
         )
+        connection.encoder = buffers.encoder
         self._children[child.name] = child, connection
         return connection
 

@@ -19,14 +19,18 @@ from gpsl.model.state_codec import Snapshot
 from gpsl.model.task import Task
 from gpsl.model.tensors import get_state_tensors
 from gpsl.protocol import trainer_messages as messages
-from gpsl.protocol.fixed_point import GradientRangeError, decode_mean_gradient
+from gpsl.protocol.fixed_point import GradientRangeError, add_partial_sums, decode_mean_gradient
+from gpsl.protocol.window_buffer import WindowBuffer
 from gpsl.settings import PipelineSettings, RunSettings
+from gpsl.storage.blobs import BlobError
 from gpsl.trainer.client_update import ClientUpdater, WindowPosition
 from gpsl.trainer.evaluator import Evaluator
 from gpsl.trainer.halves import SplitModel
 from gpsl.trainer.server_step import ServerTrainer
 from gpsl.trainer.sgemm import set_thread_count
 from gpsl.trainer.task_check import TaskCheck
+from gpsl.transport.arena import Bytes, SharedMemory
+from gpsl.transport.shared_buffer import Blob, build_blob
 
 _STATE_COPIES_PER_PARAMETER = 2
 """Adam's two moments. Used only to estimate the state's size before the first step creates them."""
@@ -34,15 +38,28 @@ _UPDATE_COPIES_PER_CLIENT_PARAMETER = 4
 """The residual meter's three tensors, and the paired weights."""
 
 
+DeferredReply = Callable[[], messages.TrainerReply]
+"""Hashes and copies a state, which another thread can do while training continues."""
+
+
 class _TrainedWindow(NamedTuple):
     snapshot: Snapshot
     position: WindowPosition
     mean_loss: float
     trains_client: bool
+    gradient_sums: Bytes
 
 
 class Trainer:
-    def __init__(self, device: torch.device, send: Callable[[messages.TrainerReply], None]) -> None:
+    def __init__(
+        self,
+        device: torch.device,
+        send: Callable[[messages.TrainerReply | DeferredReply], None],
+        arena: SharedMemory,
+        read_blob: Callable[[bytes], bytes],
+    ) -> None:
+        self._arena = arena
+        self._read_blob = read_blob
         self._device = device
         self._send = send
         self._attempt: int | None = None
@@ -73,11 +90,15 @@ class Trainer:
                 case messages.Restore():
                     self._begin_attempt(request.attempt)
                     self._model.reset_optimizers(request.pipeline, request.total_steps)
-                    trees = self._model.load_state(request.state)
+                    trees = self._model.load_state(memoryview(self._read_blob(request.state_digest)))
                     self._layout, self._total_steps = request.layout, request.total_steps
                     self._reset_trainers()
                     if tree := trees.get("client_update"):
                         self._client_updater.load_state(tree)
+                case messages.EndAttempt():
+                    if request.attempt == self._attempt:
+                        self._begin_attempt(None)
+                    self._send(messages.AttemptEnded(request.attempt))
                 case messages.TrainWindow():
                     if request.attempt == self._attempt:
                         self._jobs.append(self._train_window(request))
@@ -86,6 +107,10 @@ class Trainer:
                         self._finish_window(request)
                 case _:
                     self._send(self._evaluator.handle_request(request))
+        except BlobError as error:
+            assert self._attempt is not None
+            self._send(messages.StateUnreadable(self._attempt, str(error)))
+            self._begin_attempt(None)
         except GradientRangeError as error:
             assert self._attempt is not None
             self._send(messages.GradientOutOfRange(self._attempt, error.exponents))
@@ -116,7 +141,7 @@ class Trainer:
         set_thread_count(training.trainer_threads)
         task = load_task(request.settings)
         self._model = model = SplitModel(task, training.seed, self._device)
-        self._evaluator = Evaluator(request.settings, model, self._device)
+        self._evaluator = Evaluator(request.settings, model, self._device, self._read_blob)
         model.reset_optimizers(PipelineSettings(), None)  # The first optimizer imports much of torch.
         halves = (model.client, model.server)
         model_bytes = sum(
@@ -139,15 +164,16 @@ class Trainer:
 
     def _initialize(self, request: messages.Initialize) -> None:
         self._model = model = SplitModel(self._model.task, self._settings.training.seed, self._device)
-        if request.initial_weights is not None:
-            model.load_initial_weights(bytes(request.initial_weights))
+        if request.initial_weights_digest is not None:
+            model.load_initial_weights(self._read_blob(request.initial_weights_digest))
         model.reset_optimizers(request.pipeline, request.total_steps)
         snapshot = Snapshot()
         model.server.save_state(snapshot)
         self._total_steps = request.total_steps
         self._reset_client_updater()
         schedule = self._client_updater.get_schedule(0)
-        self._send(messages.Initialized(request.attempt, *self._complete_snapshot(snapshot), schedule))
+        build_blobs = self._complete_snapshot(snapshot)
+        self._send(lambda: messages.Initialized(request.attempt, *build_blobs(), schedule))
 
     def _reset_trainers(self) -> None:
         self._server_trainer = ServerTrainer(self._model, self._settings.training, self._layout, self._device)
@@ -157,27 +183,26 @@ class Trainer:
         model, batch_size = self._model, self._settings.training.batch_size
         self._client_updater = ClientUpdater(model.client, model.task.pipeline, self._total_steps, batch_size)
 
-    def _check_task(self, request: messages.TrainWindow) -> Iterator[None]:
-        check = TaskCheck(
-            self._settings, self._layout, self._total_steps, self._device, request.activations, request.labels
-        )
+    def _check_task(self, activations: memoryview, labels: memoryview) -> Iterator[None]:
+        check = TaskCheck(self._settings, self._layout, self._total_steps, self._device, activations, labels)
         yield from check.run_check(self._model)
         self._is_task_checked = True
         self._reset_trainers()
 
     def _train_window(self, request: messages.TrainWindow) -> Iterator[None]:
-        def send_gradients(gradients: memoryview) -> None:
-            self._send(messages.WindowTrained(request.attempt, request.window, gradients))
-
+        buffer = WindowBuffer(self._arena, request.span)
+        reply = messages.WindowTrained(request.attempt, request.window)
+        activations, labels = buffer.activations.reshape(-1).data, buffer.labels.reshape(-1).data
         if request.completed_steps == 0 and not self._is_task_checked:
-            yield from self._check_task(request)
+            yield from self._check_task(activations, labels)
         self._model.seed_private_generators(request.window)
         losses = yield from self._server_trainer.train_window(
             request.window,
             request.completed_steps,
-            request.activations,
-            request.labels,
-            send_gradients if request.trains_client else None,
+            activations,
+            labels,
+            (lambda _: self._send(reply)) if request.trains_client else None,
+            buffer.activation_gradients.reshape(-1).data,
         )
         self._model.server.update_average(len(losses))
         snapshot = Snapshot()
@@ -188,31 +213,33 @@ class Trainer:
         if request.weights is not None and not position.is_exact:
             self._model.save_paired_weights(snapshot, request.weights, request.weights_version)
         self._trained[request.window] = _TrainedWindow(
-            snapshot, position, statistics.fmean(losses), request.trains_client
+            snapshot, position, statistics.fmean(losses), request.trains_client, buffer.gradient_sums
         )
         if not request.trains_client:
-            send_gradients(memoryview(b""))
+            self._send(reply)
 
     def _finish_window(self, request: messages.ApplyGradient) -> None:
         trained = self._trained.pop(request.window)
         position, updater, gradients = trained.position, self._client_updater, None
         if trained.trains_client:
+            words = add_partial_sums(trained.gradient_sums[request.sum_indices], request.gradient_format)
             seed_torch(
                 self._device, derive_seed(self._settings.training.seed, "client update", request.window)
             )
-            gradient = torch.from_numpy(decode_mean_gradient(request.gradient, request.gradient_format))
+            gradient = torch.from_numpy(decode_mean_gradient(words, request.gradient_format))
             gradients = split_gradients(gradient, self._model.client.parameters)
         schedule = updater.apply_window(position, gradients)
         self._model.client.update_average(position.step_count)
-        weights, state = self._complete_snapshot(trained.snapshot)
+        build_blobs, mean_loss = self._complete_snapshot(trained.snapshot), trained.mean_loss
         self._send(
-            messages.WindowFinished(
-                request.attempt, request.window, trained.mean_loss, weights, state, schedule
+            lambda: messages.WindowFinished(
+                request.attempt, request.window, mean_loss, *build_blobs(), schedule
             )
         )
 
-    def _complete_snapshot(self, snapshot: Snapshot) -> tuple[memoryview, memoryview]:
-        """Add the client half. Return its weights and the encoded state."""
+    def _complete_snapshot(self, snapshot: Snapshot) -> Callable[[], tuple[Blob, Blob]]:
+        """Add the client half. Return a function that builds the blobs of its weights and of the state."""
         self._model.client.save_state(snapshot)
         snapshot.add_tree("client_update", self._client_updater.save_state())
-        return memoryview(self._model.encode_client_weights()), memoryview(snapshot.encode_state())
+        weights = self._model.encode_client_weights()
+        return lambda: (build_blob([weights]), build_blob(snapshot.list_parts()))

@@ -4,6 +4,7 @@ import functools
 import logging
 import math
 from collections import defaultdict
+from collections.abc import Callable
 
 import torch
 
@@ -25,6 +26,7 @@ from gpsl.model.task import Task
 from gpsl.model.tensors import WeightsCodec, decode_rows, get_torch_dtype
 from gpsl.protocol import trainer_messages as messages
 from gpsl.settings import RunSettings
+from gpsl.storage.blobs import BlobError
 from gpsl.trainer.halves import SplitModel
 
 logger = logging.getLogger(__name__)
@@ -35,7 +37,14 @@ _Rows = tuple[torch.Tensor, torch.Tensor]
 class Evaluator:
     """Holds the outputs and labels of one evaluation, because a pooled AUROC needs all of them."""
 
-    def __init__(self, settings: RunSettings, trained: SplitModel, device: torch.device) -> None:
+    def __init__(
+        self,
+        settings: RunSettings,
+        trained: SplitModel,
+        device: torch.device,
+        read_blob: Callable[[bytes], bytes],
+    ) -> None:
+        self._read_blob = read_blob
         self._settings = settings
         self._training = settings.training
         self._trained_model = torch.nn.ModuleList([trained.client.model, trained.server.model])
@@ -49,7 +58,9 @@ class Evaluator:
         """An instance of its own, because a Task may return the same modules from every call."""
         return load_task(self._settings)
 
-    def handle_request(self, request: messages.EvaluationRequest) -> messages.EvaluationReply:
+    def handle_request(
+        self, request: messages.EvaluationRequest
+    ) -> messages.EvaluationReply | messages.StateUnreadable:
         try:
             with preserve_generators(), torch.no_grad():
                 match request:
@@ -59,13 +70,15 @@ class Evaluator:
                         return self._evaluate_rows(request)
                     case messages.FinishEvaluation():
                         return self._finish_evaluation(request)
+        except BlobError as error:
+            return messages.StateUnreadable(request.evaluation_id, str(error))
         except (Exception, SystemExit) as error:
             return messages.EvaluationFailed(request.evaluation_id, describe_exception(error))
 
     def _begin_evaluation(self, request: messages.BeginEvaluation) -> messages.EvaluationBegun:
         self._rows.clear()
         self._layout = request.layout
-        trees = decode_state(request.state)
+        trees = decode_state(self._read_blob(request.state_digest))
         client_model = build_client_model(self._task, self._training.seed, self._device)
         self._model = build_server_model(self._task, self._training.seed, self._device)
         if find_shared_tensor(torch.nn.ModuleList([client_model, self._model]), self._trained_model):

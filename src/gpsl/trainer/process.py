@@ -1,5 +1,6 @@
 """The trainer process. Two threads move frames, so the main thread only computes."""
 
+import functools
 import gc
 import logging
 import os
@@ -8,31 +9,38 @@ import socket
 import threading
 import warnings
 from collections.abc import Callable
+from pathlib import Path
 
 import msgspec
 import numpy as np
 
 from gpsl.protocol import trainer_messages as messages
+from gpsl.storage.blobs import read_blob
 from gpsl.trainer.progress import ProgressTracker
 from gpsl.trainer.sgemm import load_native_sgemm
+from gpsl.transport.arena import Arena
 from gpsl.transport.connection import LOCAL_SOCKET_BUFFER_BYTES
 from gpsl.transport.framing import HEADER, encode_frames
+from gpsl.transport.shared_buffer import BufferChannel
 
 logger = logging.getLogger(__name__)
 
 HEARTBEAT_INTERVAL_S = 0.5
 
+_Reply = messages.TrainerReply | Callable[[], messages.TrainerReply]
+
 
 def serve_trainer(config: messages.TrainerConfig, coordinator_socket: socket.socket) -> None:
     """Serve until the coordinator closes the socket."""
     requests: queue.SimpleQueue[messages.TrainerRequest] = queue.SimpleQueue()
-    replies: queue.SimpleQueue[messages.TrainerReply] = queue.SimpleQueue()
+    replies: queue.SimpleQueue[_Reply] = queue.SimpleQueue()
     progress = ProgressTracker()
     progress.begin_operation("Start")
     coordinator_socket.setblocking(True)
     coordinator_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, LOCAL_SOCKET_BUFFER_BYTES)
     _start_thread("read a request", lambda: _read_requests(coordinator_socket, requests))
-    _start_thread("write a reply", lambda: _write_replies(coordinator_socket, replies, progress))
+    buffers = BufferChannel(config.buffer_descriptor)
+    _start_thread("write a reply", lambda: _write_replies(coordinator_socket, buffers, replies, progress))
     logger.info("the native sgemm is %s", "loaded" if load_native_sgemm() else "not available")
     import torch
 
@@ -43,7 +51,8 @@ def serve_trainer(config: messages.TrainerConfig, coordinator_socket: socket.soc
     warnings.filterwarnings("ignore", message=r"Detected call of `lr_scheduler.step\(\)` before")
     # Adam's moments of inactive units decay into subnormal numbers, which are slow on many processors.
     torch.set_flush_denormal(True)
-    trainer = Trainer(select_device(config.device), replies.put)
+    read_state = functools.partial(read_blob, Path(config.consensus_directory))
+    trainer = Trainer(select_device(config.device), replies.put, Arena(config.arena_descriptor), read_state)
     while True:
         if trainer.has_work and requests.empty():
             progress.begin_operation("ServerStep")
@@ -92,10 +101,14 @@ def _receive_exactly(source: socket.socket, length: int) -> memoryview:
 
 
 def _write_replies(
-    destination: socket.socket, replies: queue.SimpleQueue[messages.TrainerReply], progress: ProgressTracker
+    destination: socket.socket,
+    buffers: BufferChannel,
+    replies: queue.SimpleQueue[_Reply],
+    progress: ProgressTracker,
 ) -> None:
     while True:
         try:
-            destination.sendall(encode_frames(replies.get(timeout=HEARTBEAT_INTERVAL_S)))
+            reply = replies.get(timeout=HEARTBEAT_INTERVAL_S)
         except queue.Empty:
-            destination.sendall(encode_frames(progress.build_heartbeat()))
+            reply = progress.build_heartbeat()
+        destination.sendall(encode_frames(reply() if callable(reply) else reply, encoder=buffers.encoder))

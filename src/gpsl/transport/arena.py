@@ -6,6 +6,7 @@ when the last process exits, however it does.
 
 import mmap
 import os
+import weakref
 from typing import Protocol, Self
 
 import numpy as np
@@ -31,7 +32,9 @@ class Arena:
     def create(cls) -> Self:
         descriptor = os.memfd_create("gpsl-arena")
         os.ftruncate(descriptor, ARENA_BYTES)
-        return cls(descriptor)
+        arena = cls(descriptor)
+        weakref.finalize(arena, os.close, descriptor)
+        return arena
 
     def view_bytes(self, offset: int, byte_count: int) -> Bytes:
         if (end := offset + byte_count) > len(self._mapping):

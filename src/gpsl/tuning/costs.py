@@ -15,18 +15,16 @@ from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.engine import ClientEngine
 from gpsl.client.sample_loader import SampleLoader
 from gpsl.coordinator.memory import TensorSizes
-from gpsl.errors import DataError, TaskError
+from gpsl.errors import DataError
 from gpsl.ledger.layout import Layout
 from gpsl.model.loading import convert_task_errors, select_device
 from gpsl.model.task import ClientContext
 from gpsl.model.tensors import encode_tensor
-from gpsl.protocol import trainer_messages as messages
-from gpsl.protocol.fixed_point import GradientFormat, encode_sum
 from gpsl.settings import PipelineSettings, RunSettings
 from gpsl.simulation.population import build_population
 from gpsl.simulation.workload import Workload
 from gpsl.simulation.workload_files import build_run_settings
-from gpsl.trainer.core import Trainer
+from gpsl.trainer.local_trainer import LocalTrainer
 from gpsl.tuning.timing import Costs
 
 MEASUREMENT_S = 1.0
@@ -72,16 +70,19 @@ def open_dataset(request: CostRequest) -> tuple[ClientEngine, SampleLoader]:
 def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoader) -> Costs:
     settings = build_run_settings(request.workload)
     assert loader.layout
-    layout, trainer = loader.layout, _TrainerProbe(settings, engine.device, loader.layout)
+    layout = loader.layout
+    trainer = LocalTrainer(settings, PipelineSettings(), TOTAL_STEPS, layout, engine.device)
     torch.set_num_threads(settings.training.client_threads)
     with convert_task_errors("running the client model"):
-        batch, forward_s, backward_s = _measure_client(engine, loader, layout, trainer.initialized.weights)
+        batch, forward_s, backward_s = _measure_client(
+            engine, loader, layout, trainer.initialized.weights.content
+        )
     torch.set_num_threads(settings.training.trainer_threads)
-    trainer.train_window(batch, 1)  # The first step also allocates the optimizer's state.
-    short_s = _measure_median_s(lambda: trainer.train_window(batch, 1))
+    trainer.train_window(*batch, 1)  # The first step also allocates the optimizer's state.
+    short_s = _measure_median_s(lambda: trainer.train_window(*batch, 1))
     step_limit = min(MAX_WINDOW_STEPS, MAX_WINDOW_BYTES // len(batch.activations), MEASUREMENT_S / short_s)
     step_count = max(2, int(step_limit))
-    long_s = _measure_median_s(lambda: trainer.train_window(batch, step_count))
+    long_s = _measure_median_s(lambda: trainer.train_window(*batch, step_count))
     step_s = min(max(long_s - short_s, 0) / (step_count - 1), short_s)
     return Costs(
         step_s=step_s if request.step_s is None else request.step_s,
@@ -93,7 +94,7 @@ def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoad
         client_backward_s=backward_s,
         activation_bytes=layout.activation.row_bytes + layout.label.row_bytes,
         activation_gradient_bytes=layout.activation_gradient.row_bytes,
-        weight_bytes=len(trainer.initialized.weights),
+        weight_bytes=len(trainer.initialized.weights.content),
         weight_gradient_bytes=trainer.gradient_format.encoded_bytes,
         state_bytes=trainer.state_bytes,
     )
@@ -138,39 +139,6 @@ def _measure_median_s(function: Callable[[], object]) -> float:
 
 def measure_tensor_sizes(settings: RunSettings, device: torch.device, layout: Layout) -> TensorSizes:
     """Return the sizes from which a leader would choose the pipeline settings."""
-    prepared = _TrainerProbe(settings, device, layout).prepared
+    prepared = LocalTrainer(settings, PipelineSettings(), TOTAL_STEPS, layout, device).prepared
     row_bytes = layout.activation.row_bytes + layout.label.row_bytes
     return TensorSizes(row_bytes, prepared.weights_bytes, prepared.gradient_bytes, prepared.state_bytes)
-
-
-class _TrainerProbe:
-    def __init__(self, settings: RunSettings, device: torch.device, layout: Layout) -> None:
-        self._replies: list[messages.TrainerReply] = []
-        self._trainer = Trainer(device, self._replies.append)
-        self._window = self._completed_steps = 0
-        self._gradient: tuple[memoryview, GradientFormat] | None = None
-        pipeline = PipelineSettings()
-        self.prepared = prepared = self._send_request(messages.Prepare(b"", settings))
-        self.gradient_format = GradientFormat.from_layout(layout, prepared.gradient_sizes)
-        self.initialized = self._send_request(messages.Initialize(0, pipeline, TOTAL_STEPS, None))
-        self._send_request(messages.Restore(0, pipeline, TOTAL_STEPS, layout, self.initialized.state))
-        self.state_bytes = len(self.initialized.state)
-
-    def train_window(self, batch: _Batch, step_count: int) -> None:
-        rows = memoryview(batch.activations * step_count), memoryview(batch.labels * step_count)
-        self._send_request(messages.TrainWindow(0, self._window, self._completed_steps, *rows, self._window))
-        self._gradient = self._gradient or encode_sum(batch.weight_gradient, self.gradient_format)
-        finished = self._send_request(messages.ApplyGradient(0, self._window, *self._gradient))
-        self.state_bytes = len(finished.state)
-        self._window += 1
-        self._completed_steps += step_count
-
-    def _send_request(self, request: messages.TrainerRequest) -> Any:
-        self._replies.clear()
-        self._trainer.handle_request(request)
-        while self._trainer.has_work:
-            self._trainer.run_next_step()
-        reply = self._replies[-1] if self._replies else None
-        if isinstance(reply, messages.TrainerFailed):
-            raise TaskError(reply.detail)
-        return reply

@@ -1,0 +1,72 @@
+"""An operator's uploads and downloads of weights, which travel in parts and bypass the coordinator."""
+
+import asyncio
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from gpsl.gateway.core import Gateway, Peer
+from gpsl.protocol import gateway_messages as local
+from gpsl.protocol import operator_messages as api
+from gpsl.protocol.trainer_messages import MAX_STATE_BYTES
+from gpsl.storage.blobs import BlobError, read_blob
+from gpsl.transport.shared_buffer import BlobBuilder
+
+
+class BlobTransfers:
+    """Receives one operator's messages, and passes the others on to the gateway."""
+
+    def __init__(
+        self,
+        gateway: Gateway,
+        peer: Peer,
+        emit: Callable[[local.GatewayEvent], None],
+        consensus_directory: Path,
+    ) -> None:
+        self._gateway = gateway
+        self._peer = peer
+        self._emit = emit
+        self._consensus_directory = consensus_directory
+        self._upload = BlobBuilder()
+
+    def handle_message(self, message: api.FromOperator) -> None:
+        peer = self._peer
+        match message:
+            case api.ReadBlob() if peer.has_sent_hello:
+                read = asyncio.get_running_loop().run_in_executor(
+                    None, read_blob, self._consensus_directory, message.digest
+                )
+                read.add_done_callback(lambda _: self._send_blob(message.digest, read))
+            case api.BlobPart() if peer.has_sent_hello:
+                self._add_part(message.content)
+            case api.StartRun() if peer.has_sent_hello and message.initial_weights is not None:
+                if self._add_part(message.initial_weights):
+                    fields: dict[str, Any] = msgspec.structs.asdict(message) | {"initial_weights": None}
+                    weights, self._upload = self._upload.finish_blob(), BlobBuilder()
+                    self._gateway.handle_peer_message(
+                        peer, local.StartRunFromWeights(**fields, weights=weights)
+                    )
+            case _:
+                self._gateway.handle_peer_message(peer, message)
+
+    def _add_part(self, part: memoryview) -> bool:
+        """Return whether the upload is still within its limit."""
+        if self._upload.byte_count + len(part) > MAX_STATE_BYTES:
+            self._peer.channel.send(
+                api.Failed(f"the initial weights exceed the limit of {MAX_STATE_BYTES:,} bytes")
+            )
+            self._peer.channel.close()
+            return False
+        self._upload.add_part(part)
+        return True
+
+    def _send_blob(self, digest: bytes, read: asyncio.Future[bytes]) -> None:
+        try:
+            content = memoryview(read.result())
+        except BlobError as error:
+            self._emit(local.BlobUnreadable(digest))
+            self._peer.channel.send(api.Failed(str(error)))
+        else:
+            self._peer.channel.send_lazily(api.split_content(content, api.Blob), len(content))

@@ -1,0 +1,118 @@
+"""Moves one window's tensors between a gateway's clients and the arena.
+
+Rules:
+- A client's rows are written only if the coordinator lacks them, and never again once they are reported.
+  Its weight gradient is added once.
+- Nothing is written before it has been checked, and nothing is read or written after the span's release.
+"""
+
+import dataclasses
+from collections.abc import Iterator
+
+import numpy as np
+
+from gpsl.ledger.layout import RowType, is_finite
+from gpsl.protocol import client_messages as wire
+from gpsl.protocol.gateway_messages import BackwardBatch
+from gpsl.protocol.window_buffer import WindowBuffer, WindowSpan
+from gpsl.sampling.draws import Array
+from gpsl.transport.arena import Bytes, SharedMemory
+
+
+class InvalidReplyError(Exception):
+    pass
+
+
+class NonFiniteGradientError(Exception):
+    pass
+
+
+@dataclasses.dataclass(slots=True)
+class OpenRequest:
+    """One session's part of a window."""
+
+    window: "GatewayWindow"
+    client: int
+    request_key: wire.RequestKey
+    offsets: Array
+    needs_rows: bool
+    received_rows: int = 0
+    backward_batch: BackwardBatch | None = None
+
+
+class GatewayWindow:
+    def __init__(self, memory: SharedMemory, span: WindowSpan) -> None:
+        self.shape = span.shape
+        self._buffer: WindowBuffer | None = WindowBuffer(memory, span)
+        self._written_clients: set[int] = set()
+        self._added_clients: set[int] = set()
+
+    def release_span(self) -> None:
+        self._buffer = None
+
+    def write_leading_rows(self, request: OpenRequest, part: wire.ActivationRows) -> None:
+        if buffer := self._get_row_destination(request, part.first_row):
+            row_type = self.shape.layout.activation
+            stop = min(part.first_row + len(part.activations) // row_type.row_bytes, len(request.offsets))
+            offsets = request.offsets[part.first_row : stop]
+            buffer.activations[offsets] = _check_rows("activations", part.activations, len(offsets), row_type)
+            request.received_rows = stop
+
+    def write_last_rows(self, request: OpenRequest, reply: wire.ForwardReply) -> bool:
+        """Return whether `reply` has completed the client's rows."""
+        if (buffer := self._get_row_destination(request, reply.first_row)) is None:
+            return False
+        layout, offsets = self.shape.layout, request.offsets[reply.first_row :]
+        activations = _check_rows("activations", reply.activations, len(offsets), layout.activation)
+        buffer.labels[request.offsets] = _check_rows(
+            "labels", reply.labels, len(request.offsets), layout.label
+        )
+        buffer.activations[offsets] = activations
+        self._written_clients.add(request.client)
+        return True
+
+    def read_gradient_parts(self, request: OpenRequest) -> Iterator[tuple[memoryview, bool]]:
+        """Until the release, yield parts of the activation gradients, and whether each is the last."""
+        row_type, offsets = self.shape.layout.activation_gradient, request.offsets
+        part_rows = wire.get_part_rows(row_type.row_bytes)
+        for start in range(0, len(offsets), part_rows):
+            if self._buffer is None:
+                return
+            rows = self._buffer.activation_gradients.take(offsets[start : start + part_rows], axis=0)
+            if not is_finite(part := rows.reshape(-1).data, row_type.dtype):
+                raise NonFiniteGradientError
+            yield part, start + part_rows >= len(offsets)
+
+    def add_gradient(self, client: int, gradient: memoryview, batch: BackwardBatch) -> bool:
+        """Add masked words to this gateway's sum. Return whether they were the client's first."""
+        if self._buffer is None or client in self._added_clients:
+            return False
+        _check_size("weight gradients", gradient, self.shape.sum_bytes)
+        words = np.frombuffer(gradient, batch.gradient_format.word_dtype)
+        total = self._buffer.gradient_sums[batch.sum_index].view(words.dtype)
+        if self._added_clients:
+            total += words
+        else:
+            total[:] = words
+        self._added_clients.add(client)
+        return True
+
+    def _get_row_destination(self, request: OpenRequest, first_row: int) -> WindowBuffer | None:
+        """A part that continues no other belongs to the answer to an earlier copy of the request."""
+        is_needed = request.needs_rows and request.client not in self._written_clients
+        return self._buffer if is_needed and first_row in (0, request.received_rows) else None
+
+
+def _check_size(name: str, data: memoryview, expected_bytes: int) -> None:
+    if len(data) != expected_bytes:
+        raise InvalidReplyError(
+            f"its {name} have the wrong shape: {len(data)} bytes, expected {expected_bytes}"
+        )
+
+
+def _check_rows(name: str, data: memoryview, row_count: int, row_type: RowType) -> Bytes:
+    row_bytes = row_type.row_bytes
+    _check_size(name, data, row_count * row_bytes)
+    if not is_finite(data, row_type.dtype):
+        raise InvalidReplyError(f"its {name} contain NaN or infinity (if training diverges, lower the rate)")
+    return np.ndarray((row_count, row_bytes), np.uint8, data)

@@ -1,0 +1,59 @@
+"""Where a window's tensors lie in the arena. Rows are in slot order.
+
+The activation gradients overwrite the activations. They start at the beginning of their region and the
+activations end at its end, so a step's gradients never reach the activations of a later step.
+"""
+
+import mmap
+
+import msgspec
+
+from gpsl.ledger.layout import Layout
+from gpsl.transport.arena import Bytes, SharedMemory
+
+
+class WindowShape(msgspec.Struct, frozen=True, array_like=True):
+    layout: Layout
+    row_count: int
+    sum_count: int
+    """One sum of weight gradients for each gateway, or 0 in a window without a backward phase."""
+    sum_bytes: int
+
+    @property
+    def region_bytes(self) -> list[int]:
+        """Those of the rows, the labels and the sums, in whole pages."""
+        layout = self.layout
+        row_bytes = max(
+            layout.activation.row_bytes, layout.activation_gradient.row_bytes * (self.sum_count > 0)
+        )
+        sizes = (
+            self.row_count * row_bytes,
+            self.row_count * layout.label.row_bytes,
+            self.sum_count * self.sum_bytes,
+        )
+        return [-(-size // mmap.PAGESIZE) * mmap.PAGESIZE for size in sizes]
+
+
+class WindowSpan(msgspec.Struct, frozen=True, array_like=True):
+    offset: int
+    shape: WindowShape
+
+
+class WindowBuffer:
+    """Two-dimensional views of a span's bytes."""
+
+    def __init__(self, memory: SharedMemory, span: WindowSpan) -> None:
+        def view_rows(start: int, row_count: int, row_bytes: int) -> Bytes:
+            return memory.view_bytes(span.offset + start, row_count * row_bytes).reshape(row_count, row_bytes)
+
+        shape = span.shape
+        layout, row_count = shape.layout, shape.row_count
+        rows_bytes, labels_bytes, _ = shape.region_bytes
+        activation_bytes = layout.activation.row_bytes
+        gradient_bytes = layout.activation_gradient.row_bytes if shape.sum_count else 0
+        self.activation_gradients = view_rows(0, row_count, gradient_bytes)
+        self.activations = view_rows(
+            row_count * max(0, gradient_bytes - activation_bytes), row_count, activation_bytes
+        )
+        self.labels = view_rows(rows_bytes, row_count, layout.label.row_bytes)
+        self.gradient_sums = view_rows(rows_bytes + labels_bytes, shape.sum_count, shape.sum_bytes)

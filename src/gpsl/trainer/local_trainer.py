@@ -1,0 +1,72 @@
+"""Runs a `Trainer` in the calling thread, one window at a time, for measurements."""
+
+from typing import Any
+
+import numpy as np
+import torch
+
+from gpsl.errors import TaskError
+from gpsl.ledger.layout import Layout
+from gpsl.protocol import trainer_messages as messages
+from gpsl.protocol.fixed_point import GradientFormat, encode_sum
+from gpsl.protocol.window_buffer import WindowBuffer, WindowShape, WindowSpan
+from gpsl.settings import PipelineSettings, RunSettings
+from gpsl.trainer.core import DeferredReply, Trainer
+from gpsl.transport.arena import Arena
+
+
+class LocalTrainer:
+    def __init__(
+        self,
+        settings: RunSettings,
+        pipeline: PipelineSettings,
+        total_steps: int,
+        layout: Layout,
+        device: torch.device,
+    ) -> None:
+        self._batch_size = settings.training.batch_size
+        self._layout = layout
+        self._arena = Arena.create()
+        self._replies: list[messages.TrainerReply | DeferredReply] = []
+        self._trainer = Trainer(
+            device, self._replies.append, self._arena, lambda _: self.initialized.state.content
+        )
+        self._window = self._completed_steps = 0
+        self._gradient_sum: tuple[memoryview, GradientFormat] | None = None
+        self.prepared: messages.Prepared = self._send_request(messages.Prepare(b"", settings))
+        self.gradient_format = GradientFormat.from_layout(layout, self.prepared.gradient_sizes)
+        self.initialized: messages.Initialized = self._send_request(
+            messages.Initialize(0, pipeline, total_steps, None)
+        )
+        self._send_request(messages.Restore(0, pipeline, total_steps, layout, self.initialized.state.digest))
+        self.state_bytes = len(self.initialized.state.content)
+
+    def train_window(
+        self, activations: bytes, labels: bytes, weight_gradient: memoryview, step_count: int
+    ) -> None:
+        """The rows repeat to fill the window. Every window applies the first `weight_gradient`."""
+        self._gradient_sum = self._gradient_sum or encode_sum(weight_gradient, self.gradient_format)
+        words, gradient_format = self._gradient_sum
+        span = WindowSpan(0, WindowShape(self._layout, step_count * self._batch_size, 1, len(words)))
+        buffer = WindowBuffer(self._arena, span)
+        for rows, content in (
+            (buffer.activations, activations),
+            (buffer.labels, labels),
+            (buffer.gradient_sums, words),
+        ):
+            rows.reshape(-1, len(content))[:] = np.frombuffer(content, np.uint8)
+        self._send_request(messages.TrainWindow(0, self._window, self._completed_steps, span, self._window))
+        finished = self._send_request(messages.ApplyGradient(0, self._window, [0], gradient_format))
+        self.state_bytes = len(finished.state.content)
+        self._window += 1
+        self._completed_steps += step_count
+
+    def _send_request(self, request: messages.TrainerRequest) -> Any:
+        self._replies.clear()
+        self._trainer.handle_request(request)
+        while self._trainer.has_work:
+            self._trainer.run_next_step()
+        reply = self._replies[-1] if self._replies else None
+        if isinstance(reply, messages.TrainerFailed):
+            raise TaskError(reply.detail)
+        return reply() if callable(reply) else reply
