@@ -143,7 +143,7 @@ class RunLeader:
                 pipeline.handle_window_trained(reply)
             case trainer.WindowFinished() if pipeline and reply.attempt == pipeline.attempt:
                 self._proposer.propose(pipeline.finish_window(reply), [reply.weights, reply.state])
-                pipeline.retain_weights([*self._committed.weights_digests, *self._run.weights_digests])
+                pipeline.retain_weights(self._run.weights_digests)  # No later window needs others.
             case trainer.GradientOutOfRange() if pipeline and reply.attempt == pipeline.attempt:
                 self.discard_speculation()
                 if not self._run.is_finished:
