@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from gpsl.coordinator.memory import MAX_WINDOW_ACTIVATION_BYTES, TensorSizes, estimate_in_flight_bytes
+from gpsl.coordinator.memory import TensorSizes, estimate_in_flight_bytes
 from gpsl.coordinator.tuning import choose_pipeline_settings
 from gpsl.errors import ConfigurationError
 from gpsl.settings import PipelineSettings, TrainingSettings
@@ -32,8 +32,8 @@ def test_synchronous_settings_use_current_weights_at_every_step():
 
 def test_estimate_counts_every_term():
     sizes = TensorSizes(sample_bytes=1, client_weight_bytes=100, client_gradient_bytes=10_000, state_bytes=7)
-    window_bytes = 2 * 4 * 8 + 100 + 2 * 10_000 + 7
-    assert estimate_in_flight_bytes(4, 3, 8, np.array([5, 0, 9]), sizes) == 3 * window_bytes
+    window_bytes = 4 * 8 + 100 + 2 * 20_000 + 7
+    assert estimate_in_flight_bytes(4, 3, 8, np.array([5, 0, 9]), sizes) == 3 * window_bytes + 2 * 20_000
 
 
 @pytest.mark.parametrize("batch_size", [1, 64, 256, 8192])
@@ -41,19 +41,18 @@ def test_participant_estimate_is_close_to_sampled_mean(batch_size):
     generator = np.random.default_rng(0)
     counts = generator.lognormal(8, 1.5, 900).astype(np.int64)
     sampled_mean = (generator.multivariate_hypergeometric(counts, batch_size, size=100) > 0).sum(1).mean()
-    estimate = estimate_in_flight_bytes(1, 1, batch_size, counts, TensorSizes(0, 0, 1, 0))
+    estimate = estimate_in_flight_bytes(1, 0, batch_size, counts, TensorSizes(0, 0, 1, 0)) / 2
     assert estimate == pytest.approx(sampled_mean, rel=0.02, abs=1)
 
 
 @pytest.mark.parametrize("limit_gib", [1, 4, 64, 1024])
 @pytest.mark.parametrize("explicit", [{}, {"window_steps": 1}, {"pipeline_depth": 1}])
-def test_automatic_values_fit_both_limits(limit_gib, explicit):
+def test_automatic_values_fit_the_memory_limit(limit_gib, explicit):
     settings = choose_settings(sizes=RESNET_SIZES, max_in_flight_bytes=limit_gib * 2**30, **explicit)
     window_steps, depth = settings.window_steps, settings.pipeline_depth
     assert (
         estimate_in_flight_bytes(window_steps, depth, 256, SAMPLE_COUNTS, RESNET_SIZES) <= limit_gib * 2**30
     )
-    assert window_steps * 256 * RESNET_SIZES.sample_bytes <= MAX_WINDOW_ACTIVATION_BYTES
     assert (settings.max_staleness_steps > 1) or limit_gib == 1 or explicit
 
 
@@ -65,14 +64,19 @@ def test_memory_limit_is_inclusive():
         choose_settings(max_in_flight_bytes=required_bytes - 1, **explicit)
 
 
-def test_window_above_frame_limit_is_refused():
-    with pytest.raises(ConfigurationError, match=r"802,824 bytes per sample.*reduce training.window_steps"):
-        choose_settings(sizes=RESNET_SIZES, window_steps=6, max_in_flight_bytes=2**50)
+def test_only_memory_limits_a_window():
+    assert choose_settings(sizes=RESNET_SIZES, window_steps=64, max_in_flight_bytes=2**36).window_steps == 64
+
+
+def test_state_above_its_limit_is_refused_with_any_memory():
+    assert choose_settings(sizes=TensorSizes(64, 64, 64, 4 * 2**30), max_in_flight_bytes=2**40)
+    with pytest.raises(ConfigurationError, match="5,368,709,120 bytes, above the limit of 4,294,967,296"):
+        choose_settings(sizes=TensorSizes(64, 64, 64, 5 * 2**30), max_in_flight_bytes=2**40)
 
 
 def test_single_step_above_memory_limit_names_batch_size():
     with pytest.raises(ConfigurationError, match=r"reduce training.batch_size"):
-        choose_settings(sizes=RESNET_SIZES, max_in_flight_bytes=2**28)
+        choose_settings(sizes=RESNET_SIZES, max_in_flight_bytes=2**27)
 
 
 @pytest.mark.parametrize("total_steps", [1, 127, 1_024, 5_000, 117_188])
@@ -114,13 +118,13 @@ def test_explicit_schedule_uses_the_tasks_optimizer_to_the_end(explicit, expecte
 
 def test_only_memory_limits_the_prefetch_after_the_client_layers_finish():
     explicit = {"window_steps": 512, "pipeline_depth": 8, "client_training_fraction": 0.5}
-    settings = choose_settings(**explicit)
+    settings = choose_settings(max_in_flight_bytes=2**31, **explicit)
     assert settings.client_training_steps == 58_594
     assert 8 < settings.prefetch_depth < 229
     assert choose_settings(max_in_flight_bytes=2**40, **explicit).prefetch_depth == 229
 
 
-@pytest.mark.parametrize("shape", [(1, 1), (3, 2), (5, 4)])
+@pytest.mark.parametrize("shape", [(1, 1), (3, 2), (8, 2)])
 def test_memory_limit_reduces_depth_before_window_length(shape):
     limit = estimate_in_flight_bytes(*shape, 256, SAMPLE_COUNTS, RESNET_SIZES)
     settings = choose_settings(sizes=RESNET_SIZES, max_in_flight_bytes=limit)

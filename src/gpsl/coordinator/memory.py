@@ -5,10 +5,10 @@ import math
 import msgspec
 import numpy as np
 
+from gpsl.protocol.trainer_messages import MAX_STATE_BYTES
 from gpsl.settings import TrainingSettings
 
-MAX_WINDOW_ACTIVATION_BYTES = 2**30
-"""One window's activations travel to the trainer in one frame."""
+MAX_GATEWAYS = 16
 
 
 class TensorSizes(msgspec.Struct, frozen=True):
@@ -27,17 +27,20 @@ def estimate_in_flight_bytes(
 ) -> int:
     """Return the expected bytes that the leader holds with `pipeline_depth` full windows in flight.
 
-    Each window holds its activations and their gradients, one state snapshot, one version of the
-    client-side weights, and one weight gradient per participant.
+    Each window holds its activations, which their gradients overwrite, one state snapshot, one version of the
+    client-side weights, and each gateway's sum of weight gradients in words of up to 64 bits. Each
+    participant's connection also holds the weights or a weight gradient in transit.
     """
     slot_count = window_steps * batch_size
+    participant_count = _estimate_participant_count(slot_count, sample_counts)
+    gradient_bytes = 2 * sizes.client_gradient_bytes
     window_bytes = (
-        2 * slot_count * sizes.sample_bytes
+        slot_count * sizes.sample_bytes
         + sizes.state_bytes
         + sizes.client_weight_bytes
-        + _estimate_participant_count(slot_count, sample_counts) * sizes.client_gradient_bytes
+        + min(participant_count, MAX_GATEWAYS) * gradient_bytes
     )
-    return pipeline_depth * window_bytes
+    return pipeline_depth * window_bytes + participant_count * gradient_bytes
 
 
 def describe_memory_excess(
@@ -50,11 +53,10 @@ def describe_memory_excess(
     precision_advice = (
         ', or set training.activation_dtype = "bfloat16"' if training.activation_dtype == "float32" else ""
     )
-    if activation_bytes > MAX_WINDOW_ACTIVATION_BYTES:
+    if sizes.state_bytes > MAX_STATE_BYTES:
         return (
-            f"one window's activations take {activation_bytes:,} bytes (window_steps {window_steps} x "
-            f"batch_size {batch_size} x {sizes.sample_bytes:,} bytes per sample), above the frame limit of "
-            f"{MAX_WINDOW_ACTIVATION_BYTES:,} bytes; reduce {reductions[0]}{precision_advice}"
+            f"the model and its optimizer state take about {sizes.state_bytes:,} bytes, above the limit of "
+            f"{MAX_STATE_BYTES:,} bytes; use a smaller model, or freeze some of its layers"
         )
     required_bytes = estimate_in_flight_bytes(window_steps, depth, batch_size, sample_counts, sizes)
     if required_bytes <= training.max_in_flight_bytes:
@@ -65,9 +67,9 @@ def describe_memory_excess(
     return (
         f"window_steps = {window_steps} and pipeline_depth = {depth} need {required_bytes:,} bytes in "
         f"flight, above training.max_in_flight_bytes = {training.max_in_flight_bytes:,}. Each window holds "
-        f"2 x {activation_bytes:,} bytes of activations and their gradients, {sizes.state_bytes:,} of state, "
-        f"{sizes.client_weight_bytes:,} of client-side weights and {participant_count:,} client gradients of "
-        f"{sizes.client_gradient_bytes:,}. Raise training.max_in_flight_bytes, reduce "
+        f"{activation_bytes:,} bytes of activations, {sizes.state_bytes:,} of state and "
+        f"{sizes.client_weight_bytes:,} of client-side weights, and {participant_count:,} clients send "
+        f"gradients of {sizes.client_gradient_bytes:,}. Raise training.max_in_flight_bytes, reduce "
         f"{' or '.join(reductions)}{precision_advice}"
     )
 
