@@ -61,6 +61,13 @@ class SampleLoader:
             automatic_size = CHUNK_BYTES // max(input_bytes, self.layout.activation.row_bytes)
             self.chunk_size = engine.training.client_chunk_size or min(max(automatic_size, 1), MAX_CHUNK_ROWS)
 
+    @property
+    def can_prefetch(self) -> bool:
+        dataset = self._dataset
+        while type(dataset) is Subset:
+            dataset = dataset.dataset
+        return bool(getattr(dataset, "prefetch_samples", None))
+
     @contextlib.contextmanager
     def prefetch_rows(self, rows: Iterable[int]) -> Iterator[None]:
         """Let a dataset with `prefetch_samples` load `rows` ahead of the block, which loads them in order."""

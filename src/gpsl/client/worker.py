@@ -16,6 +16,7 @@ from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.engine import ChunkKey, ClientEngine
 from gpsl.client.inputs import check_finite, measure_magnitude
 from gpsl.client.protocol import WindowJob
+from gpsl.client.read_ahead import ReadAhead
 from gpsl.client.records import CHAIN_FILE_NAME, MAX_RECORDED_LABEL_BYTES, RecordWriter, SampleRecord
 from gpsl.client.sample_errors import measure_burst
 from gpsl.client.sample_list import (
@@ -34,6 +35,8 @@ from gpsl.model.tensors import encode_tensor, get_row_type
 from gpsl.protocol import client_messages as wire
 from gpsl.sampling.draws import Array
 from gpsl.sampling.permutation import INDEX_DTYPE, build_sample_order, find_head_ranks
+
+_ForwardOutcome = wire.ForwardReply | wire.UnreadableSamples | wire.InputOutlier
 
 
 @dataclasses.dataclass
@@ -103,6 +106,7 @@ class ClientWorker:
         self._epochs: dict[int, _EpochData] = {}
         self._inventory_id: int | None = None
         self._unreadable_heads: dict[tuple[int, bytes], set[int]] = {}
+        self._read_ahead = ReadAhead(lambda request: _prefetch_chunks(self._split_request(request)))
 
     def take_inventory(self, request: wire.InventoryRequest) -> wire.Inventory:
         # A slow load can outlast its connection, and the request is then repeated.
@@ -143,15 +147,20 @@ class ClientWorker:
         self._load_epoch(allocation.epoch)
         self._open_allocation(allocation)
 
-    def run_forward(
-        self, job: WindowJob
-    ) -> Generator[None, None, wire.ForwardReply | wire.UnreadableSamples | wire.InputOutlier]:
+    def run_forward(self, job: WindowJob) -> Generator[None, None, _ForwardOutcome]:
+        """Decoding may start at once. The rest runs when the generator does."""
+        data = self._epochs.get(job.request.allocation.epoch) if job.request.allocation else None
+        if data and data.allocation == job.request.allocation and data.loader.can_prefetch:
+            self._read_ahead.add_request(job.request)
+        return self._compute_activations(job)
+
+    def _compute_activations(self, job: WindowJob) -> Generator[None, None, _ForwardOutcome]:
         request, chunks = job.request, self._split_request(job.request)
         backward_attempt = request.spec.attempt if request.spec.trains_client else None
         activation_parts: list[memoryview] = []
         label_parts = []
         try:
-            with _prefetch_chunks(chunks):
+            with self._read_ahead.begin_request(request, _prefetch_chunks(chunks)):
                 for chunk in chunks:
                     if activation_parts:
                         yield
