@@ -63,7 +63,7 @@ class SampleLoader:
 
     @property
     def can_prefetch(self) -> bool:
-        dataset = self._dataset
+        dataset: Any = self._dataset
         while type(dataset) is Subset:
             dataset = dataset.dataset
         return bool(getattr(dataset, "prefetch_samples", None))
