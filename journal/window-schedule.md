@@ -28,6 +28,11 @@ hosts 2,400 µs.
 The guess that a depth of 50 hides the stalls was wrong. 16,384 prefetched steps last 7 to 10 s, and three stalls of
 15 to 26 s stopped the trainer in that run. Covering 30 s takes about 75,000 steps, so only memory limits the depth.
 
+Half that population, with the automatic 256 × 229 and tensors in shared memory, on an overloaded machine: 58,595 steps
+at 1,001 steps/s, and no commit gap above 1.41 s, the boundary step included. The trainer was the limit with 689 µs a
+step. The coordinator took 121 µs, the busiest of 4 gateways 120 µs and the busiest of 12 hosts 231 µs, so each has
+the capacity for over 4,000 steps/s.
+
 ## The boundary step
 
 Its inventory round already overlaps the last windows. Its head may not be drawn before every full step has
