@@ -230,19 +230,19 @@ def _send_request(connection: Connection, request: api.OperatorRequest) -> None:
 
 
 async def _wait_while_active(connection: Connection, outcomes: asyncio.Queue[T], idle_timeout_s: float) -> T:
-    """Return the next outcome, however long the transfer takes. Raise `TimeoutError` if it stalls."""
-    silence = SilenceTimer((connection.received_bytes, connection.written_bytes))
+    """Return the next outcome, however long the transfer takes. Raise `TimeoutError` if it stalls.
+
+    The receiving side of a transfer sends heartbeats, since the sending side closes a silent connection.
+    """
+    silence = SilenceTimer(connection.received_bytes)
     while True:
         try:
             return await asyncio.wait_for(outcomes.get(), PROGRESS_INTERVAL_S)
         except TimeoutError:
-            counters = connection.received_bytes, connection.written_bytes
-            if silence.update_counter(counters, PROGRESS_INTERVAL_S) >= idle_timeout_s:
+            if silence.update_counter(connection.received_bytes, PROGRESS_INTERVAL_S) >= idle_timeout_s:
                 raise
-            if connection.received_bytes and not silence.duration:
-                connection.send(
-                    Heartbeat()
-                )  # The gateway closes a silent connection, even during a download.
+            if not silence.duration:
+                connection.send(Heartbeat())
 
 
 def _find_leader_status(outcomes: dict[int, _Outcome]) -> api.ReplicaStatus | None:

@@ -35,6 +35,7 @@ class BlobTransfers:
         peer = self._peer
         match message:
             case api.ReadBlob() if peer.has_sent_hello:
+                peer.has_sent_request = True
                 read = asyncio.get_running_loop().run_in_executor(
                     None, read_blob, self._consensus_directory, message.digest
                 )
