@@ -57,6 +57,8 @@ class TrainingSettings(Table, frozen=True):
     checkpoint_interval_steps: PositiveInt = 10_000
     keep_checkpoints: PositiveInt | None = None
     """None keeps all, since a deleted checkpoint cannot be recomputed."""
+    early_stopping_metric: str | None = None
+    early_stopping_evaluations: PositiveInt = 3
     max_gradient_norm: PositiveFloat | None = None
     ema_decay: Annotated[float, Meta(ge=0, lt=1)] = 0.0
 
@@ -77,6 +79,14 @@ class RunSettings(Table, frozen=True):
     training: TrainingSettings = TrainingSettings()
     cluster: ClusterSettings = ClusterSettings()
     task: dict[str, Any] = {}
+
+
+class RateChange(Table, frozen=True):
+    """A continuation that the committed state does not reflect yet, with the values that it replaces."""
+
+    completed_steps: int
+    previous_total_steps: int
+    previous_factor: float
 
 
 class WindowSchedule(Table, frozen=True):

@@ -75,6 +75,15 @@ def test_client_that_the_operator_started_without_is_reported_and_enters_the_nex
     assert result.list_indices(1, 0) == list(range(SAMPLE_COUNTS[0]))
 
 
+def test_client_without_samples_is_named(cluster):
+    status = cluster.start_run({"sample_counts": [0, *SAMPLE_COUNTS[1:]]}, pause_step=2, max_steps=4)
+    assert status.run.empty_clients == ["0"]
+    cluster.resume_run()
+    assert (
+        "no training sample was ever reported by '0'" in cluster.finish_run().audit.get_verdict("P4").details
+    )
+
+
 def test_client_whose_timeout_was_accepted_returns_by_itself(cluster):
     sample_counts = [1200, 100, 300, 0, 0, 0]
     cluster.start_run({"sample_counts": sample_counts}, pause_step=10, window_steps=10, cluster=SHORT_TIMEOUT)

@@ -48,9 +48,17 @@ class ChainCheck:
             version = record.weights_version
             if version >= record.link_count or (version >= len(digests) and self._history.is_finished):
                 problem = "before its commit"
-            elif record.window < len(planned) and version != planned[record.window]:
+            elif (
+                record.window < len(planned)
+                and version != planned[record.window]
+                and not self._was_discarded(record)
+            ):
                 problem = f"instead of version {planned[record.window]}"
-            elif record.window >= len(planned) > 0 and version <= len(self._history.commits):
+            elif (
+                record.window >= len(planned) > 0
+                and version <= len(self._history.commits)
+                and not self._was_discarded(record)
+            ):
                 problem = "before the window was planned"
             elif 0 <= version < len(digests) and record.weights_digest != digests[version]:
                 problem = "with other weights than the committed ones"
@@ -59,6 +67,15 @@ class ChainCheck:
             findings.add_violation(
                 "P3", f"for window {record.window}, client {name!r} received version {version} {problem}"
             )
+
+    def _was_discarded(self, record: SampleRecord) -> bool:
+        """Return whether `record` is of an obsolete attempt on a plan that a continuation replaced."""
+        schedule, commits = self._history.schedule, self._history.commits
+        is_committed = (
+            record.window < len(commits) and commits[record.window].window.attempt == record.attempt
+        )
+        was_planned = schedule and (record.window, record.weights_version) in schedule.discarded_versions
+        return bool(was_planned and not is_committed)
 
     def _report_difference(self, name: str, links: bytes) -> None:
         length = min(len(links), len(self._links))

@@ -74,6 +74,8 @@ class History:
     epochs: list[EpochReplay] = dataclasses.field(default_factory=list)
     drops: list[Drop] = dataclasses.field(default_factory=list)
     evaluations: list[commands.RecordEvaluation] = dataclasses.field(default_factory=list)
+    continuations: list[tuple[int, commands.ContinueRun]] = dataclasses.field(default_factory=list)
+    """Each with the steps that had committed. `settings` has the last one's limits."""
     is_finished: bool = False
     is_stopped: bool = False
 
@@ -88,7 +90,8 @@ class History:
     @functools.cached_property
     def schedule(self) -> ScheduleReplay | None:
         windows = (commit.window for commit in self.commits)
-        return ScheduleReplay(self.initialization, windows) if self.initialization else None
+        replanned_steps = {step for step, command in self.continuations if command.replans_windows}
+        return ScheduleReplay(self.initialization, windows, replanned_steps) if self.initialization else None
 
     @functools.cached_property
     def window_steps(self) -> Array:

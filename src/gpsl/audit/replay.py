@@ -9,6 +9,7 @@ from gpsl.audit.epoch_replay import CLIENT_DTYPE, UINT32, Array, EpochReplay, Re
 from gpsl.audit.history import Commit, History, LoggedCommand, RunLog, Stratum
 from gpsl.audit.result import Drop, DropKind, Findings, format_names
 from gpsl.ledger import commands
+from gpsl.ledger.early_stopping import EarlyStopping
 
 MAX_RETURN_FRACTION = 0.01
 
@@ -36,6 +37,7 @@ class _RunReplay:
         self._opening: commands.OpenEpoch | None = None
         self._expected_members = set(log.initial_clients)
         self._departed_clients: set[int] = set()
+        self._early_stopping = EarlyStopping.from_settings(log.start.settings.training)
         self._holdings: dict[int, int] = {}
         self._has_new_pool = True
         self._has_unreadable_heads = False
@@ -82,11 +84,21 @@ class _RunReplay:
                 self.history.is_stopped = True
             case commands.RecordEvaluation():
                 self.history.evaluations.append(command)
+                if self._early_stopping:
+                    self._early_stopping.add_evaluation(command)
+            case commands.ContinueRun():
+                self.history.settings = command.update_settings(self.history.settings)
+                self.history.continuations.append((self.history.step_count, command))
+                if self._early_stopping:
+                    self._early_stopping.unimproved_count = 0
 
     def finish_run(self, has_successor: bool) -> None:
         self._replay_pending_windows()
         history, training = self.history, self.history.settings.training
         history.is_finished = history.is_stopped or history.step_count == training.max_steps
+        history.is_finished |= self._early_stopping is not None and self._early_stopping.is_triggered
+        if names := [history.client_names[client] for client, count in self._holdings.items() if not count]:
+            self._findings.add_note("P4", f"no training sample was ever reported by {format_names(names)}")
         is_exhausted = False
         if history.epochs:
             epoch = history.epochs[-1]

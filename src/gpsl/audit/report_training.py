@@ -41,6 +41,11 @@ def create_progress_section(history: History) -> list[Element]:
             f"Dashed lines mark failovers. The longest gap between commits at a failover was "
             f"{longest_gap:.2f} s, by the leaders' clocks."
         )
+    for step, command in history.continuations:
+        text += (
+            f" After step {step:,}, an operator continued the run with epochs = {command.epochs} and "
+            f"{command.learning_rate_factor:g} times the Task's learning rates."
+        )
     return [create_element("div", loss_chart.figure, rate_chart.figure, class_="columns"), create_note(text)]
 
 

@@ -1,6 +1,6 @@
 """Replays the window schedule of a run: the weights version and the kind of every planned window."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 from gpsl.ledger.commands import CommitWindow, InitializeRun
@@ -14,10 +14,18 @@ class ScheduleChange(NamedTuple):
 
 
 class ScheduleReplay:
-    def __init__(self, initialization: InitializeRun, windows: Iterable[CommitWindow]) -> None:
+    def __init__(
+        self,
+        initialization: InitializeRun,
+        windows: Iterable[CommitWindow],
+        replanned_steps: Collection[int] = (),
+    ) -> None:
+        """`replanned_steps` has the step counts at which a continuation discarded planned windows."""
         self.changes = [ScheduleChange(0, initialization.get_schedule())]
         self.weights_versions: list[int] = []
         """Indexed by window, for the committed and the planned ones."""
+        self.discarded_versions: set[tuple[int, int]] = set()
+        """Pairs of window and version that were planned before a continuation."""
         self.max_staleness_steps = 0
         """The most steps of client-side training from a window's weights version to that window's end."""
         self._trains_client: list[bool] = []
@@ -26,6 +34,8 @@ class ScheduleReplay:
         self._step_count = 0
         self._plan_windows()
         for window in windows:
+            if self._step_count in replanned_steps:
+                self._discard_windows(window.window + 1)
             self._commit_window(window)
 
     @property
@@ -42,6 +52,10 @@ class ScheduleReplay:
         if window.schedule and window.schedule != self.changes[-1].schedule:
             self.changes.append(ScheduleChange(self._step_count, window.schedule))
         self._plan_windows()
+
+    def _discard_windows(self, first_window: int) -> None:
+        self.discarded_versions.update(enumerate(self.weights_versions[first_window:], first_window))
+        del self.weights_versions[first_window:], self._trains_client[first_window:]
 
     def _plan_windows(self) -> None:
         version, schedule = len(self._trained_steps) - 1, self.changes[-1].schedule

@@ -126,6 +126,27 @@ def resume_run(
         print_lines(f"The run continues until step {pause_step:,}.")
 
 
+@app.command("continue")
+def continue_run(
+    bundle: OperatorBundleOption,
+    epochs: Annotated[int | None, typer.Option(min=1, max=2**53, help="The new total of epochs.")] = None,
+    max_steps: Annotated[int | None, typer.Option(min=1, max=2**53, help="The new total of steps.")] = None,
+    learning_rate_factor: Annotated[
+        float | None, typer.Option("--lr-factor", help="Train at this multiple of the Task's learning rates.")
+    ] = None,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Continue a paused or finished run with other limits or another rate, and with its optimizer state."""
+    from gpsl.protocol import operator_messages as api
+
+    if learning_rate_factor is not None and not 0 < learning_rate_factor <= 1e12:
+        raise ConfigurationError(f"--lr-factor must be above 0 and at most 1e12, not {learning_rate_factor}")
+    operator = load_operator(bundle, timeout_s)
+    call_leader(operator, api.ContinueRun(os.urandom(16), epochs, max_steps, learning_rate_factor), api.Done)
+    if run := call_leader(operator, api.GetStatus(), api.ReplicaStatus).run:
+        print_lines(format_progress(run))
+
+
 @app.command("accept-loss")
 def accept_loss(bundle: OperatorBundleOption, timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S) -> None:
     """Continue without the samples that the drop guard holds, on record. `gpsl status` lists them."""

@@ -112,7 +112,8 @@ def format_expiries(ca_expiry: datetime, client_expiry: datetime | None) -> Iter
 
 
 def format_progress(run: "RunStatus") -> str:
-    parts = [run.phase, f"step {run.committed_steps:,}"]
+    is_early = run.phase == "finished" and run.early_stopping and run.early_stopping.is_triggered
+    parts = ["finished early" if is_early else run.phase, f"step {run.committed_steps:,}"]
     if run.total_steps is not None:
         parts[-1] += f" of {run.total_steps:,} planned"
     if run.epoch is not None and run.phase != "finished":
@@ -147,7 +148,8 @@ def describe_loss(loss: "GuardedLoss") -> list[str]:
 def format_losses(run: "RunStatus") -> Iterator[str]:
     """Yield what each incomplete epoch lacks, the latest epoch first."""
     losses = [str(loss) for loss in reversed(run.epoch_losses) if not loss.is_complete]
-    return _format_items("Incomplete epochs", losses)
+    yield from _format_items("Incomplete epochs", losses)
+    yield from _format_items("Clients that report no training samples", run.empty_clients)
 
 
 def _select_newest(statuses: "Sequence[ReplicaStatus | str]") -> "ReplicaStatus | None":
@@ -167,6 +169,13 @@ def _format_run(run: "RunStatus") -> Iterator[str]:
             yield "Remove the cause and run `gpsl run resume`, or end the run with `gpsl run stop`."
     if run.schedule:
         yield f"Schedule, window_steps x pipeline_depth: {run.schedule}"
+    if run.learning_rate_factor != 1:
+        yield f"Learning rates: {run.learning_rate_factor:g} times the Task's"
+    if (stopping := run.early_stopping) and stopping.best_step is not None:
+        yield (
+            f"Early stopping: {stopping.metric} was best at step {stopping.best_step:,}, and has not "
+            f"improved in {stopping.unimproved_count} of {stopping.max_unimproved_count} allowed evaluations"
+        )
     if run.checkpoint_steps:
         yield f"Checkpoints: {len(run.checkpoint_steps):,}, the latest at step {run.checkpoint_steps[-1]:,}"
     if evaluation := run.evaluation:

@@ -2,11 +2,13 @@
 
 from collections import Counter
 
+from gpsl.coordinator.continuation import plan_continuation
 from gpsl.coordinator.membership import build_departure, is_excluded_by_operator
 from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.run_leader import RunLeader
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
+from gpsl.ledger.metric_goal import MetricGoal
 from gpsl.protocol import operator_messages as api
 from gpsl.protocol.gateway_messages import StartRunFromWeights
 from gpsl.sampling.draws import MAX_CLIENTS
@@ -24,11 +26,17 @@ def propose_change(
                 return
             if run:
                 raise GpslError(f"run {run.run_id.hex()} has not finished; `gpsl run stop` ends it")
+            if metric := request.settings.training.early_stopping_metric:
+                MetricGoal.parse(metric)
             blobs = [request.weights] if isinstance(request, StartRunFromWeights) else []
             command = commands.StartRun(
                 request.run_id, request.settings, blobs[0].digest if blobs else None, request.pause_step
             )
             proposer.propose(command, blobs, operator)
+        case api.ContinueRun():
+            if (continuation := plan_continuation(state.run, request)) is None:
+                return
+            proposer.propose(continuation, operator=operator)
         case api.RegisterClients():
             names = {name for name, _ in request.certificates} | state.get_client_indices().keys()
             if len(names) > MAX_CLIENTS:

@@ -82,7 +82,13 @@ class Pipeline:
         )
         environment.send_to_trainer(
             trainer.Restore(
-                attempt, self._settings, initialization.total_steps, initialization.layout, run.state_digest
+                attempt,
+                self._settings,
+                run.total_steps,
+                initialization.layout,
+                run.state_digest,
+                run.learning_rate_factor,
+                run.rate_change,
             )
         )
         head_allocations = run.opening.allocations if run.opening else None
@@ -196,7 +202,7 @@ class Pipeline:
     def _get_max_step_count(self) -> int:
         """Return the most steps that the next window can have, or 0 if this attempt has none."""
         run, training = self._run, self._run.settings.training
-        if run.pause_step is not None and self._opened_steps >= run.pause_step:
+        if not run.may_open_window(self._opened_steps):
             return 0
         if self.is_boundary:
             return int(self._opened_steps == self._first_step)

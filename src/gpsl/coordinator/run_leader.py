@@ -8,6 +8,7 @@ change of membership or an operator's command discards the attempt and the round
 import enum
 
 from gpsl.coordinator.blocks import propose_blocks
+from gpsl.coordinator.drop_guard import check_unstarted_epoch
 from gpsl.coordinator.environment import Environment, broadcast_command
 from gpsl.coordinator.epoch_opener import EpochOpener
 from gpsl.coordinator.evaluation import Evaluation, find_unevaluated_checkpoint
@@ -34,7 +35,7 @@ FIRST_EVALUATION_DELAY_S = 5.0
 
 class LeaderPhase(enum.Enum):
     IDLE = enum.auto()
-    """The run is paused or has ended."""
+    """The run is paused, has ended, or waits for an evaluation."""
     COMMITTING = enum.auto()
     """Between two attempts, while proposals are uncommitted."""
     INVENTORY = enum.auto()
@@ -85,7 +86,7 @@ class RunLeader:
         run = self._run
         if self.pipeline:
             return LeaderPhase.TRAINING
-        if run.is_finished or run.is_paused:
+        if run.is_finished or run.is_paused or run.awaits_evaluation:
             return LeaderPhase.IDLE
         if not self._proposer.is_idle:
             return LeaderPhase.COMMITTING
@@ -195,6 +196,10 @@ class RunLeader:
                 self.fail_run(
                     "the leader's Task builds a different client model than the one this run started with"
                 )
+            elif self._run.early_stopping and not self._prepared.has_validation:
+                self.fail_run("training.early_stopping_metric needs a Task with load_validation_dataset")
+            elif phase is LeaderPhase.READY and (loss := check_unstarted_epoch(self._run)):
+                self.opener.guarded_loss = loss
             elif phase is LeaderPhase.READY:
                 self.pipeline = Pipeline(
                     next(self._ids),
@@ -221,9 +226,7 @@ class RunLeader:
         elif (
             self._prepared.has_validation
             and self._proposer.is_idle
-            and (
-                now >= self._next_evaluation_at or (not self.pipeline and (run.is_paused or run.is_finished))
-            )
+            and (now >= self._next_evaluation_at or self.phase is LeaderPhase.IDLE)
             and (checkpoint := find_unevaluated_checkpoint(run))
         ):
             self._next_evaluation_at = now + MIN_EVALUATION_INTERVAL_S

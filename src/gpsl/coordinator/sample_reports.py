@@ -76,7 +76,7 @@ class SampleReports:
         run, positions = self._run, window.get_positions(client)
         if self._is_outage(window, client, event.burst_size):
             detail = f"at least {event.burst_size} of its samples are unreadable ({event.detail}); retrying"
-            self._membership.report_problem(client, detail, is_outage=True)
+            self._report_problem(client, detail, is_outage=True)
             self._hold_report(window, client, now)
             return
         head_allocation = run.opening.allocations[client] if run.opening else None
@@ -106,7 +106,7 @@ class SampleReports:
                 f"its inputs reach {report.magnitude:.3g}, above the limit of {report.limit:.3g} "
                 "(max_input_ratio times the median client's)"
             )
-            self._membership.report_problem(client, detail)
+            self._report_problem(client, detail, is_outage=False)
             self._hold_report(window, client, now).has_outlier = True
 
     def _is_outage(self, window: Window, client: int, burst_size: int) -> bool:
@@ -119,6 +119,11 @@ class SampleReports:
         # A burst's size is an estimate, which varies between requests.
         self._persistent_bursts[client] = 2 * burst_size + ALLOWED_UNREADABLE_SAMPLES
         return False
+
+    def _report_problem(self, client: int, detail: str, is_outage: bool) -> None:
+        """The numbers in `detail` differ between windows, so only the first held report is logged."""
+        if client not in self._membership.problems or all(other != client for other, _ in self._held):
+            self._membership.report_problem(client, detail, is_outage)
 
     def _hold_report(self, window: Window, client: int, now: float) -> _HeldReport:
         """The client has answered, so it does not time out."""

@@ -25,7 +25,7 @@ def build_run_status(state: ClusterState, run: RunState) -> api.RunStatus:
         phase=_get_phase(run),
         error=run.error,
         committed_steps=run.step_count,
-        total_steps=run.initialization.total_steps if run.initialization else None,
+        total_steps=run.total_steps or None,
         epoch=run.epoch.index if run.epoch else None,
         mean_loss=run.mean_loss,
         pipeline=run.initialization.pipeline if run.initialization else None,
@@ -40,6 +40,9 @@ def build_run_status(state: ClusterState, run: RunState) -> api.RunStatus:
         },
         dropped_by_size_decile=losses[-1].dropped_by_size_decile if losses else [],
         epoch_losses=losses,
+        early_stopping=run.early_stopping,
+        empty_clients=[state.clients[client].name for client, count in run.holdings.items() if not count],
+        learning_rate_factor=run.learning_rate_factor,
         checkpoint_steps=[checkpoint.step for checkpoint in run.checkpoints],
         evaluation=run.evaluation and msgspec.structs.replace(run.evaluation, clients=[]),
     )
@@ -158,6 +161,11 @@ def describe_command(state: ClusterState, command: commands.Command) -> Iterator
             for entry, allocation in zip(state.clients, command.allocations, strict=False):
                 if allocation and not allocation.sample_count:
                     yield f"client {entry.name!r} has no training samples in epoch {command.epoch}"
+        case commands.ContinueRun():
+            yield (
+                f"the run continues with epochs = {command.epochs} and {command.learning_rate_factor:g} "
+                "times the Task's learning rates"
+            )
         case commands.RevokeClient():
             yield f"client {state.clients[command.client].name!r} is revoked"
         case commands.PauseRun() if command.error:

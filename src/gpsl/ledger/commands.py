@@ -197,6 +197,24 @@ class PauseRun(_Command, frozen=True, tag="PauseRun"):
     """The failure that paused the run, if it was not an operator."""
 
 
+class ContinueRun(_Command, frozen=True, tag="ContinueRun"):
+    """Resumes a paused or finished run with other limits or another rate, and with its optimizer state."""
+
+    request_id: bytes
+    epochs: int
+    max_steps: int | None
+    total_steps: int
+    """The new learning-rate horizon. The schedulers continue as if the run had always had it."""
+    learning_rate_factor: float
+    """Multiplies the schedulers' rates."""
+    replans_windows: bool
+    """Discards all planned windows but the first, so that finished client layers train again at once."""
+
+    def update_settings(self, settings: RunSettings) -> RunSettings:
+        training = msgspec.structs.replace(settings.training, epochs=self.epochs, max_steps=self.max_steps)
+        return msgspec.structs.replace(settings, training=training)
+
+
 class StopRun(_Command, frozen=True, tag="StopRun"):
     pass
 
@@ -234,6 +252,7 @@ Command = (
     | AcceptLoss
     | AcceptInputs
     | PauseRun
+    | ContinueRun
     | StopRun
     | RecordEvaluation
 )

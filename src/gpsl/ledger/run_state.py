@@ -1,8 +1,8 @@
 """The replicated state of one training run. Applying a command is deterministic and draws nothing.
 
 Windows are planned at initialization and after each commit: while fewer than `pipeline_depth` are planned,
-one is appended with the current schedule and the newest weights. A planned window never changes, so its
-length, weights and kind do not depend on which attempts were discarded.
+one is appended with the current schedule and the newest weights. Only `ContinueRun` discards one, so a
+window's length, weights and kind do not depend on which attempts were discarded.
 """
 
 import hashlib
@@ -14,11 +14,12 @@ import numpy as np
 from gpsl.ledger import commands
 from gpsl.ledger.chain import decode_links, encode_link
 from gpsl.ledger.commands import Allocation, get_sample_counts
+from gpsl.ledger.early_stopping import EarlyStopping
 from gpsl.ledger.epoch_loss import EpochLoss
 from gpsl.sampling.draws import SLOT_DTYPE, Array
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.sampling.schedule import EpochCounts, EpochSchedule, Selection, rank_occurrences
-from gpsl.settings import RunSettings, WindowSchedule
+from gpsl.settings import RateChange, RunSettings, WindowSchedule
 
 
 class Effects(NamedTuple):
@@ -95,6 +96,12 @@ class RunState(msgspec.Struct):
     accepted_shortfalls: dict[int, int] = {}
     accepted_unreadable_counts: dict[int, int] = {}
     accepted_input_clients: set[int] = set()
+    total_steps: int = 0
+    """The learning-rate horizon."""
+    learning_rate_factor: float = 1.0
+    rate_change: RateChange | None = None
+    continuation_id: bytes = b""
+    early_stopping: EarlyStopping | None = None
     evaluation: commands.RecordEvaluation | None = None
     last_epoch_counts: EpochCounts | None = None
     """Set once `epoch` is the one after the last, which only lends samples to the last step."""
@@ -109,7 +116,7 @@ class RunState(msgspec.Struct):
     @property
     def is_finished(self) -> bool:
         training = self.settings.training
-        if self.is_stopped or self.step_count == training.max_steps:
+        if self.is_stopped or self.is_stopped_early or self.step_count == training.max_steps:
             return True
         if self.epoch is None:
             return False
@@ -122,6 +129,27 @@ class RunState(msgspec.Struct):
     @property
     def is_paused(self) -> bool:
         return self.pause_step is not None and self.step_count >= self.pause_step
+
+    @property
+    def is_stopped_early(self) -> bool:
+        return self.early_stopping is not None and self.early_stopping.is_triggered
+
+    @property
+    def awaits_evaluation(self) -> bool:
+        """With early stopping, no step follows a checkpoint before its evaluation, so no clock decides."""
+        return (
+            self.early_stopping is not None
+            and self.latest_checkpoint in self.checkpoints[-1:]
+            and (self.evaluation is None or self.evaluation.step < self.step_count)
+        )
+
+    def may_open_window(self, completed_steps: int) -> bool:
+        """Return whether neither a pause nor an evaluation is due after `completed_steps`."""
+        if self.pause_step is not None and completed_steps >= self.pause_step:
+            return False
+        return self.early_stopping is None or not (
+            self.awaits_evaluation or self._passes_checkpoint(completed_steps)
+        )
 
     @property
     def latest_checkpoint(self) -> Checkpoint:
@@ -190,7 +218,8 @@ class RunState(msgspec.Struct):
         match command:
             case commands.InitializeRun():
                 assert self.initialization is None
-                self.initialization = command
+                self.initialization, self.total_steps = command, command.total_steps
+                self.early_stopping = EarlyStopping.from_settings(self.settings.training)
                 self.weights_digests, self.state_digest = [command.weights_digest], command.state_digest
                 self._plan_windows(command.get_schedule())
                 released = (self.initial_weights_digest,) if self.initial_weights_digest else ()
@@ -221,9 +250,32 @@ class RunState(msgspec.Struct):
                 self.is_stopped = True
             case commands.RecordEvaluation():
                 self.evaluation = command
+                if self.early_stopping and (error := self.early_stopping.add_evaluation(command)):
+                    self.pause_step, self.error = self.step_count, error
+            case commands.ContinueRun():
+                self._continue_run(command)
             case _:
                 self._change_membership(command)
         return Effects()
+
+    def _continue_run(self, command: commands.ContinueRun) -> None:
+        if self.is_finished and self.latest_checkpoint not in self.checkpoints:
+            self.checkpoints.append(self.latest_checkpoint)
+        self.rate_change = self.rate_change or RateChange(
+            self.step_count, self.total_steps, self.learning_rate_factor
+        )
+        self.settings = command.update_settings(self.settings)
+        self.total_steps, self.learning_rate_factor = command.total_steps, command.learning_rate_factor
+        self.continuation_id = command.request_id
+        if command.replans_windows:
+            del self.planned_windows[1:]
+        self.pause_step, self.error, self.last_epoch_counts = None, "", None
+        if self.early_stopping:
+            self.early_stopping.unimproved_count = 0
+
+    def _passes_checkpoint(self, completed_steps: int) -> bool:
+        interval = self.settings.training.checkpoint_interval_steps
+        return completed_steps // interval > self.step_count // interval
 
     def _update_holdings(self, sample_counts: dict[int, int]) -> None:
         self.holdings |= {c: max(count, self.holdings.get(c, 0)) for c, count in sample_counts.items()}
@@ -276,12 +328,11 @@ class RunState(msgspec.Struct):
         assert selection and len(selection.clients) == sample_count, "every step has exactly B samples"
         assert digest_samples(selection) == command.samples_digest, "a window uses the logged slots"
 
-        interval = self.settings.training.checkpoint_interval_steps
-        is_checkpoint = (self.step_count + command.step_count) // interval > self.step_count // interval
+        is_checkpoint = self._passes_checkpoint(self.step_count + command.step_count)
         released = [] if self.latest_checkpoint in self.checkpoints[-1:] else [self.state_digest]
         self.step_count += command.step_count
         self.window_count += 1
-        self.mean_loss = command.mean_loss
+        self.mean_loss, self.rate_change = command.mean_loss, None
         self.committed_gradient_exponents = self.gradient_exponents
         self.state_digest = command.state_digest
         self.weights_digests.append(command.weights_digest)
@@ -295,9 +346,13 @@ class RunState(msgspec.Struct):
         return Effects(tuple(released), self._extend_chain(command.attempt, payload))
 
     def _expire_checkpoints(self) -> list[bytes]:
-        """Remove the checkpoints beyond `keep_checkpoints`, and return their state digests."""
+        """Remove the checkpoints beyond `keep_checkpoints` but the best, and return their digests."""
         kept_count = self.settings.training.keep_checkpoints or len(self.checkpoints)
-        expired, self.checkpoints = self.checkpoints[:-kept_count], self.checkpoints[-kept_count:]
+        best_step = self.early_stopping and self.early_stopping.best_step
+        expired = [
+            checkpoint for checkpoint in self.checkpoints[:-kept_count] if checkpoint.step != best_step
+        ]
+        self.checkpoints = [checkpoint for checkpoint in self.checkpoints if checkpoint not in expired]
         return [checkpoint.state_digest for checkpoint in expired]
 
     def _plan_windows(self, schedule: WindowSchedule) -> None:

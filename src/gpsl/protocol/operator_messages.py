@@ -11,10 +11,11 @@ import msgspec
 
 from gpsl.consensus.interface import Entry
 from gpsl.ledger.commands import DepartureReason, RecordEvaluation
+from gpsl.ledger.early_stopping import EarlyStopping
 from gpsl.ledger.epoch_loss import EpochLoss
 from gpsl.ledger.state import PastRun
 from gpsl.protocol.client_messages import MAX_PART_BYTES, Heartbeat, Hello, Refusal
-from gpsl.settings import PipelineSettings, RunSettings, WindowSchedule
+from gpsl.settings import PipelineSettings, PositiveFloat, PositiveInt, RunSettings, WindowSchedule
 from gpsl.transport.framing import Message
 
 RunPhase = Literal["starting", "training", "paused", "finished", "stopped"]
@@ -50,6 +51,10 @@ class RunStatus(msgspec.Struct):
     """The latest evaluation, without its per-client metrics."""
     schedule: WindowSchedule | None = None
     epoch_losses: list[EpochLoss] = []
+    early_stopping: EarlyStopping | None = None
+    learning_rate_factor: float = 1.0
+    empty_clients: list[str] = []
+    """The clients that have never reported a training sample, so no loss covers them."""
 
 
 class GuardedLoss(msgspec.Struct):
@@ -166,6 +171,15 @@ class ResumeRun(Message):
     pass
 
 
+class ContinueRun(Message):
+    """None keeps a value."""
+
+    request_id: bytes
+    epochs: PositiveInt | None = None
+    max_steps: PositiveInt | None = None
+    learning_rate_factor: PositiveFloat | None = None
+
+
 class StopRun(Message):
     pass
 
@@ -235,6 +249,7 @@ ChangeRequest = (
     StartRun
     | PauseRun
     | ResumeRun
+    | ContinueRun
     | StopRun
     | RegisterClients
     | RevokeClient

@@ -6,7 +6,7 @@ from gpsl.ledger.commands import RecordEvaluation
 from gpsl.ledger.layout import Layout
 from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.protocol.window_buffer import WindowSpan
-from gpsl.settings import PipelineSettings, RunSettings, WindowSchedule
+from gpsl.settings import PipelineSettings, RateChange, RunSettings, WindowSchedule
 from gpsl.transport.framing import Message
 from gpsl.transport.shared_buffer import Blob
 
@@ -42,6 +42,8 @@ class Restore(Message):
     total_steps: int
     layout: Layout
     state_digest: bytes
+    learning_rate_factor: float = 1.0
+    rate_change: RateChange | None = None
 
 
 class EndAttempt(Message):

@@ -11,7 +11,7 @@ import msgspec
 import torch
 
 from gpsl.errors import TaskError
-from gpsl.settings import PipelineSettings, WindowSchedule
+from gpsl.settings import PipelineSettings, RateChange, WindowSchedule
 from gpsl.trainer.halves import ModelHalf
 from gpsl.trainer.orthogonal_update import Gradients, OrthogonalUpdate, is_supported_optimizer
 from gpsl.trainer.residual_meter import ResidualMeter
@@ -42,6 +42,7 @@ class ClientUpdater:
         self._controller = ScheduleController(pipeline, total_steps)
         self._meter = ResidualMeter()
         self._peak_rates: list[float] = []
+        self._is_replanned = False
         self._orthogonal_update: OrthogonalUpdate | None = None
         if half.optimizer and pipeline.client_update == "orthogonal":
             problem = f"the orthogonal update does not support this {type(half.optimizer).__name__}"
@@ -68,7 +69,8 @@ class ClientUpdater:
 
         `gradients` holds each parameter's mean over the window, or is None without a backward phase.
         """
-        previous_schedule = self.get_schedule(window.completed_steps)
+        previous_schedule = None if self._is_replanned else self.get_schedule(window.completed_steps)
+        self._is_replanned = False
         if gradients is None or self._half.optimizer is None:
             self._half.advance_scheduler(window.step_count)
         else:
@@ -112,6 +114,11 @@ class ClientUpdater:
         self._peak_rates = tree["peak_rates"]
         if self._orthogonal_update:
             self._orthogonal_update.second_moments = tree["second_moments"]
+
+    def apply_rate_change(self, change: RateChange, factor: float) -> None:
+        self._peak_rates = [rate * factor / change.previous_factor for rate in self._peak_rates]
+        self._controller.extend_client_training(change.completed_steps, change.previous_total_steps)
+        self._is_replanned = True
 
     def _measure_window(self, window: WindowPosition, directions: dict[int, torch.Tensor]) -> None:
         self._meter.add_window(directions, window.step_count * self._batch_size)

@@ -90,11 +90,18 @@ class Trainer:
                 case messages.Restore():
                     self._begin_attempt(request.attempt)
                     self._model.reset_optimizers(request.pipeline, request.total_steps)
-                    trees = self._model.load_state(memoryview(self._read_blob(request.state_digest)))
+                    change, factor = request.rate_change, request.learning_rate_factor
+                    trees = self._model.load_state(
+                        memoryview(self._read_blob(request.state_digest)),
+                        factor,
+                        change.completed_steps if change else None,
+                    )
                     self._layout, self._total_steps = request.layout, request.total_steps
                     self._reset_trainers()
                     if tree := trees.get("client_update"):
                         self._client_updater.load_state(tree)
+                    if change:
+                        self._client_updater.apply_rate_change(change, factor)
                 case messages.EndAttempt():
                     if request.attempt == self._attempt:
                         self._begin_attempt(None)

@@ -58,6 +58,7 @@ class ModelHalf:
         self.optimizer: torch.optim.Optimizer | None = None
         self.scheduler: torch.optim.lr_scheduler.LRScheduler | None = None
         self._scheduler_steps_left = 0
+        self._rate_factor = 1.0
         self._task = task
         self._build_optimizer = build_optimizer
         self._device = device
@@ -95,7 +96,13 @@ class ModelHalf:
         self._scheduler_steps_left -= step_count
         if self.scheduler:
             for _ in range(step_count):
+                self._scale_rates(1 / self._rate_factor)  # A scheduler may derive a rate from the last one.
                 self.scheduler.step()
+                self._scale_rates(self._rate_factor)
+
+    def _scale_rates(self, factor: float) -> None:
+        for group in self.optimizer.param_groups if self.optimizer and factor != 1 else ():
+            group["lr"] = group["lr"] * factor
 
     def update_average(self, step_count: int) -> None:
         """Call this once after each window, which had `step_count` steps."""
@@ -130,7 +137,13 @@ class ModelHalf:
         }
         snapshot.add_tree(self.name, tree)
 
-    def load_state(self, tree: dict[str, Any]) -> None:
+    def load_state(
+        self, tree: dict[str, Any], rate_factor: float = 1.0, replanned_steps: int | None = None
+    ) -> None:
+        """With `replanned_steps`, the new scheduler advances that far instead of loading the saved one."""
+        self._rate_factor = rate_factor
+        if replanned_steps is not None:
+            tree = self._replan_rates(tree, replanned_steps)
         load_model_state(self.model, tree, self._device)
         self._scheduler_steps_left = tree["scheduler_steps_left"]
         self._average.step_count = tree.get("average_steps", 0)
@@ -140,6 +153,19 @@ class ModelHalf:
         if self.scheduler:
             self.scheduler.load_state_dict(tree["scheduler"])
         load_attributes(self._list_namespaces(), tree.get("other_attributes", {}), self._device)
+
+    def _replan_rates(self, tree: dict[str, Any], completed_steps: int) -> dict[str, Any]:
+        if self.optimizer is None:
+            return tree
+        self._scale_rates(self._rate_factor)
+        self.advance_scheduler(completed_steps)
+        groups = zip(tree["optimizer"]["param_groups"], self.optimizer.param_groups, strict=True)
+        return tree | {
+            "optimizer": tree["optimizer"]
+            | {"param_groups": [old | {"lr": new["lr"]} for old, new in groups]},
+            "scheduler": self.scheduler.state_dict() if self.scheduler else None,
+            "scheduler_steps_left": self._scheduler_steps_left,
+        }
 
     def _list_namespaces(self) -> Namespaces:
         optimizer_namespace = vars(self.optimizer) if self.optimizer else {}
@@ -197,11 +223,13 @@ class SplitModel:
         self.client.save_state(snapshot)
         return memoryview(snapshot.encode_state())
 
-    def load_state(self, state: memoryview) -> dict[str, Any]:
+    def load_state(
+        self, state: memoryview, rate_factor: float = 1.0, replanned_steps: int | None = None
+    ) -> dict[str, Any]:
         """Return the trees of `state`, which may include others than those of the halves."""
         trees = decode_state(state)
-        self.client.load_state(trees["client"])
-        self.server.load_state(trees["server"])
+        self.client.load_state(trees["client"], rate_factor, replanned_steps)
+        self.server.load_state(trees["server"], rate_factor, replanned_steps)
         return trees
 
 

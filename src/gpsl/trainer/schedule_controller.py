@@ -48,6 +48,13 @@ class ScheduleController:
     def choose_exact_training(self, reason: str) -> None:
         self.state = ControllerState(None, reason=f"exact training: {reason}", is_exact=True)
 
+    def extend_client_training(self, completed_steps: int, previous_total_steps: int) -> None:
+        """In a run that has become longer, the client layers train in the same share of the added steps."""
+        last_step, added_steps = self.state.client_training_steps, self._total_steps - previous_total_steps
+        if last_step is not None and added_steps > 0:
+            share = min(1.0, last_step / previous_total_steps)
+            self.state.client_training_steps = max(last_step, completed_steps) + round(share * added_steps)
+
     def get_rate_limit(self, step: float) -> float:
         """Return the limit on the client-side rate at `step`, as a fraction of the highest rate so far."""
         last_step = self.state.client_training_steps

@@ -1,0 +1,91 @@
+"""A paused or finished run continues with more epochs or another rate, on real processes."""
+
+import contextlib
+import json
+import os
+
+import pytest
+import torch
+from torch.utils.data import default_collate
+
+from gpsl.deployment.operator import RequestFailedError
+from gpsl.ledger import commands
+from gpsl.model.task import ClientContext
+from gpsl.protocol import operator_messages as api
+from tests.end_to_end.cluster import SAMPLE_COUNTS, assert_same_result
+from tests.training.tasks import build_task
+
+TASK = {"is_random": True, "optimizer": "adamw"}
+EXACT = {"window_steps": 1, "pipeline_depth": 1}
+
+
+def continue_run(cluster, **values):
+    request = api.ContinueRun(os.urandom(16), **values)
+    for _ in range(2):  # As after a failover.
+        cluster.call_leader(request)
+
+
+def test_finished_run_with_another_epoch_equals_the_longer_run(cluster):
+    expected = cluster.train(TASK, epochs=2)
+    cluster.train(TASK)
+    with pytest.raises(RequestFailedError, match="pass a larger --epochs"):
+        continue_run(cluster, learning_rate_factor=0.5)
+    continue_run(cluster, epochs=2)
+    result = cluster.finish_run()
+    assert_same_result(result, expected)
+    assert len(result.list_commands(commands.ContinueRun)) == 1 and result.audit.is_finished
+
+
+@pytest.mark.parametrize("scheduler", ["constant", "cosine", "multi_step"])
+def test_continued_run_equals_plain_training_with_the_new_schedule(cluster, scheduler):
+    config = {"optimizer": "adamw", "scheduler": scheduler, "sample_counts": SAMPLE_COUNTS}
+    cluster.train(config, max_steps=5, **EXACT)
+    continue_run(cluster, max_steps=30, learning_rate_factor=0.3)
+    cluster.call_leader(api.PauseRun(20))  # The next attempt restores the scaled rates.
+    cluster.wait_until(lambda status: status.run.phase in ("paused", "finished"))
+    with contextlib.suppress(RequestFailedError):
+        cluster.resume_run()
+    result = cluster.finish_run()
+
+    task = build_task(config)
+    model = torch.nn.ModuleDict({"client": task.build_client_model(), "server": task.build_server_model()})
+    optimizer = task.build_optimizer(model.parameters())
+    datasets = [task.load_dataset(ClientContext(str(client))) for client in range(len(SAMPLE_COUNTS))]
+    rates = list_rates(task, 5) + [0.3 * rate for rate in list_rates(task, 30)[5:]]
+    for rate, rows in zip(rates, result.steps, strict=True):
+        inputs, labels = default_collate([datasets[client][index] for _, client, index in rows])
+        optimizer.param_groups[0]["lr"] = rate
+        optimizer.zero_grad()
+        task.compute_loss(model["server"](model["client"](inputs)), labels).backward()
+        optimizer.step()
+    torch.testing.assert_close(result.weights, dict(model.state_dict()), rtol=0, atol=1e-4)
+
+
+def list_rates(task, total_steps):
+    optimizer = task.build_optimizer([torch.nn.Parameter(torch.zeros(1))])
+    scheduler, rates = task.build_scheduler(optimizer, total_steps), []
+    for _ in range(total_steps):
+        rates.append(optimizer.param_groups[0]["lr"])
+        optimizer.step()
+        if scheduler:
+            scheduler.step()
+    return rates
+
+
+def test_client_layers_that_had_finished_train_again(cluster):
+    first = cluster.train(TASK, max_steps=20, client_training_fraction=0.5)
+    continue_run(cluster, max_steps=50)
+    second = cluster.finish_run()
+    assert not torch.equal(first.weights["client.1.0.weight"], second.weights["client.1.0.weight"])
+
+
+def test_drop_guard_judges_the_epoch_that_only_lent_samples(cluster, tmp_path):
+    overrides_path = tmp_path / "overrides.json"
+    overrides_path.write_text("{}")
+    cluster.start_run({"overrides_path": str(overrides_path)}, pause_step=4)
+    overrides_path.write_text(json.dumps({"sample_counts": [100, *SAMPLE_COUNTS[1:]]}))
+    cluster.resume_run()
+    assert cluster.finish_run().audit.dropped_samples == 0
+    continue_run(cluster, epochs=2)
+    assert cluster.accept_loss() == api.GuardedLoss(shortfalls={"0": 140})
+    assert cluster.finish_run().audit.dropped_samples == 140
