@@ -45,8 +45,8 @@ class TrainingSettings(Table, frozen=True):
     client_lr_gain: PositiveFloat | None = None
     client_training_fraction: Annotated[float, Meta(gt=0, le=1)] | None = None
     max_in_flight_bytes: PositiveInt = 4 * 2**30
-    activation_dtype: Literal["float32", "float16", "bfloat16"] = "float32"
-    gradient_dtype: Literal["float32", "bfloat16"] | None = None
+    activation_dtype: Literal["float32", "float16", "bfloat16", "qint8", "qint4"] = "float32"
+    gradient_dtype: Literal["float32", "bfloat16", "qint8", "qint4"] | None = None
     mixed_precision: bool = False
     """Off because it changes the rounding, and is slower without bfloat16 hardware. See journal/gpu.md."""
     channels_last: bool = False

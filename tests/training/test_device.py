@@ -142,6 +142,14 @@ def test_16_bit_activations_approximate_float32(activation_dtype):
     assert_weights_close(run.train_windows(), train_unsplit_on_device(config, run.batches), 2e-3)
 
 
+@pytest.mark.parametrize("activation_dtype", ["qint8", "qint4"])
+def test_quantized_training_equals_that_on_the_cpu(activation_dtype):
+    """A value on the boundary between two codes may round either way."""
+    config = {"variant": "cnn", "optimizer": "momentum"}
+    weights = DeviceRun(config, activation_dtype=activation_dtype).train_windows()
+    assert_weights_close(weights, SplitRun(config, activation_dtype=activation_dtype).train_windows(), 5e-3)
+
+
 def test_mixed_precision_with_channels_last_is_bit_identical_after_a_restore():
     config, options = (
         {"variant": "cnn", "optimizer": "momentum"},

@@ -82,7 +82,7 @@ class Evaluation:
             row_count * label.row_bytes,
         ):
             return self._exclude_client(client, "its validation samples have the wrong shape")
-        if not (is_finite(reply.activations, activation.dtype) and is_finite(reply.labels, label.dtype)):
+        if not (is_finite(reply.activations, activation) and is_finite(reply.labels, label)):
             return self._exclude_client(client, "its validation samples contain NaN or infinity")
         self._last_progress_at = self._environment.get_time()
         self._next_rows[client] += self._max_rows

@@ -79,7 +79,7 @@ class GatewayWindow:
             if self._buffer is None:
                 return
             rows = self._buffer.activation_gradients.take(offsets[start : start + part_rows], axis=0)
-            if not is_finite(part := rows.reshape(-1).data, row_type.dtype):
+            if not is_finite(part := rows.reshape(-1).data, row_type):
                 raise NonFiniteGradientError
             yield part, start + part_rows >= len(offsets)
 
@@ -113,6 +113,6 @@ def _check_size(name: str, data: memoryview, expected_bytes: int) -> None:
 def _check_rows(name: str, data: memoryview, row_count: int, row_type: RowType) -> Bytes:
     row_bytes = row_type.row_bytes
     _check_size(name, data, row_count * row_bytes)
-    if not is_finite(data, row_type.dtype):
+    if not is_finite(data, row_type):
         raise InvalidReplyError(f"its {name} contain NaN or infinity (if training diverges, lower the rate)")
     return np.ndarray((row_count, row_bytes), np.uint8, data)

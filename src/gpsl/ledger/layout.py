@@ -62,7 +62,12 @@ class Layout(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
         return RowType("bfloat16" if dtype == "float16" else dtype, self.activation.shape)
 
 
-def is_finite(data: bytes | memoryview, dtype: ElementType) -> bool:
+def is_finite(data: bytes | memoryview, row_type: RowType) -> bool:
+    """Return whether the rows in `data` have no NaN or infinity. A quantized row shows one in its scales."""
+    dtype = row_type.dtype
+    if row_type.is_quantized:
+        rows = np.frombuffer(data, np.uint8).reshape(-1, row_type.row_bytes)
+        return bool(np.isfinite(rows[:, : 4 * row_type.channel_count].copy().view("<f4")).all())
     if dtype == "bfloat16":
         exponents = np.frombuffer(data, "<u2") & _BFLOAT16_EXPONENT_MASK
         return not (exponents == _BFLOAT16_EXPONENT_MASK).any()
