@@ -3,28 +3,32 @@ import tomllib
 import msgspec
 import pytest
 
+from gpsl.coordinator.memory import TensorSizes
 from gpsl.settings import TrainingSettings
 from gpsl.tuning.candidates import apply_settings, build_candidate, list_candidates
+from gpsl.tuning.costs import Measurement
 from gpsl.tuning.search import EXACT_SETTINGS
 from gpsl.tuning.timing import Costs
 from tests.cli.harness import run_gpsl
 from tests.tuning.test_timing import build_workload
 
-COSTS = Costs(step_s=0.001, activation_bytes=1000, weight_gradient_bytes=100)
+MEASUREMENT = Measurement(Costs(step_s=0.001), TensorSizes(1000, 100, 100, 0))
 
 
-def list_faster_candidates(workload, costs=COSTS):
-    return list_candidates(workload, costs, build_candidate(workload, EXACT_SETTINGS, costs).train_s)
+def list_faster_candidates(workload):
+    return list_candidates(
+        workload, MEASUREMENT, build_candidate(workload, EXACT_SETTINGS, MEASUREMENT).train_s
+    )
 
 
 def test_candidates_are_ordered_by_time_and_fit_the_memory_limit():
     workload = build_workload([5000], round_trip_ms=100)
-    training = msgspec.structs.replace(workload.training, max_in_flight_bytes=200_000)
+    training = msgspec.structs.replace(workload.training, max_in_flight_bytes=100_000)
     unlimited = list_faster_candidates(workload)
     limited = list_faster_candidates(msgspec.structs.replace(workload, training=training))
     assert [candidate.train_s for candidate in limited] == sorted(candidate.train_s for candidate in limited)
     assert unlimited[0].train_s < limited[0].train_s
-    assert limited[0].settings["window_steps"] * limited[0].settings["pipeline_depth"] * 2 * 10_000 <= 200_000
+    assert limited[0].settings["window_steps"] * limited[0].settings["pipeline_depth"] * 10_000 <= 100_000
 
 
 def test_staleness_that_buys_no_time_is_no_candidate():

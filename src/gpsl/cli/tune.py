@@ -62,8 +62,8 @@ def run_tune(
 def _format_verdict(verdict: "Verdict") -> str:
     settings = verdict.settings
     schedule = "{window_steps} x {pipeline_depth}".format_map(settings) if settings else "automatic"
-    if "client_lr_gain" in settings:
-        schedule += ", gain {client_lr_gain}, fraction {client_training_fraction}".format_map(settings)
+    if "client_update" in settings:
+        schedule += ", orthogonal, fraction {client_training_fraction}".format_map(settings)
     if verdict.error or not verdict.metric:
         detail = verdict.error or "exact training"
     else:
@@ -74,4 +74,4 @@ def _format_verdict(verdict: "Verdict") -> str:
         )
         detail = f"{verdict.metric} deficit {verdict.deficit:.4f} ({spread})"
     outcome = "passed" if verdict.has_passed else "failed"
-    return f"{format_duration(verdict.train_s):>10}  {schedule:<32}  {outcome}: {detail}"
+    return f"{format_duration(verdict.train_s):>10}  {schedule:<36}  {outcome}: {detail}"

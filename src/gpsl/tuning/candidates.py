@@ -1,8 +1,8 @@
 """The schedules that `gpsl tune` compares, and their modelled times."""
 
-import itertools
+import contextlib
 import statistics
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Sequence
 
 import msgspec
 
@@ -11,7 +11,8 @@ from gpsl.errors import ConfigurationError
 from gpsl.settings import TrainingSettings
 from gpsl.simulation.population import build_population
 from gpsl.simulation.workload import Workload
-from gpsl.tuning.plan import get_tensor_sizes, list_fastest_windows
+from gpsl.tuning.costs import Measurement
+from gpsl.tuning.plan import list_fastest_windows
 from gpsl.tuning.search import Candidate, Settings
 from gpsl.tuning.timing import Costs, WindowPlan, count_total_steps, estimate_timing
 
@@ -24,10 +25,13 @@ SCHEDULE_KEYS = (
     "client_lr_gain",
     "client_training_fraction",
 )
-TRAINING_FRACTIONS = (0.5, 0.9)
-LR_GAINS = (3, 6)
-ROUND_COUNTS = (12, 14, 16, 20, 28, 48, 100, *(300 * 3**power for power in range(12)))
-"""A round is one staleness of steps: one feedback of the client-side weights through all clients."""
+LR_GAIN = 4
+FINAL_FRACTION = 0.9
+SHORT_FRACTIONS = (0.6, 0.42, 0.35, 0.3)
+ROUND_COUNTS = (*(128 * 4**power for power in reversed(range(10))), 56, 28)
+"""The run's steps divided by the staleness. The stalest candidate is also tried with SHORT_FRACTIONS."""
+OWN_OPTIMIZER_WINDOW_STEPS = (2, 4, 8, 16, 32)
+"""At a depth of 1, for a model that tolerates no delay. See journal/schedule-search.md."""
 DEPTHS = (8, 4, 2, 1)
 MIN_SPEEDUP = 1.03
 """More staleness is a candidate only if it is faster by this factor."""
@@ -49,44 +53,59 @@ def estimate_train_s(workload: Workload, windows: Sequence[WindowPlan], costs: C
     )
 
 
-def build_candidate(workload: Workload, settings: Settings, costs: Costs) -> Candidate:
+def build_candidate(workload: Workload, settings: Settings, measurement: Measurement) -> Candidate:
     """Raise ConfigurationError if `settings` exceed the memory limit."""
     workload = apply_settings(workload, settings, workload.training.seed)
     sample_counts = build_population(workload.population, workload.training.seed).sample_counts
     pipeline = choose_pipeline_settings(
-        workload.training, count_total_steps(workload), sample_counts, get_tensor_sizes(costs)
+        workload.training, count_total_steps(workload), sample_counts, measurement.sizes
     )
-    return Candidate(settings, estimate_train_s(workload, list_fastest_windows(workload, pipeline), costs))
+    return Candidate(
+        settings, estimate_train_s(workload, list_fastest_windows(workload, pipeline), measurement.costs)
+    )
 
 
-def list_candidates(workload: Workload, costs: Costs, exact_s: float) -> list[Candidate]:
+def list_candidates(workload: Workload, measurement: Measurement, exact_s: float) -> list[Candidate]:
     """Return the explicit schedules that are faster than `exact_s`, the fastest first."""
-    candidates = []
-    for fraction in TRAINING_FRACTIONS:
-        training_steps, best_s = fraction * count_total_steps(workload), exact_s
-        for staleness in sorted({int(training_steps / count) for count in ROUND_COUNTS} - {0, 1}):
-            candidate = next(_iterate_fitting_candidates(workload, costs, fraction, staleness), None)
-            if candidate and candidate.train_s * MIN_SPEEDUP < best_s:
-                best_s = candidate.train_s
-                candidates.append(candidate)
-    return [
-        Candidate(candidate.settings | {"client_lr_gain": gain}, candidate.train_s)
-        for candidate, gain in itertools.product(sorted(candidates, key=lambda c: c.train_s), LR_GAINS)
-    ]
+
+    def build_first_fitting(alternatives: list[Settings]) -> Candidate | None:
+        for settings in alternatives:
+            with contextlib.suppress(ConfigurationError):
+                return build_candidate(workload, settings, measurement)
+        return None
+
+    def keep_faster(series: Iterable[Candidate | None]) -> list[Candidate]:
+        """`series` is in the order of increasing risk to the accuracy."""
+        kept: list[Candidate] = []
+        for candidate in filter(None, series):
+            if candidate.train_s * MIN_SPEEDUP < (kept[-1].train_s if kept else exact_s):
+                kept.append(candidate)
+        return kept
+
+    stalenesses = sorted({count_total_steps(workload) // count for count in ROUND_COUNTS} - {0, 1})
+    orthogonal = keep_faster(map(build_first_fitting, map(_list_orthogonal_settings, stalenesses)))
+    if orthogonal:
+        shortened = [
+            orthogonal[-1].settings | {"client_training_fraction": value} for value in SHORT_FRACTIONS
+        ]
+        orthogonal = keep_faster([*orthogonal, *(build_first_fitting([settings]) for settings in shortened)])
+    own_optimizer = keep_faster(
+        build_first_fitting([{"window_steps": steps, "pipeline_depth": 1}])
+        for steps in OWN_OPTIMIZER_WINDOW_STEPS
+    )
+    return sorted(orthogonal + own_optimizer, key=lambda candidate: candidate.train_s)
 
 
-def _iterate_fitting_candidates(
-    workload: Workload, costs: Costs, fraction: float, staleness: int
-) -> Iterator[Candidate]:
+def _list_orthogonal_settings(staleness: int) -> list[Settings]:
     """Fewer, longer windows hold fewer states and gradients, so they may fit where deep ones do not."""
-    for depth in (depth for depth in DEPTHS if depth <= staleness):
-        settings = {
+    return [
+        {
             "window_steps": staleness // depth,
             "pipeline_depth": depth,
             "client_update": "orthogonal",
-            "client_training_fraction": fraction,
+            "client_lr_gain": LR_GAIN,
+            "client_training_fraction": FINAL_FRACTION,
         }
-        try:
-            yield build_candidate(workload, settings, costs)
-        except ConfigurationError:
-            continue
+        for depth in DEPTHS
+        if depth <= staleness
+    ]

@@ -46,6 +46,11 @@ class CostRequest(msgspec.Struct, frozen=True):
     """Replaces the measured time of a server-side step."""
 
 
+class Measurement(msgspec.Struct, frozen=True):
+    costs: Costs
+    sizes: TensorSizes
+
+
 class _Batch(NamedTuple):
     activations: bytes
     labels: bytes
@@ -67,7 +72,7 @@ def open_dataset(request: CostRequest) -> tuple[ClientEngine, SampleLoader]:
     raise DataError("no client has a readable sample")
 
 
-def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoader) -> Costs:
+def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoader) -> Measurement:
     settings = build_run_settings(request.workload)
     assert loader.layout
     layout = loader.layout
@@ -84,7 +89,7 @@ def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoad
     step_count = max(2, int(step_limit))
     long_s = _measure_median_s(lambda: trainer.train_window(*batch, step_count))
     step_s = min(max(long_s - short_s, 0) / (step_count - 1), short_s)
-    return Costs(
+    costs = Costs(
         step_s=step_s if request.step_s is None else request.step_s,
         window_s=short_s - step_s,
         commit_s=COMMIT_S + trainer.state_bytes / STATE_BYTES_PER_S,
@@ -98,6 +103,7 @@ def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoad
         weight_gradient_bytes=trainer.gradient_format.encoded_bytes,
         state_bytes=trainer.state_bytes,
     )
+    return Measurement(costs, _get_tensor_sizes(trainer, layout))
 
 
 def _measure_client(
@@ -139,6 +145,10 @@ def _measure_median_s(function: Callable[[], object]) -> float:
 
 def measure_tensor_sizes(settings: RunSettings, device: torch.device, layout: Layout) -> TensorSizes:
     """Return the sizes from which a leader would choose the pipeline settings."""
-    prepared = LocalTrainer(settings, PipelineSettings(), TOTAL_STEPS, layout, device).prepared
+    return _get_tensor_sizes(LocalTrainer(settings, PipelineSettings(), TOTAL_STEPS, layout, device), layout)
+
+
+def _get_tensor_sizes(trainer: LocalTrainer, layout: Layout) -> TensorSizes:
+    prepared = trainer.prepared
     row_bytes = layout.activation.row_bytes + layout.label.row_bytes
     return TensorSizes(row_bytes, prepared.weights_bytes, prepared.gradient_bytes, prepared.state_bytes)

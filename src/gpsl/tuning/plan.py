@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 import torch
 
-from gpsl.coordinator.memory import TensorSizes, estimate_in_flight_bytes
+from gpsl.coordinator.memory import estimate_in_flight_bytes
 from gpsl.coordinator.tuning import choose_pipeline_settings
 from gpsl.model.loading import build_client_model, build_server_model, convert_task_errors
 from gpsl.settings import PipelineSettings, WindowSchedule
@@ -46,12 +46,6 @@ class Plan(msgspec.Struct, frozen=True):
     cuts: list[Cut]
 
 
-def get_tensor_sizes(costs: Costs) -> TensorSizes:
-    return TensorSizes(
-        costs.activation_bytes, costs.weight_bytes, costs.weight_gradient_bytes, costs.state_bytes
-    )
-
-
 def list_fastest_windows(
     workload: Workload, pipeline: PipelineSettings, trains_client: bool = True
 ) -> list[WindowPlan]:
@@ -85,8 +79,8 @@ def build_plan(request: PlanRequest) -> Plan:
     workload, training = request.workload, request.workload.training
     sample_counts = build_population(workload.population, training.seed).sample_counts
     engine, loader = open_dataset(request)
-    costs = measure_costs(request, engine, loader)
-    sizes, total_steps = get_tensor_sizes(costs), count_total_steps(workload)
+    measurement = measure_costs(request, engine, loader)
+    costs, sizes, total_steps = measurement.costs, measurement.sizes, count_total_steps(workload)
     pipeline = choose_pipeline_settings(training, total_steps, sample_counts, sizes)
     windows = list_fastest_windows(workload, pipeline, trains_client=costs.weight_gradient_bytes > 0)
     timing = estimate_timing(workload, windows, costs)

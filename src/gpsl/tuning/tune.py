@@ -17,10 +17,9 @@ from gpsl.tuning.candidates import (
     estimate_train_s,
     list_candidates,
 )
-from gpsl.tuning.costs import CostRequest, measure_costs, open_dataset
+from gpsl.tuning.costs import CostRequest, Measurement, measure_costs, open_dataset
 from gpsl.tuning.rehearsal import Rehearsal, rehearse_run
 from gpsl.tuning.search import EXACT_SETTINGS, Candidate, Settings, Verdict, search_candidates
-from gpsl.tuning.timing import Costs
 from gpsl.tuning.workers import WorkerPool
 
 
@@ -35,7 +34,7 @@ def run_rehearsal(request: RehearsalRequest) -> Rehearsal:
     return rehearse_run(request.workload, directories, select_device(request.device))
 
 
-def measure_task_costs(request: CostRequest) -> Costs:
+def measure_task_costs(request: CostRequest) -> Measurement:
     return measure_costs(request, *open_dataset(request))
 
 
@@ -56,7 +55,8 @@ def tune_schedule(
         return futures[key]
 
     with WorkerPool(job_count) as pool:
-        costs = pool.submit_call(measure_task_costs, request).result()
+        measurement = pool.submit_call(measure_task_costs, request).result()
+        costs = measurement.costs
         if costs.weight_gradient_bytes == 0:
             raise ConfigurationError(
                 "every schedule is exact for frozen client layers; omit window_steps and pipeline_depth"
@@ -64,8 +64,8 @@ def tune_schedule(
         automatic = submit_rehearsal({}, seeds[0])
         for seed in seeds:
             submit_rehearsal(EXACT_SETTINGS, seed)
-        exact = build_candidate(workload, EXACT_SETTINGS, costs)
-        candidates = list_candidates(workload, costs, exact.train_s)
+        exact = build_candidate(workload, EXACT_SETTINGS, measurement)
+        candidates = list_candidates(workload, measurement, exact.train_s)
         for candidate in candidates[: max(0, job_count - len(futures))]:
             submit_rehearsal(candidate.settings, seeds[0])
         with contextlib.suppress(GpslError):  # The automatic schedule's time is known only after a rehearsal.
