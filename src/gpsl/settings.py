@@ -71,6 +71,8 @@ class ClusterSettings(Table, frozen=True):
     max_drop_fraction: Fraction = 0.05
     max_input_ratio: Annotated[float, Meta(ge=1, le=1e30)] = 100.0
     election_timeout_ms: Annotated[int, Meta(ge=50, le=600_000)] = 400
+    training_hours: str = ""
+    time_zone: str = ""
 
 
 class RunSettings(Table, frozen=True):

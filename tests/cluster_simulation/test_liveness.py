@@ -9,7 +9,7 @@ import pytest
 from gpsl.coordinator.health import RESTART_DELAY_S
 from gpsl.coordinator.read_barrier import ReadBarrier
 from gpsl.ledger import commands
-from gpsl.settings import RunSettings, TrainingSettings
+from gpsl.settings import ClusterSettings, RunSettings, TrainingSettings
 from gpsl.transport.silence import RESTART_TIMEOUT_S
 from tests.cluster_simulation.scenario import draw_scenario
 from tests.cluster_simulation.simulation import run_scenario
@@ -38,7 +38,7 @@ def disable_logging():
     logging.disable(logging.NOTSET)
 
 
-def run_with_fault(inject_fault, healing_time=0.0, seed=1):
+def run_with_fault(inject_fault, healing_time=0.0, seed=1, scenario=SCENARIO):
     """Return the longest commit gap and the number of elections since the fault. The run must finish."""
     term_counts = []
 
@@ -62,7 +62,7 @@ def run_with_fault(inject_fault, healing_time=0.0, seed=1):
             term_counts.append(len(self._cluster.checker.leader_names))
             inject_fault(self._simulation, self._cluster.get_leader())
 
-    simulation = run_scenario(seed, SCENARIO, SingleFaultInjector)
+    simulation = run_scenario(seed, scenario, SingleFaultInjector)
     checker = simulation.cluster.checker
     records = [commands.decode_record(entry.payload) for entry in checker.committed_entries if entry.payload]
     assert not any(isinstance(record.command, commands.DepartClients) for record in records)
@@ -119,6 +119,18 @@ def test_leadership_does_not_circle_among_replicas_that_each_miss_a_client(seed)
     pairs = [(0, 0), (1, 1), (2, 2)]
     _, election_count = run_with_fault(lambda simulation, _: cut_links(simulation, pairs, 150), seed=seed)
     assert election_count <= 2
+
+
+def test_end_of_the_training_hours_discards_windows_and_times_out_nobody():
+    def cut_off_all_clients(simulation, _):
+        pairs = list(itertools.product(range(4), range(3)))
+        scheduler = simulation.cluster.scheduler
+        scheduler.schedule(5 - scheduler.now, cut_links, simulation, pairs, 30)
+
+    cluster = ClusterSettings(departure_timeout_s=6, training_hours="00:00:50-00:00:05", time_zone="UTC")
+    scenario = replace(SCENARIO, runs=[RunSettings(TrainingSettings(batch_size=2), cluster)])
+    gap_s, election_count = run_with_fault(cut_off_all_clients, scenario=scenario)
+    assert 44 < gap_s < 50 and election_count == 0
 
 
 def test_unconfirmed_read_of_a_deposed_leader_is_detected(monkeypatch):

@@ -54,7 +54,7 @@ class Endpoint:
         self.outgoing = outgoing
         self.remote = None
         self.on_send = self.on_message = self.on_close = lambda *_: None
-        self.received_bytes = 0
+        self.received_bytes = self.written_bytes = 0
         self.is_open = True
         self.is_discarding = False
         """Whether everything that this end sends is lost, including its close."""

@@ -29,7 +29,7 @@ BEGIN_ATTEMPT = local.BeginAttempt([None, None], None)
 class RecordingChannel:
     """A message stays unsent until the test removes it from `messages`."""
 
-    received_bytes = 0
+    received_bytes = written_bytes = 0
 
     def __init__(self):
         self.messages, self.state = [], "open"
@@ -95,11 +95,13 @@ def test_client_with_a_prefix_of_the_chain_gets_a_session_and_the_rest(gateway, 
     assert channel.messages[-1] == wire.ChainUpdate(link_count - 1, links)
 
 
-def test_other_protocol_version_is_refused_before_any_announcement(gateway, events):
-    channel = connect_client(gateway, build_join(), protocol_version=wire.PROTOCOL_VERSION + 1)
+@pytest.mark.parametrize(("offset", "older_side"), [(-1, "the client"), (1, "the replica")])
+def test_other_protocol_version_is_refused_before_any_announcement(gateway, events, offset, older_side):
+    channel = connect_client(gateway, build_join(), protocol_version=wire.PROTOCOL_VERSION + offset)
     (refusal,) = channel.messages
-    assert f"protocol version {wire.PROTOCOL_VERSION}" in refusal.detail
-    assert (channel.state, events) == ("closed", [])
+    assert refusal.detail.startswith(f"expected protocol version {wire.PROTOCOL_VERSION}")
+    assert f"upgrade gpsl on {older_side}" in refusal.detail
+    assert (channel.state, events) == ("closed", [local.FromClient(0, wire.Problem(refusal.detail))])
 
 
 @pytest.mark.parametrize(

@@ -76,6 +76,8 @@ class History:
     evaluations: list[commands.RecordEvaluation] = dataclasses.field(default_factory=list)
     continuations: list[tuple[int, commands.ContinueRun]] = dataclasses.field(default_factory=list)
     """Each with the steps that had committed. `settings` has the last one's limits."""
+    builds: list[commands.RecordBuild] = dataclasses.field(default_factory=list)
+    activities: dict[int, commands.ClientActivity] = dataclasses.field(default_factory=dict)
     is_finished: bool = False
     is_stopped: bool = False
 

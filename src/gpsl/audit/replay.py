@@ -80,6 +80,10 @@ class _RunReplay:
                     self._add_drop("acceptance", client, 0, "inputs above max_input_ratio")
             case commands.RevokeClient():
                 self._expected_members.discard(command.client)
+            case commands.RecordBuild():
+                self.history.builds.append(command)
+            case commands.RecordActivity():
+                commands.add_activities(self.history.activities, command.activities.items())
             case commands.StopRun():
                 self.history.is_stopped = True
             case commands.RecordEvaluation():

@@ -7,6 +7,7 @@ from xml.etree.ElementTree import Element, tostring
 
 from gpsl.audit.history import History
 from gpsl.audit.markup import create_details, create_element, create_note, create_table
+from gpsl.audit.report_activity import create_activity_section, create_build_section
 from gpsl.audit.report_sampling import create_sampling_section
 from gpsl.audit.report_training import (
     create_evaluation_section,
@@ -25,11 +26,13 @@ def render_report(result: AuditResult, history: History) -> str:
         "Promises": _create_verdicts(result),
         "Training": create_progress_section(history),
         "Schedule": create_schedule_section(history),
+        "Slowest clinics": create_activity_section(history),
         "Sampling": create_sampling_section(result),
         "Validation history": create_history_section(history),
         "Validation by clinic size": create_evaluation_section(history),
         "Epochs": _create_epoch_section(result),
         "Drops": _create_drop_section(result),
+        "Builds": create_build_section(history),
     }
     head = create_element(
         "head",

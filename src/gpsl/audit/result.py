@@ -5,6 +5,7 @@ from typing import Literal
 
 import msgspec
 
+from gpsl.ledger.commands import RecordBuild
 from gpsl.ledger.epoch_loss import EpochLoss
 
 RESULT_FORMAT_VERSION = 1
@@ -104,6 +105,7 @@ class AuditResult(msgspec.Struct, frozen=True):
     """Whether an operator ended the run. It then also counts as finished."""
     epoch_losses: list[EpochLoss] = []
     """For each of the run's own epochs."""
+    builds: list[RecordBuild] = []
     format_version: int = RESULT_FORMAT_VERSION
 
     @property

@@ -97,6 +97,7 @@ def audit_entries(
         statistics=statistics,
         rejection_log10_p=threshold,
         epoch_losses=losses,
+        builds=history.builds,
     )
     return result, history
 
@@ -110,6 +111,7 @@ def format_audit(result: AuditResult) -> str:
         details = [detail for detail in verdict.details if detail not in printed_details][:_PRINTED_DETAILS]
         printed_details.update(details)
         lines += [f"       - {detail}" for detail in details]
+    lines += [f"  after step {record.step:,}: {record.build}" for record in result.builds[:_PRINTED_DROPS]]
     for drop in result.drops[:_PRINTED_DROPS]:
         reason = f" ({drop.reason})" if drop.reason else ""
         lines.append(

@@ -20,6 +20,7 @@ if TYPE_CHECKING:
 
 MAX_LISTED_ITEMS = 20
 MIN_SHOWN_BUSY_S = 5.0
+SLOW_CLIENT_COUNT = 5
 EXPIRY_NOTICE = timedelta(days=90)
 
 
@@ -53,6 +54,7 @@ def build_status_document(
                 "role": "unreachable" if isinstance(status, str) else status.role,
                 "term": None if isinstance(status, str) else status.term,
                 "applied_index": None if isinstance(status, str) else status.applied_index,
+                "build": None if isinstance(status, str) else status.build,
                 "problem": status if isinstance(status, str) else status.problem,
             }
             for index, (address, status) in enumerate(zip(addresses, statuses, strict=True))
@@ -81,6 +83,7 @@ def format_status(addresses: Sequence[str], statuses: "Sequence[ReplicaStatus | 
                 ]
             )
     yield from format_table(rows)
+    yield from format_builds(statuses)
     yield ""
     if (newest := _select_newest(statuses)) is None:
         yield "No replica is reachable."
@@ -95,9 +98,21 @@ def format_status(addresses: Sequence[str], statuses: "Sequence[ReplicaStatus | 
     yield from _format_run(newest.run)
     if leader := newest.leader:
         yield from format_delay(leader)
+        yield from _format_slow_clients(leader)
         problems = [f"{name}: {detail}" for name, detail in leader.client_problems.items()]
         yield from _format_items("Client problems", problems)
     yield from _format_drops(newest.run)
+
+
+def format_builds(statuses: "Sequence[ReplicaStatus | str]") -> Iterator[str]:
+    replicas_by_build: dict[str, list[str]] = {}
+    for status in statuses:
+        if not isinstance(status, str) and status.build:
+            replicas_by_build.setdefault(str(status.build), []).append(str(status.replica_id))
+    for build, replicas in replicas_by_build.items():
+        yield f"Build of replica {', '.join(replicas)}: {build}"
+    if len(replicas_by_build) > 1:
+        yield "The builds differ, so a failover may change the rounding. The ledger records each change."
 
 
 def format_expiries(ca_expiry: datetime, client_expiry: datetime | None) -> Iterator[str]:
@@ -124,6 +139,8 @@ def format_progress(run: "RunStatus") -> str:
 
 
 def format_delay(leader: "LeaderStatus") -> Iterator[str]:
+    if leader.resumes_at:
+        yield f"Outside the training hours until {leader.resumes_at:%a %Y-%m-%d %H:%M %z}."
     if leader.blocked_reason:
         yield f"Blocked: {leader.blocked_reason}"
     yield from _format_items("Timed out", leader.timed_out_clients)
@@ -150,6 +167,16 @@ def format_losses(run: "RunStatus") -> Iterator[str]:
     losses = [str(loss) for loss in reversed(run.epoch_losses) if not loss.is_complete]
     yield from _format_items("Incomplete epochs", losses)
     yield from _format_items("Clients that report no training samples", run.empty_clients)
+
+
+def _format_slow_clients(leader: "LeaderStatus") -> Iterator[str]:
+    if clients := [client for client in leader.slowest_clients[:SLOW_CLIENT_COUNT] if client.waited_s]:
+        yield "Training has waited longest for:"
+    for client in clients:
+        yield (
+            f"  {client.name}: {client.waited_s:,.1f} s; {client.uploaded_bytes / 1e6:,.1f} MB uploaded, "
+            f"{client.downloaded_bytes / 1e6:,.1f} MB downloaded"
+        )
 
 
 def _select_newest(statuses: "Sequence[ReplicaStatus | str]") -> "ReplicaStatus | None":

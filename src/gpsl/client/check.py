@@ -84,7 +84,7 @@ async def _check_connection(replica: int, address: Address, context: ssl.SSLCont
     except (OSError, GpslError) as error:
         return ConnectionResult(address, False, f"unreachable: {str(error) or 'timed out'}")
     try:
-        connection.send(wire.Hello(wire.PROTOCOL_VERSION))
+        connection.send(wire.HELLO)
         outcome = await asyncio.wait_for(outcomes.get(), GREETING_TIMEOUT_S)
     except TimeoutError:
         return ConnectionResult(

@@ -118,7 +118,7 @@ class ClientProtocol:
         self._send(wire.Leave("announced"))
 
     def handle_connected(self, replica: int) -> None:
-        self._environment.send(replica, wire.Hello(wire.PROTOCOL_VERSION))
+        self._environment.send(replica, wire.HELLO)
 
     def handle_disconnected(self, replica: int) -> None:
         self._announcements.pop(replica, None)

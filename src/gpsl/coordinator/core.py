@@ -20,7 +20,7 @@ from gpsl.coordinator.operations import propose_change
 from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.reachability import ReachabilityMonitor
 from gpsl.coordinator.read_barrier import ReadBarrier
-from gpsl.coordinator.run_leader import RunLeader
+from gpsl.coordinator.run_leader import LeaderPhase, RunLeader
 from gpsl.coordinator.spans import Spans
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
@@ -65,6 +65,7 @@ class Coordinator:
         self._preparing_run_id: bytes | None = None
         self._prepared: trainer.Prepared | None = None
         self._prepare_error = ""
+        self._build: commands.Build | None = None
         self._awaiting_commit: set[_Requester] = set()
         self._awaiting_step: dict[_Requester, int] = {}
         self._is_roster_stale = True
@@ -88,7 +89,9 @@ class Coordinator:
 
     def handle_trainer_reply(self, reply: trainer.TrainerReply) -> None:
         self.health.handle_trainer_reply(reply)
-        if isinstance(reply, trainer.Prepared):
+        if isinstance(reply, trainer.TrainerStarted):
+            self._build = reply.build
+        elif isinstance(reply, trainer.Prepared):
             self._prepared = reply if reply.run_id == self._preparing_run_id else None
             self._report_health()
         elif isinstance(reply, trainer.TrainerFailed) and reply.attempt is None:
@@ -123,13 +126,15 @@ class Coordinator:
             self._reads.release_reads()
         if self._reachability.is_round_due():
             if self._proposer:
-                awaited = status.find_awaited_clients(self._run_leader, self._environment.get_time())
+                awaited = self._run_leader.find_awaited_clients() if self._run_leader else (set(), 0.0)
                 self._reachability.run_leader_round(self._proposer.term, *awaited)
             else:
                 is_ready = self._is_ready and not self.health.problem
                 self._reachability.run_follower_round(self.consensus_status.leader_id, is_ready)
         if self._run_leader and not self.health.is_gateway_suspected:  # No client times out for a gateway.
             self._run_leader.handle_tick()
+            if self._run_leader.phase is LeaderPhase.IDLE:
+                self._committed_at = self._environment.get_time()
 
     def handle_worker_restart(self) -> None:
         """New processes have replaced the trainer and all gateways."""
@@ -161,7 +166,8 @@ class Coordinator:
                 proposer.propose(
                     commands.PauseRun(run.step_count, f"replica {self._replica_id}: {self._prepare_error}")
                 )
-        if self._run_leader:
+        if proposer and self._run_leader:
+            self._record_build(proposer)
             self._run_leader.process_changes()
         pipeline = self._run_leader and self._run_leader.pipeline
         self.spans.end_other_attempts(pipeline.attempt if pipeline else None)
@@ -171,7 +177,7 @@ class Coordinator:
         leader = None
         if self._run_leader and self._prepared:
             now = self._environment.get_time()
-            leader = status.build_leader_status(state, self._run_leader, self._prepared.has_validation, now)
+            leader = status.build_leader_status(state, self._run_leader, self._prepared.has_validation)
             leader.trainer_busy_s, leader.commit_age_s = self.health.trainer_busy_s, now - self._committed_at
         return api.ReplicaStatus(
             self._replica_id,
@@ -184,15 +190,29 @@ class Coordinator:
             or ("loading the Task" if state.run and not self._prepared else ""),
             state.applied_index,
             len(state.clients),
-            status.build_run_status(state, state.run) if state.run else None,
+            status.build_run_status(state, state.run, bool(leader and leader.resumes_at))
+            if state.run
+            else None,
             leader,
             status.find_first_expiry(state, self._certificate_expiries),
             self._environment.replica_count,
+            self._build,
         )
 
     @property
     def _is_ready(self) -> bool:
         return self.state.run is None or self._prepared is not None
+
+    def _record_build(self, proposer: Proposer) -> None:
+        run = proposer.proposed.run
+        if run and self._build and self._build != run.build and not run.is_finished:
+            if run.build:
+                event_logger.warning(
+                    "the run continues with %s instead of %s, which may round differently",
+                    self._build,
+                    run.build,
+                )
+            proposer.propose(commands.RecordBuild(run.step_count, self._replica_id, self._build))
 
     def _report_health(self) -> None:
         problem = self.health.problem or self._prepare_error

@@ -12,6 +12,7 @@ from gpsl.ledger.metric_goal import MetricGoal
 from gpsl.protocol import operator_messages as api
 from gpsl.protocol.gateway_messages import StartRunFromWeights
 from gpsl.sampling.draws import MAX_CLIENTS
+from gpsl.training_hours import TrainingHours
 
 
 def propose_change(
@@ -28,6 +29,7 @@ def propose_change(
                 raise GpslError(f"run {run.run_id.hex()} has not finished; `gpsl run stop` ends it")
             if metric := request.settings.training.early_stopping_metric:
                 MetricGoal.parse(metric)
+            TrainingHours(request.settings.cluster.training_hours, request.settings.cluster.time_zone)
             blobs = [request.weights] if isinstance(request, StartRunFromWeights) else []
             command = commands.StartRun(
                 request.run_id, request.settings, blobs[0].digest if blobs else None, request.pause_step

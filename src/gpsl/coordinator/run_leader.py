@@ -7,6 +7,7 @@ change of membership or an operator's command discards the attempt and the round
 
 import enum
 
+from gpsl.coordinator.activity import ActivityRecorder
 from gpsl.coordinator.blocks import propose_blocks
 from gpsl.coordinator.drop_guard import check_unstarted_epoch
 from gpsl.coordinator.environment import Environment, broadcast_command
@@ -26,6 +27,7 @@ from gpsl.protocol import client_messages as wire
 from gpsl.protocol import gateway_messages as local
 from gpsl.protocol import trainer_messages as trainer
 from gpsl.storage.blobs import BlobError
+from gpsl.training_hours import TrainingHours
 
 MIN_EVALUATION_INTERVAL_S = 60.0
 """Evaluations share the trainer with training, so checkpoints that come faster than this are passed over."""
@@ -35,7 +37,7 @@ FIRST_EVALUATION_DELAY_S = 5.0
 
 class LeaderPhase(enum.Enum):
     IDLE = enum.auto()
-    """The run is paused, has ended, or waits for an evaluation."""
+    """The run is paused, has ended, is outside its training hours, or waits for an evaluation."""
     COMMITTING = enum.auto()
     """Between two attempts, while proposals are uncommitted."""
     INVENTORY = enum.auto()
@@ -64,6 +66,10 @@ class RunLeader:
         self._run = run = proposer.proposed.run
         self._next_evaluation_at = environment.get_time() + FIRST_EVALUATION_DELAY_S
         self._ids = proposer.ids
+        self._hours = TrainingHours(run.settings.cluster.training_hours, run.settings.cluster.time_zone)
+        self.resumes_at = self._hours.find_next_start(environment.get_time())
+        """Set outside the training hours."""
+        self.activity = ActivityRecorder(proposer, environment)
         self.membership = Membership(
             run, proposer, self.sessions, self.discard_speculation, environment.get_time()
         )
@@ -86,7 +92,7 @@ class RunLeader:
         run = self._run
         if self.pipeline:
             return LeaderPhase.TRAINING
-        if run.is_finished or run.is_paused or run.awaits_evaluation:
+        if run.is_finished or run.is_paused or run.awaits_evaluation or self.resumes_at:
             return LeaderPhase.IDLE
         if not self._proposer.is_idle:
             return LeaderPhase.COMMITTING
@@ -95,6 +101,15 @@ class RunLeader:
         if run.opening or run.get_remaining_samples() >= run.settings.training.batch_size:
             return LeaderPhase.READY
         return LeaderPhase.INVENTORY
+
+    def find_awaited_clients(self) -> tuple[set[int], float]:
+        """Return the clients that the next commit waits for, and for how long it has."""
+        now = self._environment.get_time()
+        if self.pipeline and (window := self.pipeline.get_blocking_window()):
+            return window.missing_clients, now - window.phase_started_at
+        if (inventory := self.opener.inventory) and not self.pipeline:
+            return inventory.get_awaited_clients(), now - inventory.started_at
+        return set(), 0.0
 
     def discard_speculation(self) -> None:
         self.pipeline = None
@@ -126,6 +141,8 @@ class RunLeader:
             case local.Contact():
                 for client in event.clients:
                     timers.record_contact(client)
+            case local.ClientTraffic():
+                self.activity.handle_traffic(event)
             case local.SessionOpened():
                 self._open_session(gateway, event)
             case local.SessionRefused():
@@ -169,7 +186,14 @@ class RunLeader:
 
     def handle_tick(self) -> None:
         now = self._environment.get_time()
-        if self._run.is_finished or self._run.is_paused:
+        self.resumes_at = self._hours.find_next_start(now)
+        if self.resumes_at:
+            self.discard_speculation()
+            self.evaluation = None
+        windows = self.pipeline.windows.values() if self.pipeline else ()
+        is_trainer_busy = any(window.phase in (Phase.TRAINING, Phase.UPDATING) for window in windows)
+        self.activity.handle_tick(() if is_trainer_busy else self.find_awaited_clients()[0])
+        if self._run.is_finished or self._run.is_paused or self.resumes_at:
             self.membership.timers = ClientTimers(now)
             self.membership.guarded_loss, self.membership.guarded_clients = None, []
             return
@@ -217,7 +241,9 @@ class RunLeader:
             propose_blocks(self._proposer, self.pipeline.needs_slots)
             if self.pipeline.remaining_samples < self._run.settings.training.batch_size:
                 self.opener.begin_round(self.pipeline)
-        self._advance_evaluation()
+        self.activity.set_training(phase is not LeaderPhase.IDLE)
+        if not self.resumes_at:
+            self._advance_evaluation()
 
     def _advance_evaluation(self) -> None:
         run, now = self._committed, self._environment.get_time()

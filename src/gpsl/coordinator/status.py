@@ -17,12 +17,12 @@ from gpsl.protocol import operator_messages as api
 MAX_LISTED_CLIENTS = 20
 
 
-def build_run_status(state: ClusterState, run: RunState) -> api.RunStatus:
+def build_run_status(state: ClusterState, run: RunState, is_off_hours: bool) -> api.RunStatus:
     counts, losses = run.get_epoch_counts(), run.get_epoch_losses()
     unreadable_counts = counts.unreadable.tolist() if counts else []
     return api.RunStatus(
         run_id=run.run_id.hex(),
-        phase=_get_phase(run),
+        phase=_get_phase(run, is_off_hours),
         error=run.error,
         committed_steps=run.step_count,
         total_steps=run.total_steps or None,
@@ -48,20 +48,9 @@ def build_run_status(state: ClusterState, run: RunState) -> api.RunStatus:
     )
 
 
-def find_awaited_clients(leader: RunLeader | None, now: float) -> tuple[set[int], float]:
-    """Return the clients that the next commit waits for, and for how long it has."""
-    if leader and leader.pipeline and (window := leader.pipeline.get_blocking_window()):
-        return window.missing_clients, now - window.phase_started_at
-    if leader and (inventory := leader.opener.inventory) and not leader.pipeline:
-        return inventory.get_awaited_clients(), now - inventory.started_at
-    return set(), 0.0
-
-
-def build_leader_status(
-    state: ClusterState, leader: RunLeader, has_validation: bool, now: float
-) -> api.LeaderStatus:
+def build_leader_status(state: ClusterState, leader: RunLeader, has_validation: bool) -> api.LeaderStatus:
     assert state.run
-    awaited_clients, waiting_s = find_awaited_clients(leader, now)
+    awaited_clients, waiting_s = leader.find_awaited_clients()
     names = [client.name for client in state.clients]
     losses = [
         leader.membership.guarded_loss,
@@ -91,6 +80,13 @@ def build_leader_status(
         timed_out_clients=[names[client] for client in leader.membership.guarded_clients],
         client_problems={names[client]: detail for client, detail in problems.items()},
         is_evaluating=has_validation and find_unevaluated_checkpoint(state.run) is not None,
+        slowest_clients=[
+            api.SlowClient(names[client], *msgspec.structs.astuple(activity))
+            for client, activity in commands.rank_activities(leader.activity.get_totals())[
+                :MAX_LISTED_CLIENTS
+            ]
+        ],
+        resumes_at=leader.resumes_at,
     )
 
 
@@ -104,6 +100,7 @@ def list_clients(
 ) -> api.ClientList:
     epoch = state.run.epoch if state.run else None
     counts = state.run.get_epoch_counts() if state.run else None
+    activities = leader.activity.get_totals() if leader else {}
     rows = []
     for client, entry in enumerate(state.clients):
         row = api.ClientStatus(
@@ -116,6 +113,8 @@ def list_clients(
         if epoch and epoch.get_allocation(client):
             row.state = "member"
         row.certificate_expires_at = expiries.get(client) if entry.serials else None
+        if activity := activities.get(client):
+            row.waited_s, row.uploaded_bytes, row.downloaded_bytes = msgspec.structs.astuple(activity)
         if not entry.serials:
             row.state = "revoked"
         elif state.run and client in state.run.departures:
@@ -191,9 +190,11 @@ def _describe_outliers(names: list[str]) -> str:
     )
 
 
-def _get_phase(run: RunState) -> api.RunPhase:
+def _get_phase(run: RunState, is_off_hours: bool) -> api.RunPhase:
     if run.is_finished:
         return "stopped" if run.is_stopped else "finished"
     if run.is_paused:
         return "paused"
+    if is_off_hours:
+        return "off_hours"
     return "training" if run.epoch else "starting"

@@ -13,7 +13,7 @@ from gpsl.deployment.bundle import Bundle
 from gpsl.deployment.versions import VersionMismatchError, check_version
 from gpsl.errors import GpslError
 from gpsl.protocol import operator_messages as api
-from gpsl.protocol.client_messages import PROTOCOL_VERSION, Heartbeat, Hello, Refusal
+from gpsl.protocol.client_messages import HELLO, Heartbeat, Refusal
 from gpsl.transport.connection import Connection
 from gpsl.transport.dialing import Connector
 from gpsl.transport.silence import SilenceTimer
@@ -72,7 +72,7 @@ class Operator:
         address = self.addresses[replica]
         await self._connector.open_connection(address, connection, self._tls_context, idle_timeout_s)
         try:
-            connection.send(Hello(PROTOCOL_VERSION))
+            connection.send(HELLO)
             _send_request(connection, request)
             outcome = await _wait_while_active(connection, outcomes, idle_timeout_s)
         finally:

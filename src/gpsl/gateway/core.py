@@ -20,12 +20,14 @@ from typing import Protocol
 import msgspec
 import numpy as np
 
+from gpsl.gateway.traffic import ByteCounters, TrafficMeter
 from gpsl.gateway.windows import GatewayWindow, InvalidReplyError, NonFiniteGradientError, OpenRequest
 from gpsl.ledger.chain import LINK_BYTES, ChainError, ChainStore, count_valid_links, read_link
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import gateway_messages as local
 from gpsl.protocol import operator_messages
 from gpsl.protocol.masking import find_neighbors
+from gpsl.release import describe_mismatch
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.transport.arena import SharedMemory
 from gpsl.transport.silence import SilenceTimer
@@ -37,9 +39,7 @@ MAX_LINKS_PER_UPDATE = 4096
 MAX_OBSOLETE_BACKLOG_BYTES = 2**20
 
 
-class Channel(Protocol):
-    received_bytes: int
-
+class Channel(ByteCounters, Protocol):
     def send(self, *messages: msgspec.Struct) -> None: ...
     def send_lazily(self, messages: Iterator[msgspec.Struct], byte_count: int) -> None: ...
     def close(self) -> None: ...
@@ -97,6 +97,7 @@ class Gateway:
         self._connection_ids = itertools.count()
         self._peers: dict[int, Peer] = {}
         self._sessions: dict[int, Peer] = {}
+        self._traffic = TrafficMeter()
         self._admitted_clients: set[int] = set()
         """Since the last `ObserveClients`. Their connections may have closed again."""
         self._roster = local.Roster([], departure_timeout_s=300.0)
@@ -124,6 +125,7 @@ class Gateway:
         self._peers.pop(peer.connection_id, None)
         if peer.client is not None and self._sessions.get(peer.client) is peer:
             del self._sessions[peer.client]
+            self._traffic.end_session(peer.client)
             self._emit(local.SessionClosed(peer.client))
 
     def handle_heartbeat_timer(self) -> None:
@@ -214,7 +216,10 @@ class Gateway:
                     operator.channel.send(command.reply)
             case local.Roster():
                 self._update_roster(command)
+            case local.ReportTraffic():
+                self._emit(local.ClientTraffic(self._traffic.take_activities()))
             case local.Leadership():
+                self._traffic = TrafficMeter()
                 self._sessions.clear()
                 self._leadership, self._link_count = command, command.link_count
                 self._chain = self._open_chain(command.run_id)
@@ -245,10 +250,12 @@ class Gateway:
                 self._admit_client(peer)
 
     def _handle_hello(self, peer: Peer, message: object) -> None:
-        if message != wire.Hello(wire.PROTOCOL_VERSION):
-            self._refuse_peer(
-                peer, f"expected protocol version {wire.PROTOCOL_VERSION}; install the same gpsl"
-            )
+        if not isinstance(message, wire.Hello):
+            self._refuse_peer(peer, "the first message must be Hello")
+        elif message.protocol_version != wire.PROTOCOL_VERSION:
+            peer.client = self._find_client(peer.identity)  # The status then names it.
+            versions = wire.PROTOCOL_VERSION, message.protocol_version, message.release
+            self._refuse_peer(peer, describe_mismatch(*versions, f"the {peer.identity.role}"))
         elif peer.identity.role == "replica":
             self._refuse_peer(peer, "a replica's certificate is not valid on the client port")
         else:
@@ -259,14 +266,19 @@ class Gateway:
     def _admit_client(self, peer: Peer) -> None:
         if not self._roster.clients:
             return  # This replica has not applied the roster yet.
-        client = self._client_indices.get(peer.identity.name)
-        if client is None or peer.identity.serial not in self._roster.clients[client].serials:
+        if (client := self._find_client(peer.identity)) is None:
             self._refuse_peer(peer, f"the certificate of {peer.identity.name!r} is revoked or not registered")
         elif peer.client is None:
             peer.client = client
             self._admitted_clients.add(client)
             peer.channel.send(wire.Admission(client, self.replica_addresses))
             self._announce_leadership(peer)
+
+    def _find_client(self, identity: Identity) -> int | None:
+        client = self._client_indices.get(identity.name) if identity.role == "client" else None
+        return (
+            client if client is not None and identity.serial in self._roster.clients[client].serials else None
+        )
 
     def _announce_leadership(self, peer: Peer) -> None:
         if (leadership := self._leadership) and peer.client is not None:
@@ -297,6 +309,7 @@ class Gateway:
             if previous and previous is not peer:
                 self._abort_peer(previous)
             self._sessions[client] = peer
+            self._traffic.begin_session(client, peer.channel)
             peer.process_id = join.process_id
             peer.outstanding.clear()
             peer.weights_digest, peer.neighbor_certificates = b"", {}

@@ -3,6 +3,7 @@
 A step number counts completed steps across epochs, so a command with `step=10` takes effect before step 11.
 """
 
+from collections.abc import Iterable
 from typing import Literal
 
 import msgspec
@@ -236,6 +237,41 @@ class RecordEvaluation(_Command, frozen=True, tag="RecordEvaluation"):
     """The count of skipped validation samples, by client. Optional in both formats."""
 
 
+class Build(msgspec.Struct, frozen=True):
+    """What must be equal on two replicas for their weights to be bit-identical."""
+
+    release: str
+    torch_version: str
+    cpu_class: str
+    has_native_kernel: bool
+    device: str
+
+    def __str__(self) -> str:
+        kernel = "native kernel" if self.has_native_kernel else "no native kernel"
+        libraries = f"gpsl {self.release}, PyTorch {self.torch_version}"
+        return f"{libraries}, {self.cpu_class}, {kernel}, device {self.device}"
+
+
+class RecordBuild(_Command, frozen=True, tag="RecordBuild"):
+    """Written by a run's first leader, and by each later one whose build differs from the last recorded."""
+
+    step: int
+    replica_id: int
+    build: Build
+
+
+class ClientActivity(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    waited_s: float = 0.0
+    """The client's share of the time in which training waited for clients."""
+    uploaded_bytes: int = 0
+    downloaded_bytes: int = 0
+
+
+class RecordActivity(_Command, frozen=True, tag="RecordActivity"):
+    activities: dict[int, ClientActivity]
+    """By client, since the leader's previous record. They never affect training."""
+
+
 Command = (
     RegisterClients
     | RevokeClient
@@ -255,6 +291,8 @@ Command = (
     | ContinueRun
     | StopRun
     | RecordEvaluation
+    | RecordBuild
+    | RecordActivity
 )
 
 
@@ -270,6 +308,27 @@ class Record(msgspec.Struct, frozen=True, array_like=True):
 
 
 _decoder = msgspec.msgpack.Decoder(Record)
+
+
+def add_activities(
+    totals: dict[int, ClientActivity], additions: Iterable[tuple[int, ClientActivity]]
+) -> None:
+    for client, addition in additions:
+        total = totals.get(client)
+        totals[client] = (
+            addition
+            if total is None
+            else ClientActivity(
+                total.waited_s + addition.waited_s,
+                total.uploaded_bytes + addition.uploaded_bytes,
+                total.downloaded_bytes + addition.downloaded_bytes,
+            )
+        )
+
+
+def rank_activities(activities: dict[int, ClientActivity]) -> list[tuple[int, ClientActivity]]:
+    """Return the clients that training waited for longest first."""
+    return sorted(activities.items(), key=lambda item: (-item[1].waited_s, item[0]))
 
 
 def encode_record(command: Command, time: float, operator: str = "") -> bytes:

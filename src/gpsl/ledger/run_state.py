@@ -90,6 +90,9 @@ class RunState(msgspec.Struct):
     state_digest: bytes = b""
     checkpoints: list[Checkpoint] = []
     mean_loss: float | None = None
+    build: commands.Build | None = None
+    """The last recorded one."""
+    activities: dict[int, commands.ClientActivity] = {}
     holdings: dict[int, int] = {}
     """The largest sample count that each client has reported in this run."""
     closed_epoch_losses: list[EpochLoss] = []
@@ -246,6 +249,10 @@ class RunState(msgspec.Struct):
                 self._accept_inputs(command.clients)
             case commands.PauseRun():
                 self.pause_step, self.error = command.step, command.error
+            case commands.RecordBuild():
+                self.build = command.build
+            case commands.RecordActivity():
+                commands.add_activities(self.activities, command.activities.items())
             case commands.StopRun():
                 self.is_stopped = True
             case commands.RecordEvaluation():

@@ -14,11 +14,12 @@ from msgspec import Meta
 from gpsl.ledger.commands import Allocation
 from gpsl.ledger.layout import Layout
 from gpsl.protocol.fixed_point import GradientFormat
+from gpsl.release import FIRST_RELEASE, RELEASE
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.settings import RunSettings
 from gpsl.transport.framing import Message
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 MAX_DETAIL_CHARACTERS = 2000
 SECOND_PROCESS_DETAIL = "two processes use its bundle, and one is refused; run each bundle on one host only"
 MAX_CONTROL_FRAME_BYTES = 2**20
@@ -60,6 +61,10 @@ class Heartbeat(Message):
 
 class Hello(Message):
     protocol_version: int
+    release: Annotated[str, Meta(max_length=64)] = FIRST_RELEASE
+
+
+HELLO = Hello(PROTOCOL_VERSION, RELEASE)
 
 
 class Join(Message):

@@ -4,7 +4,7 @@ from datetime import datetime
 
 import msgspec
 
-from gpsl.ledger.commands import Allocation
+from gpsl.ledger.commands import Allocation, ClientActivity
 from gpsl.ledger.state import ClientEntry
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.fixed_point import GradientFormat
@@ -98,6 +98,10 @@ class ObserveClients(Message):
     """Further clients, which also get a `Probe` with the given `unreachable_replica`."""
 
 
+class ReportTraffic(Message):
+    """Answered with `ClientTraffic`."""
+
+
 class ReplyToOperator(Message):
     connection_id: int
     reply: OperatorReply
@@ -181,6 +185,10 @@ class CertificateInUse(Message):
     expires_at: datetime
 
 
+class ClientTraffic(Message):
+    activities: dict[int, ClientActivity]
+
+
 class HeardClients(Message):
     """The observed clients that have sent bytes since they were last observed, with or without a session."""
 
@@ -206,6 +214,7 @@ GatewayCommand = (
     | SendToClient
     | CloseSession
     | ObserveClients
+    | ReportTraffic
     | ReplyToOperator
 )
 SessionEvent = (
@@ -213,6 +222,7 @@ SessionEvent = (
     | SessionRefused
     | SessionClosed
     | Contact
+    | ClientTraffic
     | ForwardResult
     | BackwardResult
     | NonFiniteGradients

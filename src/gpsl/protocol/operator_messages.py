@@ -10,7 +10,7 @@ from typing import Literal
 import msgspec
 
 from gpsl.consensus.interface import Entry
-from gpsl.ledger.commands import DepartureReason, RecordEvaluation
+from gpsl.ledger.commands import Build, DepartureReason, RecordEvaluation
 from gpsl.ledger.early_stopping import EarlyStopping
 from gpsl.ledger.epoch_loss import EpochLoss
 from gpsl.ledger.state import PastRun
@@ -18,7 +18,7 @@ from gpsl.protocol.client_messages import MAX_PART_BYTES, Heartbeat, Hello, Refu
 from gpsl.settings import PipelineSettings, PositiveFloat, PositiveInt, RunSettings, WindowSchedule
 from gpsl.transport.framing import Message
 
-RunPhase = Literal["starting", "training", "paused", "finished", "stopped"]
+RunPhase = Literal["starting", "training", "off_hours", "paused", "finished", "stopped"]
 
 
 class DepartureStatus(msgspec.Struct):
@@ -71,6 +71,15 @@ class AwaitedClient(msgspec.Struct):
     waiting_s: float
 
 
+class SlowClient(msgspec.Struct):
+    """The fields of `ClientActivity`, for the whole run."""
+
+    name: str
+    waited_s: float
+    uploaded_bytes: int
+    downloaded_bytes: int
+
+
 class LeaderStatus(msgspec.Struct):
     connected_clients: int
     awaited_count: int
@@ -85,10 +94,14 @@ class LeaderStatus(msgspec.Struct):
     trainer_busy_s: float = 0.0
     """For how long the trainer has been in one step or request."""
     commit_age_s: float = 0.0
-    """The time since the last committed entry."""
+    """The time since the last committed entry, while the run should be training."""
     guarded_loss: GuardedLoss | None = None
     outage_clients: list[str] = []
     """Those in `client_problems` whose host or data fails. They retry until the timeout."""
+    slowest_clients: list[SlowClient] = []
+    """Those that training has waited for longest."""
+    resumes_at: datetime | None = None
+    """Set outside the run's training hours."""
 
 
 class ReplicaStatus(Message):
@@ -106,6 +119,8 @@ class ReplicaStatus(Message):
     """The earliest `ClientStatus.certificate_expires_at`."""
     replica_count: int = 0
     """In this replica's bundle."""
+    build: Build | None = None
+    """None until the trainer has started."""
 
 
 class ClientStatus(msgspec.Struct):
@@ -117,6 +132,9 @@ class ClientStatus(msgspec.Struct):
     dropped_samples: int
     certificate_expires_at: datetime | None = None
     """Of the certificate that it last connected with, if it has since this replica started."""
+    waited_s: float = 0.0
+    uploaded_bytes: int = 0
+    downloaded_bytes: int = 0
 
 
 # Requests that every replica answers.

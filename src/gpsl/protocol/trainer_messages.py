@@ -2,7 +2,7 @@
 
 import msgspec
 
-from gpsl.ledger.commands import RecordEvaluation
+from gpsl.ledger.commands import Build, RecordEvaluation
 from gpsl.ledger.layout import Layout
 from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.protocol.window_buffer import WindowSpan
@@ -94,6 +94,10 @@ class FinishEvaluation(Message):
     evaluation_id: int
     step: int
     missing_clients: list[int]
+
+
+class TrainerStarted(Message):
+    build: Build
 
 
 class Prepared(Message):
@@ -200,5 +204,6 @@ TrainerReply = (
     | StateUnreadable
     | TrainerFailed
     | TrainerHeartbeat
+    | TrainerStarted
     | EvaluationReply
 )

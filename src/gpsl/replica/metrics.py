@@ -3,12 +3,13 @@
 from collections.abc import Iterator
 from datetime import datetime
 
+import msgspec
 from prometheus_client import CollectorRegistry, start_http_server
-from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.core import GaugeMetricFamily, InfoMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from gpsl.errors import ConfigurationError
-from gpsl.protocol.operator_messages import ReplicaStatus
+from gpsl.protocol.operator_messages import ReplicaStatus, SlowClient
 
 
 class StatusCollector(Collector):
@@ -26,7 +27,7 @@ class StatusCollector(Collector):
         except OSError as error:
             raise ConfigurationError(f"cannot serve metrics on {host}:{port}: {error.strerror}") from error
 
-    def collect(self) -> Iterator[GaugeMetricFamily]:
+    def collect(self) -> Iterator[Metric]:
         status = self.status
         values: list[tuple[str, str, float | None]] = [
             ("is_leader", "1 if this replica leads", status.role == "leader"),
@@ -59,6 +60,7 @@ class StatusCollector(Collector):
                     "The time in the trainer's current operation",
                     leader.trainer_busy_s,
                 ),
+                ("is_off_hours", "1 outside the training hours", leader.resumes_at is not None),
                 ("awaited_clients", "Clients that the next commit waits for", leader.awaited_count),
                 (
                     "waiting_seconds",
@@ -76,6 +78,23 @@ class StatusCollector(Collector):
                     len(leader.client_problems),
                 ),
             ]
+        yield from _collect_slow_clients(status.leader.slowest_clients if status.leader else [])
+        if status.build:
+            labels = {key: str(value) for key, value in msgspec.structs.asdict(status.build).items()}
+            yield InfoMetricFamily("gpsl_build", "What decides how this replica rounds", labels)
         for name, documentation, value in values:
             if value is not None:
                 yield GaugeMetricFamily(f"gpsl_{name}", documentation, float(value))
+
+
+def _collect_slow_clients(clients: list[SlowClient]) -> Iterator[Metric]:
+    columns: list[tuple[str, str, list[float]]] = [
+        ("waited_seconds", "How long this run waited for the client", [c.waited_s for c in clients]),
+        ("uploaded_bytes", "Sent by the client in this run", [c.uploaded_bytes for c in clients]),
+        ("downloaded_bytes", "Sent to the client in this run", [c.downloaded_bytes for c in clients]),
+    ]
+    for name, documentation, values in columns:
+        family = GaugeMetricFamily(f"gpsl_client_{name}", documentation, labels=["client"])
+        for client, value in zip(clients, values, strict=True):
+            family.add_metric([client.name], value)
+        yield family

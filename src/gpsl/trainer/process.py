@@ -41,10 +41,11 @@ def serve_trainer(config: messages.TrainerConfig, coordinator_socket: socket.soc
     _start_thread("read a request", lambda: _read_requests(coordinator_socket, requests))
     buffers = BufferChannel(config.buffer_descriptor)
     _start_thread("write a reply", lambda: _write_replies(coordinator_socket, buffers, replies, progress))
-    logger.info("the native sgemm is %s", "loaded" if load_native_sgemm() else "not available")
+    has_native_kernel = load_native_sgemm()
     import torch
 
     from gpsl.model.loading import select_device
+    from gpsl.trainer.build import describe_build
     from gpsl.trainer.core import Trainer
 
     # The client-side scheduler advances through a window before that window's update.
@@ -52,7 +53,10 @@ def serve_trainer(config: messages.TrainerConfig, coordinator_socket: socket.soc
     # Adam's moments of inactive units decay into subnormal numbers, which are slow on many processors.
     torch.set_flush_denormal(True)
     read_state = functools.partial(read_blob, Path(config.consensus_directory))
-    trainer = Trainer(select_device(config.device), replies.put, Arena(config.arena_descriptor), read_state)
+    device = select_device(config.device)
+    logger.info("%s", build := describe_build(device, has_native_kernel))
+    replies.put(messages.TrainerStarted(build))
+    trainer = Trainer(device, replies.put, Arena(config.arena_descriptor), read_state)
     while True:
         if trainer.has_work and requests.empty():
             progress.begin_operation("ServerStep")
