@@ -1,5 +1,6 @@
 """Runs a `Trainer` in the calling thread, one window at a time, for measurements."""
 
+import time
 from typing import Any
 
 import numpy as np
@@ -32,6 +33,8 @@ class LocalTrainer:
             device, self._replies.append, self._arena, lambda _: self.initialized.state.content
         )
         self._window = self._completed_steps = 0
+        self.busy_s = 0.0
+        """The time of the trainer's main thread, without the work that a replica does elsewhere."""
         self._gradient_sum: tuple[memoryview, GradientFormat] | None = None
         self.prepared: messages.Prepared = self._send_request(messages.Prepare(b"", settings))
         self.gradient_format = GradientFormat.from_layout(layout, self.prepared.gradient_sizes)
@@ -63,9 +66,11 @@ class LocalTrainer:
 
     def _send_request(self, request: messages.TrainerRequest) -> Any:
         self._replies.clear()
+        started_at = time.perf_counter()
         self._trainer.handle_request(request)
         while self._trainer.has_work:
             self._trainer.run_next_step()
+        self.busy_s += time.perf_counter() - started_at
         reply = self._replies[-1] if self._replies else None
         if isinstance(reply, messages.TrainerFailed):
             raise TaskError(reply.detail)

@@ -84,10 +84,10 @@ def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoad
         )
     torch.set_num_threads(settings.training.trainer_threads)
     trainer.train_window(*batch, 1)  # The first step also allocates the optimizer's state.
-    short_s = _measure_median_s(lambda: trainer.train_window(*batch, 1))
+    short_s = _measure_median_s(lambda: trainer.train_window(*batch, 1), lambda: trainer.busy_s)
     step_limit = min(MAX_WINDOW_STEPS, MAX_WINDOW_BYTES // len(batch.activations), MEASUREMENT_S / short_s)
     step_count = max(2, int(step_limit))
-    long_s = _measure_median_s(lambda: trainer.train_window(*batch, step_count))
+    long_s = _measure_median_s(lambda: trainer.train_window(*batch, step_count), lambda: trainer.busy_s)
     step_s = min(max(long_s - short_s, 0) / (step_count - 1), short_s)
     costs = Costs(
         step_s=step_s if request.step_s is None else request.step_s,
@@ -134,12 +134,14 @@ def _measure_client(
     return batch, forward_s / len(rows), backward_s / len(rows)
 
 
-def _measure_median_s(function: Callable[[], object]) -> float:
+def _measure_median_s(
+    function: Callable[[], object], read_clock: Callable[[], float] = time.perf_counter
+) -> float:
     """Call `function` for MEASUREMENT_S, and at least once."""
-    times_s = [time.perf_counter()]
+    times_s = [read_clock()]
     while times_s[-1] < times_s[0] + MEASUREMENT_S or len(times_s) == 1:
         function()
-        times_s.append(time.perf_counter())
+        times_s.append(read_clock())
     return statistics.median(end - start for start, end in itertools.pairwise(times_s))
 
 
