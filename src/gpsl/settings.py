@@ -60,7 +60,14 @@ class TrainingSettings(Table, frozen=True):
     early_stopping_metric: str | None = None
     early_stopping_evaluations: PositiveInt = 3
     max_gradient_norm: PositiveFloat | None = None
+    """Of each half. None clips nothing."""
     ema_decay: Annotated[float, Meta(ge=0, lt=1)] = 0.0
+    """Per step. 0 keeps no average. See journal/split-model.md."""
+    sample_order_seed: NonNegativeInt | None = None
+
+    def get_order_seed(self) -> int:
+        """Return the seed of the slots and of each client's permutation."""
+        return self.seed if self.sample_order_seed is None else self.sample_order_seed
 
 
 class ClusterSettings(Table, frozen=True):

@@ -131,7 +131,7 @@ class ClientWorker:
             previous = self._open_allocation(previous_allocation)
             tail_indices = previous.order[request.tail_positions].tolist()
             tail = previous.committed_list.translate_indices(tail_indices, samples)
-        seed = self._engine.training.seed
+        seed = self._engine.training.get_order_seed()
         return wire.Inventory(
             request.request_id,
             samples.sample_count,
@@ -259,7 +259,7 @@ class ClientWorker:
                 raise
             data.order = build_sample_order(
                 allocation.sample_count,
-                self._engine.training.seed,
+                self._engine.training.get_order_seed(),
                 allocation.epoch,
                 self._client_index,
                 allocation.head_count,

@@ -13,6 +13,8 @@ def propose_blocks(proposer: Proposer, needs_slots: bool) -> None:
     target = run.get_lookahead_steps() * training.batch_size
     needs_block = needs_slots and sequence.block_count == committed.epoch.schedule.sequence.block_count
     while (needs_block or len(sequence.drawn) < target) and not sequence.is_fully_drawn:
-        slots = draw_block(sequence.undrawn_counts, training.seed, run.epoch.index, sequence.block_count)
+        slots = draw_block(
+            sequence.undrawn_counts, training.get_order_seed(), run.epoch.index, sequence.block_count
+        )
         proposer.propose(DrawBlock(run.epoch.index, sequence.block_count, slots.tobytes()))
         needs_block = False

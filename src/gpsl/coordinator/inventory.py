@@ -114,7 +114,9 @@ class InventoryRound:
             eligible_counts[client] = _count_eligible_samples(inventory)
             unreadable.update((client, rank) for rank in inventory.unreadable_ranks)
         slot_count = -self._tail_count % training.batch_size
-        head = draw_head_slots(eligible_counts, slot_count, training.seed, self._epoch, unreadable)
+        head = draw_head_slots(
+            eligible_counts, slot_count, training.get_order_seed(), self._epoch, unreadable
+        )
         head_counts = np.bincount(head, minlength=roster_size).tolist()
         allocations: list[Allocation | None] = [None] * roster_size
         input_limit = self._compute_input_limit()

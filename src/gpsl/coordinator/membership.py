@@ -120,7 +120,7 @@ class Membership:
         offsets = draw_return_offsets(
             len(schedule.sequence),
             int(schedule.skipped_counts[client]),
-            run.settings.training.seed,
+            run.settings.training.get_order_seed(),
             run.step_count,
             client,
         )

@@ -2,6 +2,8 @@
 
 from collections import Counter
 
+from msgspec.structs import replace
+
 from gpsl.coordinator.continuation import plan_continuation
 from gpsl.coordinator.membership import build_departure, is_excluded_by_operator
 from gpsl.coordinator.proposer import Proposer
@@ -12,6 +14,7 @@ from gpsl.ledger.metric_goal import MetricGoal
 from gpsl.protocol import operator_messages as api
 from gpsl.protocol.gateway_messages import StartRunFromWeights
 from gpsl.sampling.draws import MAX_CLIENTS
+from gpsl.settings import RunSettings
 from gpsl.training_hours import TrainingHours
 
 
@@ -31,8 +34,9 @@ def propose_change(
                 MetricGoal.parse(metric)
             TrainingHours(request.settings.cluster.training_hours, request.settings.cluster.time_zone)
             blobs = [request.weights] if isinstance(request, StartRunFromWeights) else []
+            settings = _vary_sample_order(request.settings, blobs[0][0]) if blobs else request.settings
             command = commands.StartRun(
-                request.run_id, request.settings, blobs[0].digest if blobs else None, request.pause_step
+                request.run_id, settings, blobs[0].digest if blobs else None, request.pause_step
             )
             proposer.propose(command, blobs, operator)
         case api.ContinueRun():
@@ -100,6 +104,18 @@ def _accept_loss(loss: api.GuardedLoss, operator: str, proposer: Proposer, run_l
         proposer.propose(commands.AcceptLoss(shortfalls, dict(counts) | held_counts), operator=operator)
     sample_counts = inventory.get_sample_counts() if inventory else {}
     run_leader.membership.accept_absences(absent_clients, sample_counts, operator)
+
+
+def _vary_sample_order(settings: RunSettings, initial_weights_digest: bytes) -> RunSettings:
+    """Give a run from initial weights another order than the run that trained them with the same seed.
+
+    `training.seed` stays: another `random_split` would validate on samples that the weights were trained on.
+    """
+    training = settings.training
+    if training.sample_order_seed is not None:
+        return settings
+    seed = training.seed ^ int.from_bytes(initial_weights_digest[:6], "little")
+    return replace(settings, training=replace(training, sample_order_seed=seed))
 
 
 def _find_clients(proposer: Proposer, names: list[str]) -> list[int]:
