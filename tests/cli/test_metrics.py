@@ -46,6 +46,7 @@ def read_scalars(path):
         yield from (((value.tag, event.step), value.simple_value) for value in event.summary.value)
 
 
+@pytest.mark.slow
 def test_run_stops_early_and_continues_and_its_history_is_shown(deployment, tmp_path):
     """The loss falls, so its maximum is at the first checkpoint."""
     run_operator = deployment.run_operator
@@ -82,6 +83,7 @@ def test_run_stops_early_and_continues_and_its_history_is_shown(deployment, tmp_
     assert scalars["training/loss", 50] == pytest.approx(deployment.get_status()["run"]["mean_loss"])
 
 
+@pytest.mark.slow
 def test_early_stopping_on_an_unknown_metric_pauses_the_run(deployment):
     assert "needs a direction" in start_run(deployment, "f1", exit_code=1).stderr
     assert (

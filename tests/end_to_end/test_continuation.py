@@ -25,6 +25,7 @@ def continue_run(cluster, **values):
         cluster.call_leader(request)
 
 
+@pytest.mark.slow
 def test_finished_run_with_another_epoch_equals_the_longer_run(cluster):
     expected = cluster.train(TASK, epochs=2)
     cluster.train(TASK)
@@ -36,7 +37,10 @@ def test_finished_run_with_another_epoch_equals_the_longer_run(cluster):
     assert len(result.list_commands(commands.ContinueRun)) == 1 and result.audit.is_finished
 
 
-@pytest.mark.parametrize("scheduler", ["constant", "cosine", "multi_step"])
+@pytest.mark.parametrize(
+    "scheduler",
+    ["cosine", *(pytest.param(name, marks=pytest.mark.slow) for name in ("constant", "multi_step"))],
+)
 def test_continued_run_equals_plain_training_with_the_new_schedule(cluster, scheduler):
     config = {"optimizer": "adamw", "scheduler": scheduler, "sample_counts": SAMPLE_COUNTS}
     cluster.train(config, max_steps=5, **EXACT)
@@ -72,6 +76,7 @@ def list_rates(task, total_steps):
     return rates
 
 
+@pytest.mark.slow
 def test_client_layers_that_had_finished_train_again(cluster):
     first = cluster.train(TASK, max_steps=20, client_training_fraction=0.5)
     continue_run(cluster, max_steps=50)
@@ -79,6 +84,7 @@ def test_client_layers_that_had_finished_train_again(cluster):
     assert not torch.equal(first.weights["client.1.0.weight"], second.weights["client.1.0.weight"])
 
 
+@pytest.mark.slow
 def test_drop_guard_judges_the_epoch_that_only_lent_samples(cluster, tmp_path):
     overrides_path = tmp_path / "overrides.json"
     overrides_path.write_text("{}")

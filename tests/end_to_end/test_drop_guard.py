@@ -7,6 +7,7 @@ import pytest
 from gpsl.ledger import commands
 from gpsl.protocol import operator_messages as api
 from tests.end_to_end.cluster import CLIENT_COUNT, SAMPLE_COUNTS, assert_same_result
+from tests.training import tasks
 
 TIMEOUT_S = 2
 SHORT_TIMEOUT = {"departure_timeout_s": TIMEOUT_S}
@@ -51,7 +52,7 @@ def list_dropped_counts(result):
     return [loss.dropped_samples for loss in result.audit.epoch_losses]
 
 
-@pytest.mark.parametrize("client", [0, 5], ids=["largest", "smallest"])
+@pytest.mark.parametrize("client", [0, pytest.param(5, marks=pytest.mark.slow)], ids=["largest", "smallest"])
 def test_run_waits_for_a_client_that_is_offline_at_the_start(expected, cluster, client):
     cluster.act_on_clients("kill", [client])
     cluster.start_run(epochs=2, cluster=SHORT_TIMEOUT)
@@ -62,6 +63,7 @@ def test_run_waits_for_a_client_that_is_offline_at_the_start(expected, cluster, 
     assert_same_result(cluster.finish_run(), expected)
 
 
+@pytest.mark.slow
 def test_client_that_the_operator_started_without_is_reported_and_enters_the_next_epoch(cluster):
     cluster.act_on_clients("kill", [0])
     cluster.start_run(epochs=2, cluster=SHORT_TIMEOUT, pause_step=4, is_awaited=False)
@@ -84,6 +86,7 @@ def test_client_without_samples_is_named(cluster):
     )
 
 
+@pytest.mark.slow
 def test_client_whose_timeout_was_accepted_returns_by_itself(cluster):
     sample_counts = [1200, 100, 300, 0, 0, 0]
     cluster.start_run({"sample_counts": sample_counts}, pause_step=10, window_steps=10, cluster=SHORT_TIMEOUT)
@@ -97,6 +100,7 @@ def test_client_whose_timeout_was_accepted_returns_by_itself(cluster):
     assert list_dropped_counts(cluster.finish_run()) == [0]
 
 
+@pytest.mark.slow
 def test_client_whose_outage_outlasted_the_timeout_returns_by_itself(cluster, task, storage):
     task |= {"sample_counts": [1200, 60, 300, 0, 0, 0]}
     cluster.start_run(task, pause_step=10, window_steps=10, cluster=SHORT_TIMEOUT)
@@ -110,7 +114,11 @@ def test_client_whose_outage_outlasted_the_timeout_returns_by_itself(cluster, ta
 
 @pytest.mark.parametrize(
     ("error", "indices"),
-    [("missing", MOUNT_INDICES), ("missing", list(range(100, 110))), ("no_memory", [3, 100, 200])],
+    [
+        ("missing", MOUNT_INDICES),
+        pytest.param("missing", list(range(100, 110)), marks=pytest.mark.slow),
+        ("no_memory", [3, 100, 200]),
+    ],
     ids=["large mount", "small mount", "no memory"],
 )
 def test_outage_drops_no_sample(expected, cluster, task, storage, error, indices):
@@ -124,6 +132,7 @@ def test_outage_drops_no_sample(expected, cluster, task, storage, error, indices
 
 
 @pytest.mark.parametrize("is_accepted", [False, True])
+@pytest.mark.slow
 def test_lost_mount_waits_for_its_return_or_the_operator(expected, cluster, task, storage, is_accepted):
     cluster.start_run(task, pause_step=4, epochs=2, cluster=SHORT_TIMEOUT)
     storage.write_content({"0": ["missing", MOUNT_INDICES]})
@@ -141,6 +150,7 @@ def test_lost_mount_waits_for_its_return_or_the_operator(expected, cluster, task
         assert_same_result(cluster.finish_run(), expected)
 
 
+@pytest.mark.slow
 def test_shorter_sample_list_holds_the_next_epoch_until_it_is_complete(expected, cluster, task, overrides):
     cluster.start_run(task, pause_step=4, epochs=2, cluster=SHORT_TIMEOUT)
     overrides.write_content({"sample_counts": [100, *SAMPLE_COUNTS[1:]]})
@@ -164,6 +174,7 @@ def test_accepted_shortfall_is_reported_in_every_later_epoch(cluster, task, over
     [{"data_seeds": {"0": 99}}, {"sample_counts": [100, *SAMPLE_COUNTS[1:]]}],
     ids=["equal length", "other length"],
 )
+@pytest.mark.slow
 def test_client_that_restarts_with_other_data_is_not_used(expected, cluster, task, overrides, change):
     cluster.start_run(task, pause_step=4, epochs=2, cluster=SHORT_TIMEOUT)
     overrides.write_content(change)
@@ -187,6 +198,41 @@ def test_second_host_with_a_clients_bundle_is_refused_and_named(expected, cluste
         cluster.resume_run()
         assert_same_result(cluster.finish_run(), expected)
     assert not list(tmp_path.glob("*/samples-*"))
+
+
+@pytest.fixture
+def other_data_here(monkeypatch):
+    """A client in this process has other samples than the cluster's."""
+    dataset_class = tasks.ClientDataset
+    monkeypatch.setattr(tasks, "ClientDataset", lambda client, *rest: dataset_class(client + 100, *rest))
+
+
+@pytest.mark.slow
+@pytest.mark.usefixtures("other_data_here")
+def test_second_host_with_other_data_that_got_the_session_gives_way(expected, cluster, tmp_path):
+    cluster.start_run(pause_step=4, epochs=2, cluster={"departure_timeout_s": 6, "max_drop_fraction": 1})
+    cluster.act_on_clients("kill", [0])
+    cluster.wait_until(lambda status: status.leader.connected_clients < CLIENT_COUNT)
+    with cluster.run_client_here(0, tmp_path, tmp_path):
+        cluster.wait_until(lambda status: status.leader.connected_clients == CLIENT_COUNT)
+        cluster.act_on_clients("start", [0])
+        cluster.wait_until(lambda status: status.leader.client_problems)
+        cluster.resume_run()
+        assert_same_result(cluster.finish_run(), expected)
+
+
+@pytest.mark.slow
+@pytest.mark.usefixtures("other_data_here")
+def test_first_epoch_waits_while_two_hosts_use_one_bundle(expected, cluster, tmp_path):
+    cluster.act_on_clients("kill", [0, 5])
+    cluster.start_run(epochs=2, cluster={"departure_timeout_s": 12})
+    with cluster.run_client_here(0, tmp_path, tmp_path):
+        cluster.wait_until(lambda status: [client.client for client in status.leader.awaited] == ["5"])
+        cluster.act_on_clients("start", [0])
+        cluster.wait_until(lambda status: status.leader.client_problems)
+        cluster.act_on_clients("start", [5])
+        assert "client '0': two processes use its bundle" in cluster.wait_for_block().leader.blocked_reason
+    assert_same_result(cluster.finish_run(), expected)
 
 
 def test_run_whose_clients_are_all_dropped_waits_instead_of_finishing(cluster):
