@@ -51,6 +51,15 @@ def test_equally_slow_disks_cause_no_election():
     assert len(cluster.checker.leader_names) == 1
 
 
+def test_hung_disks_of_a_majority_are_named_in_their_statuses():
+    cluster = Scenario(3)
+    for node in cluster.nodes[1:]:
+        node.max_disk_delay = 10**9
+    cluster.propose(0, b"never committed")
+    cluster.run_for(TAKEOVER_TIMEOUT)
+    assert ["may hang" in cluster.get_status(index).problem for index in range(3)] == [False, True, True]
+
+
 def test_leader_with_a_problem_waits_for_a_ready_follower():
     cluster = Scenario(5)
     for node in cluster.nodes[1:]:

@@ -141,6 +141,8 @@ def format_progress(run: "RunStatus") -> str:
 def format_delay(leader: "LeaderStatus") -> Iterator[str]:
     if leader.resumes_at:
         yield f"Outside the training hours until {leader.resumes_at:%a %Y-%m-%d %H:%M %z}."
+    if leader.commit_age_s >= MIN_SHOWN_BUSY_S:
+        yield f"Nothing has committed for {leader.commit_age_s:,.0f} s."
     if leader.blocked_reason:
         yield f"Blocked: {leader.blocked_reason}"
     yield from _format_items("Timed out", leader.timed_out_clients)

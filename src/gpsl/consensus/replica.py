@@ -47,11 +47,12 @@ from gpsl.consensus.transfer import BlobReceiver, Outbox
 from gpsl.errors import GpslError
 from gpsl.storage.files import FileSystem
 from gpsl.storage.metadata import store_metadata
-from gpsl.transport.silence import ProcessWatchdog
+from gpsl.transport.silence import ProcessWatchdog, SilenceTimer
 
 logger = logging.getLogger(__name__)
 
 MAINTENANCE_INTERVAL = 1.0
+WRITE_STALL_TIMEOUT = 25.0
 INCOMPLETE_ENTRY_TIMEOUT = 8.0
 
 
@@ -98,6 +99,7 @@ class Replica:
         self._status: ConsensusStatus | None = None
         self._health = ReportHealth(is_ready=True)
         self._watchdog = ProcessWatchdog("coordinator")
+        self._write_stall = SilenceTimer()
 
     def tick(self, elapsed_timeouts: float) -> None:
         """Advance time by a fraction of the election timeout, at least once per heartbeat interval."""
@@ -228,6 +230,8 @@ class Replica:
             return f"{self.log.corruption}; requesting it from the other replicas"
         if self.log.blobs.missing:
             return "fetching model states from the other replicas, to catch up or to replace corrupt copies"
+        if self._write_stall.duration >= WRITE_STALL_TIMEOUT:
+            return f"the disk has not finished writing entry {self.log.durable_index + 1}; it may hang"
         return ""
 
     def _deliver_entries(self) -> None:
@@ -262,6 +266,8 @@ class Replica:
     def _run_maintenance(self) -> None:
         log, leader = self.log, self.raft.leader
         self._disk.retry_failed_jobs()
+        is_writing = log.durable_index < log.last_index
+        self._write_stall.update_counter((log.durable_index, is_writing), is_writing * MAINTENANCE_INTERVAL)
         retention_index = log.last_index if leader is None else leader.get_retention_index()
         log.blobs.collect_garbage(log.checkpoint_index, retention_index, log.limits.retained_garbage_bytes)
         log.blobs.expire_packs(log.checkpoint_index)
