@@ -14,12 +14,14 @@ from torch.nn.utils import parametrizations
 from torch.optim import lr_scheduler
 
 from gpsl.model.loading import load_task
-from gpsl.settings import RunSettings, load_toml
+from gpsl.protocol import trainer_messages as messages
+from gpsl.settings import RateChange, RunSettings, load_toml
 from gpsl.trainer.optimizers import load_optimizer_state
 from tests.training.reference import assert_weights_close, train_unsplit
 from tests.training.tasks import (
     CLASSES,
     CUT,
+    FEATURES,
     OPTIMIZERS,
     SCHEDULERS,
     TASK_NAME,
@@ -28,9 +30,18 @@ from tests.training.tasks import (
     Variant,
     build_task,
 )
-from tests.training.test_trainer import SplitRun, TrainerFailedError, discard_speculative_window, fail_over
+from tests.training.test_trainer import (
+    DIGEST,
+    STEP_COUNT,
+    SplitRun,
+    TrainerFailedError,
+    discard_speculative_window,
+    fail_over,
+)
 
-pytestmark = pytest.mark.filterwarnings("ignore:Detected call of `lr_scheduler.step")
+pytestmark = pytest.mark.filterwarnings(
+    "ignore:Detected call of `lr_scheduler.step", "ignore:`torch.jit.script`"
+)
 
 
 class Head(nn.Linear):
@@ -58,6 +69,12 @@ class VersionedHead(nn.Linear):
     def _load_from_state_dict(self, state_dict, prefix, local_metadata, *arguments):
         assert local_metadata.get("version") == 2
         super()._load_from_state_dict(state_dict, prefix, local_metadata, *arguments)
+
+
+class PartlyUsedLayer(nn.Linear):
+    def __init__(self):
+        super().__init__(FEATURES, CUT)
+        self.unused = nn.Parameter(torch.ones(3))
 
 
 class ExtraStateHead(Head):
@@ -175,6 +192,7 @@ VALID_CASES = {
     "tensor_attribute": describe_case(lambda: Head(center_inputs, center=torch.zeros(CUT))),
     "extra_state": describe_case(lambda: ExtraStateHead(scale_by_history, history=[])),
     "torchscript": describe_case(lambda: torch.jit.script(nn.BatchNorm1d(CUT))),
+    "unused_with_weight_decay": describe_case(variant=Variant(PartlyUsedLayer)),
     "metadata": describe_case(lambda: VersionedHead(CUT, CLASSES)),
     "fixed_batch_size": describe_case(lambda: FixedBatchHead(CUT, CLASSES)),
     "spectral_norm": describe_case(lambda: parametrizations.spectral_norm(nn.Linear(CUT, CLASSES))),
@@ -258,6 +276,31 @@ def test_task_that_a_restore_would_change_is_refused_before_the_first_step(monke
     with pytest.raises(TrainerFailedError, match=message):
         run = SplitRun(config)
         run.train_server(run.batches[:1])
+
+
+def test_check_keeps_a_rate_factor_that_was_set_before_the_first_step():
+    config = {"scheduler": "lambda"}
+    run = SplitRun(config)
+    arguments = run.attempt, run.pipeline, STEP_COUNT, run.layout, DIGEST
+    run.send_request(messages.Restore(*arguments, 0.5, RateChange(0, STEP_COUNT, 1.0)))
+    expected = train_unsplit(build_task(config | {"learning_rate": 0.01}), run.batches)
+    assert_weights_close(run.train_windows(), expected)
+
+
+@pytest.mark.parametrize("setting", ["channels_last", "mixed_precision"])
+def test_check_accepts_settings_that_change_the_rounding(monkeypatch, setting):
+    """The gradient of a bias before BatchNorm is rounding noise, which Adam scales up to a full step."""
+
+    def build_server_model():
+        layers = nn.Conv2d(4, 8, 3), nn.BatchNorm2d(8), nn.Flatten(), nn.Linear(32, CLASSES)
+        return nn.Sequential(*layers)
+
+    variant = VARIANTS["cnn"]._replace(build_server_model=build_server_model)
+    run = SplitRun(
+        register_case(monkeypatch, describe_case(optimizer=optim.Adam, variant=variant)), **{setting: True}
+    )
+    run.train_window(run.batches[:1])
+    assert run.get_weights()["server.1.num_batches_tracked"] == 1
 
 
 def test_loss_with_a_counter_a_buffer_and_a_generator_restores_exactly():

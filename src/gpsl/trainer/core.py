@@ -11,7 +11,6 @@ from typing import NamedTuple
 
 import torch
 
-from gpsl.ledger.layout import Layout
 from gpsl.model.gradients import split_gradients
 from gpsl.model.loading import compute_fingerprint, describe_exception, load_task
 from gpsl.model.randomness import derive_seed, seed_torch
@@ -70,8 +69,7 @@ class Trainer:
         self._evaluator: Evaluator
         self._server_trainer: ServerTrainer
         self._client_updater: ClientUpdater
-        self._layout: Layout
-        self._total_steps = 0
+        self._restore_request: messages.Restore
         self._is_task_checked = False
 
     @property
@@ -89,19 +87,7 @@ class Trainer:
                     self._initialize(request)
                 case messages.Restore():
                     self._begin_attempt(request.attempt)
-                    self._model.reset_optimizers(request.pipeline, request.total_steps)
-                    change, factor = request.rate_change, request.learning_rate_factor
-                    trees = self._model.load_state(
-                        memoryview(self._read_blob(request.state_digest)),
-                        factor,
-                        change.completed_steps if change else None,
-                    )
-                    self._layout, self._total_steps = request.layout, request.total_steps
-                    self._reset_trainers()
-                    if tree := trees.get("client_update"):
-                        self._client_updater.load_state(tree)
-                    if change:
-                        self._client_updater.apply_rate_change(change, factor)
+                    self._restore_state(request)
                 case messages.EndAttempt():
                     if request.attempt == self._attempt:
                         self._begin_attempt(None)
@@ -176,25 +162,36 @@ class Trainer:
         model.reset_optimizers(request.pipeline, request.total_steps)
         snapshot = Snapshot()
         model.server.save_state(snapshot)
-        self._total_steps = request.total_steps
-        self._reset_client_updater()
+        self._reset_client_updater(request.total_steps)
         schedule = self._client_updater.get_schedule(0)
         build_blobs = self._complete_snapshot(snapshot)
         self._send(lambda: messages.Initialized(request.attempt, *build_blobs(), schedule))
 
-    def _reset_trainers(self) -> None:
-        self._server_trainer = ServerTrainer(self._model, self._settings.training, self._layout, self._device)
-        self._reset_client_updater()
+    def _restore_state(self, request: messages.Restore) -> None:
+        model, change, factor = self._model, request.rate_change, request.learning_rate_factor
+        self._restore_request = request
+        model.reset_optimizers(request.pipeline, request.total_steps)
+        state = memoryview(self._read_blob(request.state_digest))
+        trees = model.load_state(state, factor, change.completed_steps if change else None)
+        self._server_trainer = ServerTrainer(model, self._settings.training, request.layout, self._device)
+        self._reset_client_updater(request.total_steps)
+        if tree := trees.get("client_update"):
+            self._client_updater.load_state(tree)
+        if change:
+            self._client_updater.apply_rate_change(change, factor)
 
-    def _reset_client_updater(self) -> None:
+    def _reset_client_updater(self, total_steps: int) -> None:
         model, batch_size = self._model, self._settings.training.batch_size
-        self._client_updater = ClientUpdater(model.client, model.task.pipeline, self._total_steps, batch_size)
+        self._client_updater = ClientUpdater(model.client, model.task.pipeline, total_steps, batch_size)
 
     def _check_task(self, activations: memoryview, labels: memoryview) -> Iterator[None]:
-        check = TaskCheck(self._settings, self._layout, self._total_steps, self._device, activations, labels)
+        request = self._restore_request
+        check = TaskCheck(
+            self._settings, request.layout, request.total_steps, self._device, activations, labels
+        )
         yield from check.run_check(self._model)
         self._is_task_checked = True
-        self._reset_trainers()
+        self._restore_state(request)
 
     def _train_window(self, request: messages.TrainWindow) -> Iterator[None]:
         buffer = WindowBuffer(self._arena, request.span)

@@ -47,7 +47,7 @@ class TaskCheck:
     labels: memoryview
 
     def run_check(self, model: SplitModel) -> Iterator[None]:
-        """Yield between steps, and raise `TaskError` on a difference. `model` returns to its state."""
+        """Yield between steps, and raise `TaskError` on a difference. Restore `model` afterwards."""
         initial_state = model.encode_state()
         batch_size = self.settings.training.batch_size
         for row_count in sorted({min(ROW_COUNT, batch_size), batch_size}):
@@ -68,7 +68,6 @@ class TaskCheck:
                         "schedulers change in a buffer or a state_dict, and use no unseeded generator"
                     )
             break
-        self._restore_state(model, initial_state)
 
     def _train_plainly(
         self, source: SplitModel, initial_state: memoryview, row_count: int
@@ -108,7 +107,8 @@ class TaskCheck:
     def _train_from_state(
         self, model: SplitModel, state: memoryview, row_count: int
     ) -> Generator[None, None, _Results]:
-        self._restore_state(model, state)
+        model.reset_optimizers(model.task.pipeline, self.total_steps)
+        model.load_state(state)
         training = replace(
             self.settings.training, batch_size=row_count, mixed_precision=False, channels_last=False
         )
@@ -131,10 +131,6 @@ class TaskCheck:
                 parameter.grad = _CLIENT_GRADIENT_SCALE * torch.randn_like(parameter)
             optimizer.step()
             model.client.advance_scheduler(1)
-
-    def _restore_state(self, model: SplitModel, state: memoryview) -> None:
-        model.reset_optimizers(model.task.pipeline, self.total_steps)
-        model.load_state(state)
 
     def _select_rows(self, step: int, row_count: int) -> tuple[memoryview, memoryview]:
         """Return the activations and labels of `step`. Steps differ as far as the window has rows."""
