@@ -64,13 +64,6 @@ def start_run(
     if status.run and status.run.phase == "finished" and status.leader and status.leader.is_evaluating:
         print_lines("Waiting for the final evaluation of the previous run, which a new run would cancel.")
         _wait_for_run(operator, status.run.run_id, None)
-    runs = call_leader(operator, api.ListRuns(), api.RunList).runs if weights else []
-    if runs and runs[-1].settings.training.seed == settings.training.seed:
-        print_lines(
-            "note: training.seed is the previous run's, so the samples come in the same order again; "
-            "set another seed, or use `gpsl run continue`",
-            to_stderr=True,
-        )
     run_id = os.urandom(16)
     request = api.StartRun(run_id, settings, None if weights is None else memoryview(weights), pause_step)
     call_leader(operator, request, api.Done)

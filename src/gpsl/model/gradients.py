@@ -9,9 +9,8 @@ from collections.abc import Sequence
 
 import torch
 
+from gpsl.model.direct_calls import IS_TESTED_VERSION
 from gpsl.protocol.fixed_point import MAX_MARKER_SUM, UNUSED_MARKER
-
-_IS_TESTED_VERSION = torch.__version__.startswith("2.13.")
 
 
 def compute_gradient(
@@ -48,7 +47,7 @@ def _accumulate_gradients(outputs: torch.Tensor, output_gradients: torch.Tensor)
 
     `torch.autograd.grad` is no alternative: it skips the layers inside a reentrant checkpoint.
     """
-    if _IS_TESTED_VERSION and outputs.is_cpu and type(outputs) is torch.Tensor:
+    if IS_TESTED_VERSION and outputs.is_cpu and type(outputs) is torch.Tensor:
         torch.autograd.Variable._execution_engine.run_backward(
             (outputs,), (output_gradients,), False, False, (), allow_unreachable=True, accumulate_grad=True
         )
