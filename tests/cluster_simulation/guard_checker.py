@@ -17,8 +17,8 @@ class GuardChecker:
         for client, count in sample_counts.items():
             self.holdings[client] = max(self.holdings[client], count)
 
-    def close_epoch(self, unreadable_counts):
-        for client in self.accepted_unreadable_counts.keys() & unreadable_counts.keys():
+    def close_epoch(self, departures, unreadable_counts):
+        for client in self.accepted_unreadable_counts.keys() - departures.keys():
             count = min(self.accepted_unreadable_counts[client], unreadable_counts[client])
             self.accepted_unreadable_counts[client] = count
 

@@ -205,7 +205,7 @@ class RunChecker:
                 f"{used_counts[client]}, and the ledger drops {dropped_count}",
             )
         self._recorded_drops.clear()
-        self._guard.close_epoch(self._count_unreadable_samples())
+        self._guard.close_epoch(self.departures, self._count_unreadable_samples())
 
     def _check_window(self, command, entry):
         batch_size, step = self._training.batch_size, self.reference.step_count

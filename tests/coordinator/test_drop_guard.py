@@ -74,3 +74,5 @@ def test_accepted_unreadable_samples_are_limited_to_their_count_in_later_epochs(
     run.commit_windows(2)
     assert check_unreadable_samples(run.state, 0, {0: 200}) is None
     assert check_unreadable_samples(run.state, 0, {0: 300})
+    run.commit_windows(1)  # The storage was back for that whole epoch.
+    assert check_unreadable_samples(run.state, 0, {0: 200})

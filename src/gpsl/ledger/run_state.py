@@ -371,10 +371,9 @@ class RunState(msgspec.Struct):
         assert self.opening
         self.closed_epoch_losses = self.get_epoch_losses()
         unreadable_counts = self.get_unreadable_counts()
-        self.accepted_unreadable_counts = {
-            client: min(count, unreadable_counts.get(client, count))
-            for client, count in self.accepted_unreadable_counts.items()
-        }
+        for client in self.accepted_unreadable_counts.keys() - self.departures.keys():
+            count = min(self.accepted_unreadable_counts[client], unreadable_counts.get(client, 0))
+            self.accepted_unreadable_counts[client] = count
         if self.epoch and self.opening.epoch == self.settings.training.epochs:
             self.last_epoch_counts = counts = self.epoch.count_samples()
             counts.used = counts.total - counts.dropped  # The boundary step has used the tail.
