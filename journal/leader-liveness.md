@@ -49,6 +49,22 @@ for each operator request. Changes go through it too, since a refusal or a repea
 The false "waiting for a leader" of wide runs was the operator's 3 s timeout on a busy leader. A longer timeout for every
 replica would have slowed each failover, so the operator waits longer only while followers name the silent replica.
 
+## Measurements
+
+Three replicas and six clients as real processes on a shared 32-core host, from the fault to the end of a short run unless noted.
+
+| Fault of the leader | Time | Elections |
+| --- | --- | --- |
+| Trainer, gateway or coordinator stopped | 6.5 to 7.1 s | 1 |
+| Cut off from all clients | 9.2 and 10.3 s | 1 |
+| 0.9 s added to each fsync | 8.8 s to the takeover | 1 |
+| A step that never ends | 70 s, including the new trainer's start | 1 |
+| A 24 s step; all clients frozen for 25 s | | 0 |
+| The whole cluster on 2 cores beside 12 busy loops | | 0 |
+
+The simulation found one needless election: when several replicas each missed a client and the outage ended, a follower became
+eligible while the leader's evidence was minutes old. A fall in a follower's count of missed clients now clears the evidence.
+
 ## A test that passed by luck
 
 With the new faults in the consensus simulation, the planted bug "acknowledge before the blob write" took 123 s to find. It had
