@@ -128,7 +128,7 @@ class RunChecker:
             expected = [
                 Sample(*row)
                 for batch in iterate_batches(
-                    sample_counts, training.batch_size, training.epochs, training.seed
+                    sample_counts, training.batch_size, training.epochs, training.get_order_seed()
                 )
                 for row in zip(
                     batch.epochs.tolist(), batch.clients.tolist(), batch.indices.tolist(), strict=True
@@ -159,7 +159,7 @@ class RunChecker:
         tail_count = self.epoch.count_remaining_samples() if self.epoch else 0
         require(tail_count < self._training.batch_size, f"epoch {command.epoch} opens before a full step")
         self.opening = ReferenceEpoch(
-            self._training.seed,
+            self._training.get_order_seed(),
             self.epoch.index + 1 if self.epoch else 0,
             {
                 client: (allocation.sample_count, allocation.excluded)

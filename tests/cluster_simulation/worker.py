@@ -23,7 +23,7 @@ class HashWorker:
         self.chain = client.chains[announcement.run_id]
         self._client = client
         self._index = announcement.client_index
-        self._seed = announcement.settings.training.seed
+        self._seed = announcement.settings.training.get_order_seed()
         self._orders = {}
         self._unreadable_heads = {}
 
