@@ -15,7 +15,6 @@ from torch.utils._pytree import tree_map_only
 
 from gpsl.client.engine import ClientEngine
 from gpsl.model.loading import select_device
-from gpsl.protocol import trainer_messages as messages
 from gpsl.settings import PipelineSettings
 from tests.cli.harness import REPOSITORY_ROOT, Deployment
 from tests.cli.image_task import write_clinic
@@ -41,10 +40,9 @@ class DeviceRun(SplitRun):
         super().__init__(config, *arguments, **options)
         self.engine = ClientEngine(self.settings, select_device(client_device))
 
-    def replace_trainer(self):
-        self.trainer = self.build_trainer(select_device(self.trainer_devices[0]))
+    def build_trainer(self, _):
         self.trainer_devices.append(self.trainer_devices.pop(0))
-        self.send_request(messages.Prepare(b"run", self.settings))
+        return super().build_trainer(select_device(self.trainer_devices[-1]))
 
 
 class DeviceCoordinatorDeployment(Deployment):
