@@ -1,8 +1,8 @@
 # The CUDA path
 
-**It has not run on a GPU.** None was available, so there are no GPU figures.
+**It has not run on a GPU.** None could be had, on two more attempts either, so there are no GPU figures.
 
-`pytest tests/training/test_device.py` is the check to run on one. Its 39 tests are skipped without one. They cover:
+`pytest tests/training/test_device.py` is the check to run on one. Its tests are skipped without one. They cover:
 
 - 1 x 1 training with a failover before every window, against plain PyTorch on the GPU.
 - Bit-identical weights after a restore, with dropout and a scheduler, for a CNN, an LSTM and a `gather` model.
@@ -50,6 +50,22 @@ constructor, which runs after `select_device`.
 
 The mode also fills every `torch.empty` tensor by default, an extra pass over each window's activations and each
 restored state. `select_device` turns that off.
+
+## Feeding the GPU
+
+A ResNet step moves 103 MB each way. `CudaRowTransfers` stages the next step's rows in pinned memory and copies them on a second stream
+while the current step computes, and collects the previous step's gradients from a third. Conversion and quantization run on the GPU, and
+losses are read once a window. **Only mock streams have run this**, which checks the order of the copies and not their synchronization.
+`benchmarks/device_step.py` times it against blocking transfers, with each setting.
+
+`mixed_precision` is bfloat16 autocast around the server model and the loss; float16 would need a loss scaler in the replicated state.
+`channels_last` converts only the inputs. Convolutions follow their input's format, so weights, optimizer state and exports keep theirs,
+at the cost of converting the weights in each step. Both are off by default. On a busy Zen 5 core at B = 2, in ms a step: 222 by default,
+150 with `mixed_precision`, 291 with `channels_last`, and 183 with both.
+
+A client prefetched images only within a request, but its share of a window is often one chunk, so decoding and computing took turns. It
+now starts decoding the next request when one begins (`read_ahead.py`). Requests of four 2,048 x 2,048 PNG files through `layer1`, alternating:
+403, 343, 290, 295 ms each before, and 202, 213, 220, 207 after. Uploads already ran beside the next request's computation.
 
 ## Predictions to check on a GPU
 

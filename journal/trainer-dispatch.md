@@ -1,5 +1,7 @@
 # The trainer's step outside its matrix products
 
+`step-capture.md` has since replaced the call of the autograd engine, and extended that of the optimizer's kernel.
+
 ## Problem
 
 Each 0.1 ms of the trainer's step costs the reference epoch 11 s (`reference-epoch.md`). In a profile of the real run,
