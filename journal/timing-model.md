@@ -26,6 +26,10 @@ state cost 0.2 s a window), and 40 µs of the leader for each request. A synchro
 | --- | --- | --- |
 | `wide.toml` | 86 s | 94 s |
 | `reference.toml`, 24,000 steps at 256 x 8, seed 11 | 67 s | 77 s |
+| `resnet_size.toml`, 480 steps at 8 x 8 | 104 s | 139 s |
+
+One run each. The last misses by 26%. Its 900 simulated clients and 3 replicas shared the machine with other work, while the
+model gives each its own processor, and a single 23 s wait was a sixth of that short run.
 
 ## Reconstruction
 
