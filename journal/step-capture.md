@@ -39,12 +39,14 @@ few eager steps and a new capture.
 gradient formulas for operators such as `prod`, whose eager formula depends on whether the data has zeros. One comparison could not
 find that. For the same reason the recorded pass is a dry run, which is undone.
 
-Two mistakes:
+Three mistakes:
 
 - The first version compared the replay on the batch that it had recorded. A test that deletes the tape's first call passed the
   comparison, because the buffers still held the right values. The recording now uses other values and another seed.
 - The first design checked the guard only at the start of the next step. A list that `forward` fills and an optimizer
   hook clears looks unchanged there.
+- `torch.tensor([...])` was recorded as a constant, but it reads the values of tensors in its list without dispatching an operator. A
+  flag that a buffer switches late in a run was frozen. It now ends the attempt, as does `tensor_split`, which reads its indices likewise.
 
 The guard is conservative. Activation checkpointing, custom autograd functions, `torch.autocast` in `forward`, recurrent layers,
 indexing with tensors and any assignment to an attribute run eagerly. It is no sandbox: it trusts `torch.nn`, and does not see a function

@@ -135,8 +135,20 @@ def import_generator(model, hidden):
     return hidden * (random.random() < 0.9)
 
 
-def modify_literal(model, hidden):
-    return hidden * torch.tensor(1.0).add_(1)
+def count_through_constructor(model, hidden):
+    return hidden * torch.tensor([model.counter.add_(1) > CHANGE_STEP])
+
+
+def count_through_legacy_constructor(model, hidden):
+    return hidden * torch.Tensor([model.counter.add_(1) > CHANGE_STEP])
+
+
+def count_through_split(model, hidden):
+    return hidden * hidden.tensor_split((model.counter.add_(1) > CHANGE_STEP).long().view(1) + 1, 1)[0].sum()
+
+
+def count_through_index(model, hidden):
+    return hidden * hidden[(model.counter.add_(1) > CHANGE_STEP).long()]
 
 
 CAPTURED_MODELS = {
@@ -150,7 +162,6 @@ CAPTURED_MODELS = {
     "unused_input": lambda: CustomModel(lambda model, hidden: torch.ones_like(hidden)),
     "tensor_counter": lambda: CustomModel(lambda model, hidden: hidden * (model.counter.add_(1) > 12)),
     "tensor_noise": lambda: CustomModel(lambda model, hidden: hidden + torch.randn_like(hidden)),
-    "literal": lambda: CustomModel(modify_literal),
 }
 
 EAGER_MODELS = {
@@ -159,6 +170,10 @@ EAGER_MODELS = {
     "dict": lambda: CustomModel(count_in_dict, table={"calls": 0}),
     "buffer": lambda: CustomModel(count_in_buffer),
     "tolist": lambda: CustomModel(count_through_tolist),
+    "constructor": lambda: CustomModel(count_through_constructor),
+    "legacy_constructor": lambda: CustomModel(count_through_legacy_constructor),
+    "split": lambda: CustomModel(count_through_split),
+    "index": lambda: CustomModel(count_through_index),
     "default_argument": lambda: CustomModel(count_in_default),
     "closure": build_closure_counter,
     "iterator": lambda: CustomModel(lambda m, h: h * (next(m.steps) > CHANGE_STEP), steps=itertools.count()),

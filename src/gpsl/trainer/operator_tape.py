@@ -91,9 +91,8 @@ class OperatorTape(TorchDispatchMode):
             raise _RecordingAborted(error) from None
 
     def _record_call(self, operator: OpOverload, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
-        if operator is aten.lift_fresh.default:  # A literal, which the function may then modify.
-            self._known.add(args[0].untyped_storage())
-            operator = aten.clone.default
+        if operator is aten.lift_fresh.default:  # `torch.tensor` reads a list's tensors without an operator.
+            raise CaptureError("it builds a tensor from Python values")
         arg_refs, kwarg_refs = tree_map_only(torch.Tensor, _TensorRef, (args, kwargs))
         inputs = _find_storages((arg_refs, kwarg_refs))
         if inputs - self._known - self._created:

@@ -42,7 +42,7 @@ _TRUSTED_MODULES = ("torch.nn.modules.", "torch.nn.functional", "torch.functiona
 _SIDE_EFFECT_INSTRUCTIONS = ("STORE_ATTR", "STORE_GLOBAL", "DELETE_ATTR", "DELETE_GLOBAL", "IMPORT_NAME")
 _UNRECORDED_TENSOR_NAMES = frozenset(
     {"tolist", "numpy", "data_ptr", "storage", "untyped_storage", "apply_", "map_", "_version"}
-    | {"grad", "grad_fn", "retain_grad", "zero_grad", "backward"}
+    | {"grad", "grad_fn", "retain_grad", "zero_grad", "backward", "tensor_split"}
 )
 """These access a tensor's values or gradient without an operator that a tape could record."""
 _CONSTRUCTION_NAMES = frozenset(
