@@ -79,17 +79,22 @@ def test_single_step_above_memory_limit_names_batch_size():
         choose_settings(sizes=RESNET_SIZES, max_in_flight_bytes=2**27)
 
 
-@pytest.mark.parametrize("total_steps", [1, 127, 1_024, 5_000, 117_188])
+@pytest.mark.parametrize("total_steps", [1, 1_024, 5_000, 117_188])
 def test_automatic_staleness_is_bounded_by_run_length(total_steps):
     settings = choose_settings(total_steps)
     assert settings.is_automatic and settings.client_update == "orthogonal"
-    assert max(1, total_steps // 56) <= settings.max_staleness_steps <= max(1, total_steps // 28)
+    assert max(1, total_steps // 64) <= settings.max_staleness_steps <= max(1, total_steps // 32)
 
 
-@pytest.mark.parametrize(("pool_size", "expected_shape"), [(58_880, (7, 8)), (256, (1, 1))])
+@pytest.mark.parametrize(("pool_size", "expected_shape"), [(117_760, (14, 8)), (256, (1, 1))])
 def test_automatic_staleness_is_bounded_by_epoch_length(pool_size, expected_shape):
     settings = choose_settings(46_000, sample_counts=np.array([pool_size]))
     assert (settings.window_steps, settings.pipeline_depth) == expected_shape
+
+
+def test_pool_with_few_samples_for_each_parameter_gets_no_staleness():
+    assert choose_settings(sample_counts=np.array([19 * 4128])).max_staleness_steps == 1
+    assert choose_settings(sample_counts=np.array([21 * 4128])).max_staleness_steps > 1
 
 
 def test_no_staleness_is_spent_beyond_the_longest_stall():

@@ -6,7 +6,7 @@ from tests.end_to_end.cluster import assert_same_result
 from tests.end_to_end.command import Simulation
 
 GROWING = ("DocsTask", 4000, "the client layers finish")
-RETREATING = ("SequenceTask", 1500, "much to learn")
+RETREATING = ("RecallTask", 5000, "much to learn")
 
 
 def run_automatically(directory, task_name, step_count, faults=(), replica_count=1):

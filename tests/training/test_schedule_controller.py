@@ -5,9 +5,9 @@ TOTAL_STEPS = 100_000
 AUTOMATIC = PipelineSettings(400, 8, is_automatic=True, client_training_steps=90_000, prefetch_depth=50)
 
 
-def list_rounds(measure, pipeline=AUTOMATIC):
+def list_rounds(measure, pipeline=AUTOMATIC, is_sgd=False):
     """Return the first step and the schedule of each round, up to the first that is final."""
-    controller, rounds, step = ScheduleController(pipeline, TOTAL_STEPS), [], 0
+    controller, rounds, step = ScheduleController(pipeline, TOTAL_STEPS, is_sgd), [], 0
     while True:
         schedule = controller.get_schedule(step)
         rounds.append((step, schedule))
@@ -53,8 +53,14 @@ def test_one_high_measurement_halves_the_staleness_and_later_ones_restore_it():
 
 def test_client_layers_finish_early_only_after_they_have_settled():
     assert list_rounds(lambda _: (0.001, 0.001))[-1][0] >= 90_000
-    assert list_rounds(lambda _: (0.001, -0.01))[-1][0] < 50_000
-    assert 60_000 < list_rounds(lambda step: (0.001, -0.01 if step > 30_000 else 0.001))[-1][0] < 80_000
+    assert list_rounds(lambda _: (0.001, -0.01))[-1][0] < 70_000
+    assert 75_000 < list_rounds(lambda step: (0.001, -0.01 if step > 35_000 else 0.001))[-1][0] < 90_000
+
+
+def test_sgd_gets_less_staleness_and_no_early_finish():
+    rounds = list_rounds(lambda _: (0.001, -0.01), is_sgd=True)
+    assert max(get_staleness(schedule) for _, schedule in rounds[:-1]) == 2080
+    assert rounds[-1][0] >= 90_000
 
 
 def test_prefetch_waits_for_the_final_weights():

@@ -25,7 +25,7 @@ def test_example_of_the_docs_keeps_its_accuracy_in_few_rounds():
 
 def test_sequence_model_trains_exactly():
     rehearsal = rehearse_workload("sequence", "training.max_steps=200")
-    assert "much to learn" in rehearsal.last_schedule.reason
+    assert "exact training" in rehearsal.last_schedule.reason
     assert {window[:3] for window in rehearsal.windows} == {(1, 0, True)}
 
 

@@ -15,10 +15,13 @@ from gpsl.coordinator.memory import TensorSizes, describe_memory_excess
 from gpsl.errors import ConfigurationError
 from gpsl.settings import PipelineSettings, TrainingSettings
 
-MIN_ROUND_COUNT = 28
+MIN_ROUND_COUNT = 32
 """The automatic staleness is at most the run's step count divided by this."""
 MIN_ROUNDS_PER_EPOCH = 4
 """The pipeline drains after each epoch, so more staleness would save little time."""
+MIN_SAMPLES_PER_PARAMETER = 20
+"""With n samples, k client-side parameters keep an excess loss of k / 2n. Below this ratio, that exceeds
+the schedule's risk limit: the client layers learn until the last step, so training is exact."""
 MAX_AUTOMATIC_DEPTH = 8
 MIN_OVERLAPPING_DEPTH = 2
 """Under a memory limit, depth beyond this yields to window length: every window sends the client weights."""
@@ -71,6 +74,8 @@ def choose_pipeline_settings(
             epoch_steps // MIN_ROUNDS_PER_EPOCH,
             math.ceil(LONGEST_STALL_S / _bound_step_seconds(training.batch_size, sizes)),
         )
+        if epoch_steps * training.batch_size < MIN_SAMPLES_PER_PARAMETER * sizes.client_gradient_bytes / 4:
+            staleness = 1
         max_depth = max(1, min(MAX_AUTOMATIC_DEPTH, staleness))
         min_depth = _find_largest(
             min(max_depth, MIN_OVERLAPPING_DEPTH), lambda depth: is_within_limit(1, depth)

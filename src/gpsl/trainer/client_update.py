@@ -39,7 +39,9 @@ class ClientUpdater:
         self._half = half
         self._pipeline = pipeline
         self._batch_size = batch_size
-        self._controller = ScheduleController(pipeline, total_steps)
+        self._controller = ScheduleController(
+            pipeline, total_steps, isinstance(half.optimizer, torch.optim.SGD)
+        )
         self._meter = ResidualMeter()
         self._peak_rates: list[float] = []
         self._is_replanned = False

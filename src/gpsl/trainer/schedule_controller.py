@@ -20,7 +20,9 @@ MIN_STALENESS = 4
 PROBE_FRACTION = 1 / 256
 """The staleness is at most the number of completed steps, or this share of the run."""
 SETTLED_ROUND_COUNT = 2
-EARLIEST_FINISH_FRACTION = 0.45
+EARLIEST_FINISH_FRACTION = 0.65
+MIN_SGD_ROUND_COUNT = 48
+"""SGD tolerates less staleness than Adam, and its client layers never finish early."""
 
 
 class ControllerState(msgspec.Struct):
@@ -34,12 +36,15 @@ class ControllerState(msgspec.Struct):
 
 
 class ScheduleController:
-    def __init__(self, pipeline: PipelineSettings, total_steps: int) -> None:
+    def __init__(self, pipeline: PipelineSettings, total_steps: int, is_sgd: bool = False) -> None:
         self._pipeline = pipeline
+        self._is_sgd = is_sgd
         self._total_steps = total_steps
         self.state = ControllerState(pipeline.client_training_steps)
         if pipeline.is_automatic and pipeline.max_staleness_steps < MIN_STALENESS:
-            self.choose_exact_training("the run's length or training.max_in_flight_bytes allows no staleness")
+            self.choose_exact_training(
+                "the run has too few steps, samples for each client-side parameter, or memory for staleness"
+            )
 
     @property
     def is_measuring(self) -> bool:
@@ -62,10 +67,12 @@ class ScheduleController:
 
     def handle_measurement(self, residual_loss: float, drift: float, completed_steps: int) -> None:
         state, max_staleness = self.state, self._pipeline.max_staleness_steps
+        if self._is_sgd:
+            max_staleness = min(max_staleness, self._total_steps // MIN_SGD_ROUND_COUNT)
         risk = max(residual_loss, drift) * min(1.0, completed_steps / self._total_steps)
         is_settled = drift < 0 and state.staleness == max_staleness and risk <= MAX_RISK
         state.settled_rounds = state.settled_rounds + 1 if is_settled else 0
-        if state.settled_rounds >= SETTLED_ROUND_COUNT and state.client_training_steps:
+        if state.settled_rounds >= SETTLED_ROUND_COUNT and state.client_training_steps and not self._is_sgd:
             last_step = max(2 * completed_steps, round(EARLIEST_FINISH_FRACTION * self._total_steps))
             state.client_training_steps = min(state.client_training_steps, last_step)
         reason = f"the risk was {risk:.2g} at step {completed_steps:,}, and its limit is {MAX_RISK}"
