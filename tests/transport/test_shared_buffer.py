@@ -1,5 +1,7 @@
 import hashlib
 import os
+import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -34,3 +36,13 @@ def test_large_values_travel_beside_the_frame_and_are_freed_with_their_last_refe
     del blobs
     while count_blob_descriptors() > initial_count:
         time.sleep(0.01)
+
+
+def test_process_that_holds_a_shared_buffer_exits():
+    program = """
+from gpsl.transport.shared_buffer import MAX_INLINE_BYTES, BlobBuilder
+builder = BlobBuilder()
+builder.add_part(bytes(MAX_INLINE_BYTES + 1))
+blob = builder.finish_blob()
+"""
+    subprocess.run([sys.executable, "-c", program], check=True, timeout=60)

@@ -10,6 +10,7 @@ import hashlib
 import mmap
 import os
 import socket
+import sys
 import threading
 from collections.abc import Iterable
 from typing import IO, Any, NamedTuple, Self
@@ -40,8 +41,9 @@ class SharedBuffer(mmap.mmap):
 
     def __del__(self) -> None:
         """Freeing a gigabyte takes 0.1 s, which would delay an event loop's heartbeats."""
-        with contextlib.suppress(RuntimeError):  # No thread starts while the interpreter exits.
-            threading.Thread(target=self._release, daemon=True).start()
+        if not sys.is_finalizing():  # Then `start` would wait forever.
+            with contextlib.suppress(RuntimeError):  # The exit has begun.
+                threading.Thread(target=self._release, daemon=True).start()
 
     def _release(self) -> None:
         self.close()
