@@ -1,5 +1,7 @@
 """Generators are found wherever augmentation libraries and their users keep them."""
 
+import asyncio
+import contextlib
 import functools
 import random
 from types import SimpleNamespace
@@ -12,6 +14,7 @@ from torch.utils.data import Subset, random_split
 from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.engine import ClientEngine
 from gpsl.client.sample_loader import SampleLoader
+from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.task import ClientContext
 from gpsl.settings import RunSettings, TrainingSettings
 from tests.training.tasks import FEATURES, TASK_NAME, ConfigurableTask
@@ -103,6 +106,20 @@ def test_augmentation_depends_only_on_the_key(build_transform):
     first, second = (loader.load_rows(rows, window)[0][:, :2] for window in (1, 2))
     assert len(torch.cat([first, second]).unique()) == 12
     assert start_loader().load_rows(rows, 2)[0][:, :2].equal(second)
+
+
+class UnresolvedProxy:
+    @property
+    def __class__(self):
+        raise RuntimeError("the proxy has no target")
+
+
+def test_search_passes_objects_that_resist_inspection():
+    generator, loop = random.Random(), asyncio.new_event_loop()
+    with contextlib.closing(loop):
+        generators = PrivateGenerators([asyncio.Future(loop=loop), UnresolvedProxy(), generator])
+    draws = [generators.seed_all(1) or generator.random() for _ in range(2)]
+    assert draws[0] == draws[1]
 
 
 def test_split_with_a_generator_of_the_task_keeps_its_seed_in_every_epoch():

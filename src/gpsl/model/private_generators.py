@@ -5,6 +5,7 @@ is seeded in place from a key and its attribute path, so its draws are independe
 and equal in every process.
 """
 
+import contextlib
 import functools
 import gc
 import itertools
@@ -13,7 +14,7 @@ import sys
 import types
 from collections import deque
 from collections.abc import Iterable, Iterator
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 import numpy as np
@@ -59,8 +60,8 @@ def _find_generators(owner: object) -> Iterator[tuple[str, _Generator]]:
     queue = deque([("", owner)])
     while queue:
         path, value = queue.popleft()
-        if isinstance(value, _Generator):
-            yield path, value
+        if issubclass(type(value), _Generator):  # `isinstance` would run a proxy's `__class__` property.
+            yield path, cast(_Generator, value)
             continue
         for name, child in _list_children(value):
             if not issubclass(type(child), _LEAF_TYPES) and id(child) not in visited:
@@ -72,18 +73,20 @@ def _list_children(value: Any) -> Iterable[tuple[int | str, object]]:
     """Return what `value` refers to, without running its properties or its `__getattr__`."""
     kind = type(value)
     if issubclass(kind, dict):
-        items = itertools.islice(dict.items(value), MAX_VISITED_ITEMS)
+        items = list(itertools.islice(dict.items(value), MAX_VISITED_ITEMS))
         return [(key if isinstance(key, str) else index, item) for index, (key, item) in enumerate(items)]
     if kind in (list, tuple):
         return enumerate(value[:MAX_VISITED_ITEMS])
     if issubclass(kind, type):
-        return [] if _is_library(value.__module__) else [*vars(value).items(), *enumerate(value.__bases__)]
+        is_library = _is_library(getattr(value, "__module__", "builtins"))
+        return [] if is_library else [*vars(value).items(), *enumerate(value.__bases__)]
     if kind is types.FunctionType:
         return _list_function_children(value)
     if issubclass(kind, types.ModuleType):
         return []
     if kind.__dictoffset__ and not issubclass(kind, (functools.partial, list, tuple, *_WRAPPER_TYPES)):
-        return [*object.__getattribute__(value, "__dict__").items(), ("__class__", kind)]
+        with contextlib.suppress(AttributeError, TypeError):  # An extension type may hide its dictionary.
+            return [*object.__getattribute__(value, "__dict__").items(), ("__class__", kind)]
     return enumerate(gc.get_referents(value)[:MAX_VISITED_ITEMS])  # Slots, cells and bound arguments.
 
 
@@ -93,7 +96,7 @@ def _list_function_children(function: types.FunctionType) -> Iterator[tuple[int 
         names = list(_iterate_names(function.__code__))
         for name in filter(function.__globals__.__contains__, names):
             yield name, (value := function.__globals__[name])
-            if isinstance(value, types.ModuleType) and not _is_library(value.__name__):
+            if type(value) is types.ModuleType and not _is_library(vars(value).get("__name__")):
                 yield from ((f"{name}.{key}", vars(value).get(key)) for key in names)
 
 
