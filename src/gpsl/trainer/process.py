@@ -16,6 +16,7 @@ import numpy as np
 
 from gpsl.protocol import trainer_messages as messages
 from gpsl.storage.blobs import read_blob
+from gpsl.trainer.heap import retain_freed_memory
 from gpsl.trainer.progress import ProgressTracker
 from gpsl.trainer.sgemm import load_native_sgemm
 from gpsl.transport.arena import Arena
@@ -34,6 +35,7 @@ def serve_trainer(config: messages.TrainerConfig, coordinator_socket: socket.soc
     """Serve until the coordinator closes the socket."""
     requests: queue.SimpleQueue[messages.TrainerRequest] = queue.SimpleQueue()
     replies: queue.SimpleQueue[_Reply] = queue.SimpleQueue()
+    retain_freed_memory()
     progress = ProgressTracker()
     progress.begin_operation("Start")
     coordinator_socket.setblocking(True)

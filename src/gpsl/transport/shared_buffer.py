@@ -4,6 +4,7 @@ Such a value is a sealed file without a name. A frame holds only a placeholder, 
 travels ahead of it on a second socket. The kernel frees the value when the last process drops it.
 """
 
+import _thread
 import contextlib
 import fcntl
 import hashlib
@@ -11,7 +12,6 @@ import mmap
 import os
 import socket
 import sys
-import threading
 from collections.abc import Iterable
 from typing import IO, Any, NamedTuple, Self
 
@@ -41,12 +41,14 @@ class SharedBuffer(mmap.mmap):
 
     def __del__(self) -> None:
         """Freeing a gigabyte takes 0.1 s, which would delay an event loop's heartbeats."""
-        if not sys.is_finalizing():  # Then `start` would wait forever.
+        if not sys.is_finalizing():
             with contextlib.suppress(RuntimeError):  # The exit has begun.
-                threading.Thread(target=self._release, daemon=True).start()
+                # `threading` takes locks, which a finalizer must not.
+                _thread.start_new_thread(self._release, ())
 
     def _release(self) -> None:
-        self.close()
+        with contextlib.suppress(BufferError):  # A view in the same garbage cycle unmaps it instead.
+            self.close()
         os.close(self.descriptor)
 
 
