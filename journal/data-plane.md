@@ -1,0 +1,67 @@
+# Taking tensors out of the coordinator
+
+`workloads/resnet_size.toml` has ResNet-18's tensor sizes and no arithmetic: 103 MB a step each way, and a 132 MB state. The
+coordinator's event loop copied every activation 11 times and hashed every state. The target was 10 steps/s on 32 cores.
+**It has not been shown.** The last measurement on 32 cores is 7.1 steps/s, and the last change came after it.
+
+## Roofline
+
+One core of a shared 32-core AMD EPYC virtual machine, on one step's 103 MB:
+
+| Operation | Time | At 10 steps/s |
+| --- | --- | --- |
+| Copy, or write to mapped shared memory | 9 to 10 ms | 0.1 cores for each copy |
+| AES-256-GCM (OpenSSL 3.0, 1.7 GB/s) | 61 ms | 1.2 cores for the rows on the leader, and as much at the clients |
+| First write to new shared pages; to pages that only another process has mapped | 109 ms; 50 ms | Once for each page and process |
+| bfloat16 to float32 into reused memory; into a new tensor | 15 ms; 25 ms, and 404 ms the first time | |
+| float32 to bfloat16; the Task's own gradient of zeros | 14 ms; 10 ms | With the row above, 39 ms a step: 25 steps/s on one thread |
+| SHA-256 (1.4 GB/s); write and fsync (1.2 GB/s at best) | 75 ms; 86 ms | A state every 3.2 s: 3% each |
+
+So the trainer's thread is the only serial limit, and TLS and the disk are far from theirs.
+
+## Design
+
+- **One sparse memfd, first fit.** A file for each window would be safe without any protocol, but every step would pay the 109 ms of
+  new pages. Gradients overwrite activations, which halves the memory: 64 GiB holds 512 steps and their states.
+- **Barriers, not locks.** A lock in shared memory would put I/O into the protocol logic, and a stopped process could hold it. A span
+  is reused after every process has acknowledged its release, which the deterministic simulation can exercise. The difficult case is
+  a client that moves between gateways: the old one may still write its rows, or add its gradient a second time.
+- **States are sealed files, not spans.** Their size is unknown in advance, and the consensus process holds one for as long as a
+  follower needs it. The kernel's reference count replaces a release protocol. Staging them on disk would have needed a second
+  handler for a full disk.
+- **uvloop's TLS stays.** In a gateway's profile, TLS takes 39%, the event loop and socket writes 26%, and the arena 16%.
+- **Parts of 256 KiB.** OpenSSL's memory buffers never shrink, so each connection kept the size of its largest write, and a
+  gateway grew whenever a client set a new maximum. That probably explains the slow growth of gateways; it was not measured apart.
+
+## Measurements
+
+On 32 otherwise idle cores, alternately, with stalls, 3 replicas, TLS and fsync. The rate is between commits in the middle of a run.
+
+| | Settings | Steps/s | Cores |
+| --- | --- | --- | --- |
+| 263f9ca | 10 x 4, 80 steps; its windows were limited to 1 GiB | 1.92, 1.95; a third run had only 40 steps after 100 s | 6 |
+| 1be6e9c: arena, sealed states, parts and masks | 32 x 16, stopped after 235 s at 1,184 to 1,408 steps | 7.08, 7.03, 7.41 | 16 |
+
+The settings differ, and the changes of the second row were not timed apart. Its first commit took about 40 s, probably because the
+machine had never touched the 53 GB of pages. Half of the cores were idle, which pointed at the trainer.
+
+glibc maps every tensor above 32 MiB anew, so the kernel zeroed 410 MB for each step. `trainer/heap.py` keeps them on the heap. Single
+runs on 12 cores of a busy machine, with windows of 16 steps:
+
+| | Trainer's CPU time for a step, with hashing | User and kernel time, in a sample of 3 s |
+| --- | --- | --- |
+| Before (depth 8, stalls) | 173 ms | 0.35 and 0.91 cores |
+| After (depth 4, no stalls) | 100 ms, about three quarters of it on the main thread | 0.58 and 0.06 cores |
+
+Alone, the step took 58 ms even before, which hid the problem.
+
+**Memory.** In the second run the estimate was 7.4 GiB and the leader peaked at 10.9. The trainer held 1.9 GiB of its own, the
+gateways 1.0 GiB for 900 connections, and the coordinator 42 MiB in the first.
+
+## Failures and what is left
+
+- A finalizer started a `threading.Thread`, which waits forever while the interpreter exits. It now uses `_thread`.
+- Converting to and from bfloat16 is two thirds of the trainer's main thread. Two helper threads could overlap it, as the CUDA streams do.
+- The number of gateways still follows the roster and the cores, not the bytes: they start before any run is known. Together they took
+  0.5 cores for each step/s, so a few clients with wide rows need `--gateways`.
+- Validation rows and the client-side weights still pass through the coordinator.
