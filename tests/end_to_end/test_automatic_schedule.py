@@ -30,7 +30,7 @@ def run_automatically(directory, task_name, step_count, faults=(), replica_count
 def test_example_of_the_docs_reaches_centralized_accuracy(tmp_path):
     summary, _ = run_automatically(tmp_path / "run", *GROWING[:2])
     assert summary["validation"]["accuracy"] > 0.985
-    assert summary["max_staleness_steps"] > 100
+    assert summary["max_staleness_steps"] == 24
     assert summary["client_training_fraction"] <= 0.91
 
 

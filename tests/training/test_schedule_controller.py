@@ -59,7 +59,7 @@ def test_client_layers_finish_early_only_after_they_have_settled():
 
 def test_sgd_gets_less_staleness_and_no_early_finish():
     rounds = list_rounds(lambda _: (0.001, -0.01), is_sgd=True)
-    assert max(get_staleness(schedule) for _, schedule in rounds[:-1]) == 2080
+    assert max(get_staleness(schedule) for _, schedule in rounds[:-1]) == 2136
     assert rounds[-1][0] >= 90_000
 
 

@@ -20,7 +20,7 @@ def rehearse_workload(name, *overrides):
 def test_example_of_the_docs_keeps_its_accuracy_in_few_rounds():
     automatic, exact = rehearse_workload("docs_4000"), rehearse_workload("docs_4000", *EXACT)
     assert automatic.metrics["accuracy"] > exact.metrics["accuracy"] - 0.005 > 0.98
-    assert sum(1 / (window.delay_windows + 1) for window in automatic.windows) < 100
+    assert sum(1 / (window.delay_windows + 1) for window in automatic.windows) < 200
 
 
 def test_sequence_model_trains_exactly():

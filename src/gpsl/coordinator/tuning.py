@@ -16,7 +16,9 @@ from gpsl.errors import ConfigurationError
 from gpsl.settings import PipelineSettings, TrainingSettings
 
 MIN_ROUND_COUNT = 32
-"""The automatic staleness is at most the run's step count divided by this."""
+LONG_RUN_STEPS = 100_000
+"""The automatic staleness is at most a long run's step count divided by the round count. A shorter run has
+noisier windows, so its round count grows with the square root of the ratio."""
 MIN_ROUNDS_PER_EPOCH = 4
 """The pipeline drains after each epoch, so more staleness would save little time."""
 MIN_SAMPLES_PER_PARAMETER = 20
@@ -70,7 +72,7 @@ def choose_pipeline_settings(
     is_automatic = not (training.window_steps or training.pipeline_depth)
     if is_automatic:
         staleness = min(
-            total_steps // MIN_ROUND_COUNT,
+            int(total_steps / MIN_ROUND_COUNT * min(1, math.sqrt(total_steps / LONG_RUN_STEPS))),
             epoch_steps // MIN_ROUNDS_PER_EPOCH,
             math.ceil(LONGEST_STALL_S / _bound_step_seconds(training.batch_size, sizes)),
         )

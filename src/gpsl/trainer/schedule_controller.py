@@ -21,7 +21,7 @@ PROBE_FRACTION = 1 / 256
 """The staleness is at most the number of completed steps, or this share of the run."""
 SETTLED_ROUND_COUNT = 2
 EARLIEST_FINISH_FRACTION = 0.65
-MIN_SGD_ROUND_COUNT = 48
+SGD_STALENESS_FRACTION = 2 / 3
 """SGD tolerates less staleness than Adam, and its client layers never finish early."""
 
 
@@ -68,7 +68,7 @@ class ScheduleController:
     def handle_measurement(self, residual_loss: float, drift: float, completed_steps: int) -> None:
         state, max_staleness = self.state, self._pipeline.max_staleness_steps
         if self._is_sgd:
-            max_staleness = min(max_staleness, self._total_steps // MIN_SGD_ROUND_COUNT)
+            max_staleness = max(MIN_STALENESS, int(SGD_STALENESS_FRACTION * max_staleness))
         risk = max(residual_loss, drift) * min(1.0, completed_steps / self._total_steps)
         is_settled = drift < 0 and state.staleness == max_staleness and risk <= MAX_RISK
         state.settled_rounds = state.settled_rounds + 1 if is_settled else 0
