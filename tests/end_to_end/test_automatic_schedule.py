@@ -5,7 +5,7 @@ import pytest
 from tests.end_to_end.cluster import assert_same_result
 from tests.end_to_end.command import Simulation
 
-GROWING = ("DocsTask", 4000, "the client layers finish")
+GROWING = ("DocsTask", 16_000, "the client layers finish")
 RETREATING = ("RecallTask", 5000, "much to learn")
 
 
@@ -29,8 +29,8 @@ def run_automatically(directory, task_name, step_count, faults=(), replica_count
 
 def test_example_of_the_docs_reaches_centralized_accuracy(tmp_path):
     summary, _ = run_automatically(tmp_path / "run", *GROWING[:2])
-    assert summary["validation"]["accuracy"] > 0.985
-    assert summary["max_staleness_steps"] == 24
+    assert summary["validation"]["accuracy"] > 0.99
+    assert summary["max_staleness_steps"] == 200
     assert summary["client_training_fraction"] <= 0.91
 
 
