@@ -58,6 +58,9 @@ Alone, the step took 58 ms even before, which hid the problem.
 **Memory.** In the second run the estimate was 7.4 GiB and the leader peaked at 10.9. The trainer held 1.9 GiB of its own, the
 gateways 1.0 GiB for 900 connections, and the coordinator 42 MiB in the first.
 
+**Large states.** On the busy machine, one replica trained a step with a state of 4.2 GB in under two minutes, and its export took 71 s.
+Three replicas trained a step with 2.2 GB in 46 s, without an election.
+
 ## Failures and what is left
 
 - A finalizer started a `threading.Thread`, which waits forever while the interpreter exits. It now uses `_thread`.
