@@ -103,7 +103,7 @@ def test_report_groups_a_clinics_unreadable_samples_below_the_departures(tmp_pat
     run.commit_windows(1).drop_samples(1, [21, 22])
     run.depart_client(2)
     drops = render_page(run.commit_windows(), tmp_path).text.partition("Departures and returns (2)")[2]
-    assert drops.endswith("clinic-1\n0\n3\nOSError\n0, 4 (2)\n")
+    assert drops.partition("Builds\n")[0].endswith("clinic-1\n0\n3\nOSError\n0, 4 (2)\n")
 
 
 def test_lookup_by_dataset_index_ignores_obsolete_attempts(tmp_path):

@@ -62,7 +62,8 @@ def scrape_metrics(port):
     connection.request("GET", "/metrics")
     text = connection.getresponse().read().decode()
     connection.close()
-    return {family.name: family.samples[0].value for family in text_string_to_metric_families(text)}
+    families = text_string_to_metric_families(text)
+    return {family.name: family.samples[0].value for family in families if family.samples}
 
 
 class Deployment(contextlib.ExitStack):
