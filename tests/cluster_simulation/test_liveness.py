@@ -9,10 +9,13 @@ import pytest
 from gpsl.coordinator.health import RESTART_DELAY_S
 from gpsl.coordinator.read_barrier import ReadBarrier
 from gpsl.ledger import commands
+from gpsl.protocol.trainer_messages import BeginEvaluation
 from gpsl.settings import ClusterSettings, RunSettings, TrainingSettings
+from gpsl.storage.blobs import BlobError
 from gpsl.transport.silence import RESTART_TIMEOUT_S
 from tests.cluster_simulation.scenario import draw_scenario
 from tests.cluster_simulation.simulation import run_scenario
+from tests.cluster_simulation.trainer import HashTrainer
 from tests.deterministic.checker import SafetyViolation
 
 FAULT_WINDOW = 5
@@ -131,6 +134,29 @@ def test_end_of_the_training_hours_discards_windows_and_times_out_nobody():
     scenario = replace(SCENARIO, runs=[RunSettings(TrainingSettings(batch_size=2), cluster)])
     gap_s, election_count = run_with_fault(cut_off_all_clients, scenario=scenario)
     assert 44 < gap_s < 50 and election_count == 0
+
+
+def test_checkpoint_that_is_deleted_before_its_evaluation_begins_costs_no_election(monkeypatch):
+    handle_request, delayed_requests, is_deleted = HashTrainer.handle_request, [], False
+
+    def delay_first_evaluation(trainer, request):
+        nonlocal is_deleted
+        if isinstance(request, BeginEvaluation) and not delayed_requests:
+            delayed_requests.append(request)
+            return
+        handle_request(trainer, request)
+        if delayed_requests and not is_deleted:
+            try:
+                trainer._read_blob(delayed_requests[0].state_digest)
+            except BlobError:
+                is_deleted = True
+                handle_request(trainer, delayed_requests[0])
+
+    monkeypatch.setattr(HashTrainer, "handle_request", delay_first_evaluation)
+    training = TrainingSettings(batch_size=2, checkpoint_interval_steps=3, keep_checkpoints=1)
+    scenario = replace(SCENARIO, runs=[RunSettings(training)], has_validation=True)
+    _, election_count = run_with_fault(lambda *_: None, scenario=scenario)
+    assert is_deleted and election_count == 0
 
 
 def test_unconfirmed_read_of_a_deposed_leader_is_detected(monkeypatch):

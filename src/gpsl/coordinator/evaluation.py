@@ -33,7 +33,7 @@ class Evaluation:
     ) -> None:
         assert run.initialization and run.epoch
         self.evaluation_id = evaluation_id
-        self._checkpoint = checkpoint
+        self.checkpoint = checkpoint
         self._environment = environment
         self._sessions = sessions
         self._layout = run.initialization.layout
@@ -115,7 +115,7 @@ class Evaluation:
                 unreadable_samples = self._count_unreadable_samples(reply.result)
                 return msgspec.structs.replace(reply.result, unreadable_samples=unreadable_samples)
             case trainer.EvaluationFailed():
-                return RecordEvaluation(self._checkpoint.step, 0, {}, [], [], reply.detail)
+                return RecordEvaluation(self.checkpoint.step, 0, {}, [], [], reply.detail)
         return None
 
     def check_completion(self) -> None:
@@ -129,7 +129,7 @@ class Evaluation:
             missing_clients = sorted([*self._missing_clients, *self._next_rows])
             self._next_rows.clear()
             self._environment.send_to_trainer(
-                trainer.FinishEvaluation(self.evaluation_id, self._checkpoint.step, missing_clients)
+                trainer.FinishEvaluation(self.evaluation_id, self.checkpoint.step, missing_clients)
             )
 
     def _count_unreadable_samples(self, result: RecordEvaluation) -> dict[int, int]:

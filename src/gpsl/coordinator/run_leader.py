@@ -169,6 +169,9 @@ class RunLeader:
             case trainer.Initialized():
                 self.opener.handle_initialized(reply)
             case trainer.StateUnreadable():
+                kept_checkpoints = (*self._committed.checkpoints, self._committed.latest_checkpoint)
+                if self.evaluation and self.evaluation.checkpoint not in kept_checkpoints:
+                    self.evaluation = None  # `keep_checkpoints` has released its state.
                 work = pipeline or self.opener.initialization
                 if reply.request_id in (
                     work and work.attempt,
