@@ -1,12 +1,15 @@
 """Validation history, the best checkpoint, early stopping and a continued run, through the commands."""
 
 import json
+from unittest import mock
 
 import pytest
 import safetensors
 from tensorboardX.proto.event_pb2 import Event
 
-from gpsl.errors import ConfigurationError
+from gpsl.cli import export
+from gpsl.errors import ConfigurationError, GpslError
+from gpsl.ledger.commands import RecordEvaluation
 from gpsl.ledger.metric_goal import MetricGoal
 from tests.cli.harness import Deployment
 from tests.cli.image_task import write_clinic
@@ -35,6 +38,17 @@ def start_run(deployment, metric, *options, exit_code=0):
     return deployment.run_operator(
         "run", "start", deployment.cluster_file, "--wait", *options, exit_code=exit_code
     )
+
+
+def find_best_step(losses, kept_steps):
+    run = mock.Mock(checkpoints=[mock.Mock(step=step) for step in kept_steps])
+    run.settings.training.keep_checkpoints = len(kept_steps)
+    evaluations = [RecordEvaluation(step, 8, {"loss": loss}, [], []) for step, loss in losses.items()]
+    with (
+        mock.patch.object(export, "call_leader", return_value=mock.Mock(runs=[run])),
+        mock.patch.object(export, "fetch_evaluations", return_value=evaluations),
+    ):
+        return export._find_best_step(None, "", "loss")[1]
 
 
 def read_scalars(path):
@@ -70,7 +84,7 @@ def test_run_stops_early_and_continues_and_its_history_is_shown(deployment, tmp_
         )
         assert best == expected
     error = run_operator("export", "--output", tmp_path / "best", "--best", "f1:max", exit_code=1).stderr
-    assert "no kept checkpoint has a validation result for 'f1'" in error and "auroc_mean" in error
+    assert "no checkpoint has a validation result for 'f1'" in error and "auroc_mean" in error
 
     for _ in range(2):
         run_operator("report", "--output", tmp_path / "report.html", "--tensorboard", tmp_path / "events")
@@ -91,6 +105,22 @@ def test_early_stopping_on_an_unknown_metric_pauses_the_run(deployment):
         in start_run(deployment, "f1:max", exit_code=1).stderr
     )
     deployment.run_operator("run", "stop")
+
+
+@pytest.mark.parametrize(
+    ("losses", "expected_message"),
+    [
+        ({10: 0.1, 20: 0.3, 30: 0.2}, "step 10 had the best loss, 0.1000, .* = 2 has deleted it; --step 30 "),
+        ({10: 0.1}, "has deleted it; no kept checkpoint has a result yet"),
+    ],
+)
+def test_export_refuses_a_best_checkpoint_that_was_deleted(losses, expected_message):
+    with pytest.raises(GpslError, match=expected_message):
+        find_best_step(losses, kept_steps=[20, 30])
+
+
+def test_export_prefers_the_earliest_kept_checkpoint_of_equal_ones():
+    assert find_best_step({10: 0.1, 20: 0.1, 30: 0.1}, kept_steps=[20, 30]) == 20
 
 
 def test_metric_of_a_task_needs_a_direction():

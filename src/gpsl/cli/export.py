@@ -92,21 +92,31 @@ async def fetch_state(
 
 
 def _find_best_step(operator: "Operator", run_prefix: str, metric: str) -> tuple[str, int]:
-    """Return the run's id and the step of its best kept state. Of equal ones, the earliest is best."""
+    """Return the run's id and the step of its best state. Of equal ones, the earliest kept one is best."""
     from gpsl.ledger.metric_goal import MetricGoal
     from gpsl.protocol import operator_messages as api
 
     goal = MetricGoal.parse(metric)
     run = _select_run(call_leader(operator, api.ListRuns(), api.RunList).runs, run_prefix)
     kept_steps = {checkpoint.step for checkpoint in run.checkpoints}
-    evaluations = {e.step: e for e in fetch_evaluations(operator, run.run_id) if e.step in kept_steps}
+    evaluations = {e.step: e for e in fetch_evaluations(operator, run.run_id)}
     scores = {step: score for step, e in evaluations.items() if (score := goal.get_score(e)) is not None}
     if not scores:
         names = ", ".join({name: None for e in evaluations.values() for name in e.metrics}) or "none"
+        raise GpslError(f"no checkpoint has a validation result for {goal.name!r}; the metrics are: {names}")
+    ranked_steps = sorted(scores, key=lambda step: (-scores[step], step not in kept_steps, step))
+    best = evaluations[ranked_steps[0]]
+    if best.step not in kept_steps:
+        kept = next((evaluations[step] for step in ranked_steps if step in kept_steps), None)
         raise GpslError(
-            f"no kept checkpoint has a validation result for {goal.name!r}; the metrics are: {names}"
+            f"step {best.step:,} had the best {goal.name}, {best.metrics[goal.name]:.4f}, but "
+            f"training.keep_checkpoints = {run.settings.training.keep_checkpoints} has deleted it; "
+            + (
+                f"--step {kept.step} exports the best kept checkpoint, with {kept.metrics[goal.name]:.4f}"
+                if kept
+                else "no kept checkpoint has a result yet"
+            )
         )
-    best = evaluations[max(scores, key=scores.__getitem__)]
     print_lines(
         f"Of {len(scores):,} evaluated checkpoints, step {best.step:,} has the best {goal.name}: "
         f"{best.metrics[goal.name]:.4f} on {best.sample_count:,} samples"
