@@ -1,11 +1,9 @@
 """`gpsl replicas change`, and a client behind a proxy with a bandwidth cap."""
 
 import os
-import shutil
 from unittest import mock
 
 import pytest
-import safetensors.torch
 import torch
 
 from gpsl.client.replica_addresses import FILE_NAME
@@ -13,8 +11,9 @@ from gpsl.deployment.bundle import ReplicaAddress
 from gpsl.deployment.cluster_file import load_cluster_file
 from gpsl.deployment.replica_change import check_addresses, check_replica_counts
 from gpsl.errors import ConfigurationError
-from tests.cli.harness import LOOPBACK, Deployment, run_gpsl, wait_until
+from tests.cli.harness import run_gpsl, wait_until
 from tests.cli.image_task import write_clinic
+from tests.deployment.changing_deployment import ChangingDeployment
 from tests.transport.http_proxy import HttpProxy
 
 CLIENTS = ["North", "South"]
@@ -36,43 +35,12 @@ def test_reordered_or_entirely_new_addresses_are_refused(hosts, message):
         check_addresses([ReplicaAddress(host) for host in "abc"], [ReplicaAddress(host) for host in hosts])
 
 
-class ChangingDeployment(Deployment):
-    def write_change(self, name, kept_count, added_count):
-        """Keep the addresses of the first `kept_count` replicas, and append new ones."""
-        tables = self.cluster_file.read_text().split("[[replicas]]")[: 1 + kept_count]
-        for _ in range(added_count):
-            ports = f"client_port = {self.reserve_port()}\npeer_port = {self.reserve_port()}\n"
-            tables.append(f'\nhost = "{LOOPBACK}"\n{ports}')
-            self.metrics_ports.append(self.reserve_port())
-        self.cluster_file.write_text("[[replicas]]".join(tables))
-        self.run_operator("replicas", "change", self.cluster_file, "--output-dir", self.directory / name)
-
-    def install_bundles(self, name, *indices):
-        for index in indices:
-            if index in self.processes and self.processes[index].poll() is None:
-                self.terminate_nodes(index)
-            target = self.bundles / "replicas" / str(index)
-            shutil.copytree(self.directory / name / str(index), target, dirs_exist_ok=True)
-            self.start_replica(index)
-
-    def run_to_step(self, step):
-        self.run_operator("run", "resume", "--pause-at", step)
-        self.run_operator("run", "wait", "--step", step)
-
-    def export_weights(self):
-        self.run_operator("export", "--output", self.directory / "model.safetensors")
-        return safetensors.torch.load_file(self.directory / "model.safetensors", device="cpu")
-
-
 @pytest.mark.slow
 def test_a_run_has_the_same_result_across_changes_of_the_replicas(tmp_path):
     with ChangingDeployment(tmp_path, 3, CLIENTS) as deployment, HttpProxy() as proxy:
 
         def start_client(name, *options):
             deployment.start_client(name, "--records-dir", tmp_path / "records" / name, *options)
-
-        def list_roles():
-            return [replica["role"] for replica in deployment.get_status()["replicas"]]
 
         for seed, name in enumerate(CLIENTS):
             write_clinic(deployment.get_data_directory(name), 40, 4, seed)
@@ -81,7 +49,7 @@ def test_a_run_has_the_same_result_across_changes_of_the_replicas(tmp_path):
         start_client("North")
         start_client("South")
         deployment.run_operator("run", "start", deployment.cluster_file, *RUN_OPTIONS, "--wait")
-        expected_weights = {key: tensor.clone() for key, tensor in deployment.export_weights().items()}
+        expected_weights = deployment.export_weights()
 
         deployment.terminate_nodes("South")
         with mock.patch.dict(os.environ, HTTPS_PROXY=proxy.url):
@@ -93,16 +61,16 @@ def test_a_run_has_the_same_result_across_changes_of_the_replicas(tmp_path):
         deployment.write_change("five", 3, 2)
         deployment.install_bundles("five", 0, 3, 4)
         deployment.run_to_step(30)
-        wait_until(lambda: [list_roles()[index] for index in (0, 3, 4)] == ["recovering"] * 3)
+        wait_until(lambda: [deployment.list_roles()[index] for index in (0, 3, 4)] == ["recovering"] * 3)
         assert "bundle lists 3 replicas" in deployment.run_operator("status").stdout
         deployment.install_bundles("five", 1, 2)
-        wait_until(lambda: set(list_roles()) == {"leader", "follower"})
+        deployment.wait_for_all_replicas()
         deployment.run_to_step(40)
 
         # Afterwards, no address in the clients' bundles answers, and South must remember the new ones.
         deployment.write_change("moved", 1, 4)
         deployment.install_bundles("moved", *range(5))
-        wait_until(lambda: set(list_roles()) == {"leader", "follower"})
+        deployment.wait_for_all_replicas()
         moved_port = load_cluster_file(deployment.cluster_file).replicas[4].client_port
         for name in CLIENTS:
             path = deployment.get_state_directory(name) / FILE_NAME
