@@ -1,6 +1,8 @@
 """A leader that cannot work, on real processes. The simulation in test_liveness.py checks the timing."""
 
 import contextlib
+import json
+from pathlib import Path
 
 import psutil
 import pytest
@@ -21,7 +23,9 @@ def replicated(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def task(tmp_path_factory):
-    return {"is_random": True, "request_path": str(tmp_path_factory.mktemp("task") / "request")}
+    directory = tmp_path_factory.mktemp("task")
+    paths = {"request_path": str(directory / "request"), "failing_pids_path": str(directory / "pids")}
+    return {"is_random": True, **paths}
 
 
 @pytest.fixture(scope="module")
@@ -64,6 +68,16 @@ def block_next_step(task, duration_s):
         file.write(str(duration_s))
 
 
+@contextlib.contextmanager
+def fail_devices(task, pids):
+    path = Path(task["failing_pids_path"])
+    path.write_text(json.dumps(pids))
+    try:
+        yield
+    finally:
+        path.unlink()
+
+
 def read_log(cluster, replica):
     return (cluster.directory.logs / f"replica-{replica}.log").read_text()
 
@@ -91,6 +105,24 @@ def test_leader_with_a_stopped_consensus_process_answers_no_read(replicated, lea
         assert call_old_leader(api.GetStatus()).role == "unresponsive"
         for _ in range(10):
             assert len(replicated.run(replicated.operator.read_ledger())) >= status.applied_index
+
+
+def test_device_error_causes_a_takeover_and_a_new_trainer(replicated, leader, task):
+    trainer = find_process(replicated, leader.replica_id, "trainer")
+    with fail_devices(task, [trainer.pid]):
+        replicated.resume_run()
+        status = replicated.wait_until(lambda status: status.run.phase == "finished" or status.run.error)
+    assert (status.run.error, status.replica_id != leader.replica_id) == ("", True)
+    replicated.poll_until(lambda: not trainer.is_running())
+    assert "device failed: RuntimeError: CUDA error" in read_log(replicated, leader.replica_id)
+
+
+@pytest.mark.slow
+def test_device_error_on_every_replica_pauses_the_run_until_it_is_resumed(replicated, leader, task):
+    with fail_devices(task, None):
+        replicated.resume_run()
+        assert "CUDA error" in replicated.wait_until(lambda status: status.run.error).run.error
+    replicated.resume_run()
 
 
 @pytest.mark.slow

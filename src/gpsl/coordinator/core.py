@@ -65,6 +65,8 @@ class Coordinator:
         self._preparing_run_id: bytes | None = None
         self._prepared: trainer.Prepared | None = None
         self._prepare_error = ""
+        self._last_device_error: tuple[bytes, int] | None = None
+        """The run id and the committed steps at that error."""
         self._build: commands.Build | None = None
         self._awaiting_commit: set[_Requester] = set()
         self._awaiting_step: dict[_Requester, int] = {}
@@ -94,9 +96,8 @@ class Coordinator:
         elif isinstance(reply, trainer.Prepared):
             self._prepared = reply if reply.run_id == self._preparing_run_id else None
             self._report_health()
-        elif isinstance(reply, trainer.TrainerFailed) and reply.attempt is None:
-            logger.error("the trainer cannot load the Task: %s", reply.detail)
-            self._prepare_error = reply.detail
+        elif isinstance(reply, trainer.TrainerFailed):
+            self._handle_trainer_failure(reply)
         elif isinstance(reply, trainer.AttemptEnded):
             self.spans.handle_attempt_ended(reply.attempt)
         elif self._run_leader:
@@ -202,6 +203,21 @@ class Coordinator:
     @property
     def _is_ready(self) -> bool:
         return self.state.run is None or self._prepared is not None
+
+    def _handle_trainer_failure(self, failure: trainer.TrainerFailed) -> None:
+        """A device error pauses the run only if it recurs at the same step in a new trainer process."""
+        if failure.is_device_error and (run := self.state.run):
+            is_repeated = self._last_device_error == (run.run_id, run.step_count)
+            self._last_device_error = run.run_id, run.step_count
+            if not is_repeated or failure.attempt is not None:  # A new process would repeat `Prepare`.
+                self.health.handle_device_error(failure.detail)
+            if not is_repeated:
+                return
+        if failure.attempt is None:
+            logger.error("the trainer cannot load the Task: %s", failure.detail)
+            self._prepare_error = failure.detail
+        elif self._run_leader:
+            self._run_leader.handle_trainer_reply(failure)
 
     def _record_build(self, proposer: Proposer) -> None:
         run = proposer.proposed.run

@@ -15,7 +15,7 @@ FIRST_OPERATION_DEADLINE_S = 600.0
 OPERATION_DEADLINE_FACTOR = 10
 """Times the longest earlier operation of the same name."""
 RESTART_DELAY_S = 5.0
-"""After a missed deadline, the leadership moves first."""
+"""After a missed deadline or a device error, the leadership moves first."""
 
 
 class HealthMonitor:
@@ -30,6 +30,8 @@ class HealthMonitor:
         self._checked_at = environment.get_time()
         self._deadline_scale = 1
         self._heartbeat: TrainerHeartbeat | None
+        self._device_problem: str
+        self._device_failed_at = 0.0
         self._reset_workers()
 
     @property
@@ -48,12 +50,20 @@ class HealthMonitor:
     @property
     def needs_worker_restart(self) -> bool:
         """Whether the caller must replace the trainer and the gateways."""
+        if self._device_problem and self._checked_at > self._device_failed_at + RESTART_DELAY_S:
+            return True
         is_overdue = self.trainer_busy_s > self._get_deadline_s() + RESTART_DELAY_S
         return is_overdue or any(watchdog.is_hung for watchdog in (self.trainer, *self.gateways))
 
     def handle_trainer_reply(self, reply: TrainerReply) -> None:
         self.trainer.message_count += 1
         self._heartbeat = reply if isinstance(reply, TrainerHeartbeat) and reply.operation else None
+
+    def handle_device_error(self, detail: str) -> None:
+        """Only a new process gets a new CUDA context."""
+        if not self._device_problem:
+            self._device_problem = f"the trainer's device failed: {detail}"
+            self._device_failed_at = self._environment.get_time()
 
     def handle_worker_restart(self) -> None:
         if self.trainer_busy_s > self._get_deadline_s():
@@ -71,9 +81,8 @@ class HealthMonitor:
         self._operation_timer.update_counter(
             heartbeat and heartbeat.operation_count, elapsed_s if heartbeat else 0
         )
-        problem = next(
-            filter(None, (watchdog.describe_problem() for watchdog in watchdogs)), self.storage_problem
-        )
+        problems = [*(watchdog.describe_problem() for watchdog in watchdogs), self._device_problem]
+        problem = next(filter(None, problems), self.storage_problem)
         if not problem and heartbeat and self.trainer_busy_s > (deadline_s := self._get_deadline_s()):
             problem = (
                 f"the trainer's operation {heartbeat.operation} exceeds its deadline of {deadline_s:.0f} s"
@@ -90,6 +99,7 @@ class HealthMonitor:
             ProcessWatchdog(f"gateway-{index}") for index in range(self._environment.gateway_count)
         ]
         self._heartbeat = None
+        self._device_problem = ""
         self._operation_timer = SilenceTimer()
 
     def _get_deadline_s(self) -> float:

@@ -167,6 +167,8 @@ class TrainerFailed(Message):
     attempt: int | None
     """None if `Prepare` failed."""
     detail: str
+    is_device_error: bool = False
+    """If True, the process cannot use its device again."""
 
 
 class EvaluationBegun(Message):

@@ -125,8 +125,17 @@ class Trainer:
         self._trained.clear()
 
     def _fail_attempt(self, error: BaseException) -> None:
-        self._send(messages.TrainerFailed(self._attempt, describe_exception(error)))
+        is_device_error = not self._is_device_usable()
+        self._send(messages.TrainerFailed(self._attempt, describe_exception(error), is_device_error))
         self._begin_attempt(None)
+
+    def _is_device_usable(self) -> bool:
+        """The exception's type does not tell: cuBLAS reports a sticky CUDA error as a `RuntimeError`."""
+        try:
+            torch.get_device_module(self._device).synchronize()
+        except RuntimeError:
+            return False
+        return True
 
     def _prepare(self, request: messages.Prepare) -> None:
         self._settings, self._is_task_checked = request.settings, False
