@@ -66,6 +66,12 @@ def add_private_noise(layer, inputs):
     return inputs + layer.generator.normal()
 
 
+def build_hooked_layer(hook):
+    layer = nn.Linear(FEATURES, CUT)
+    layer.weight.register_hook(hook)
+    return layer
+
+
 def build_converting_layer():
     layer = nn.Linear(FEATURES, CUT)
     layer.register_state_dict_post_hook(lambda _, state, *__: state.update(bias=state["bias"].half()))
@@ -87,6 +93,7 @@ def start_engine(monkeypatch):
     "build_model",
     [
         lambda: build_max_norm_layer(100.0),
+        lambda: build_hooked_layer(lambda gradient: 0.1 * gradient.triu()),
         CheckpointedModel,
         lambda: Layer(fill_cache, cache=None),
         lambda: ExtraStateLayer(FEATURES, CUT),
@@ -94,7 +101,7 @@ def start_engine(monkeypatch):
         lambda: nn.utils.parametrizations.orthogonal(nn.Linear(FEATURES, CUT)),
         lambda: nn.Sequential(nn.Unflatten(1, (4, 4)), nn.LSTM(4, 4, batch_first=True), SelectOutputs()),
     ],
-    ids=["rebound_data", "checkpoint", "cache", "extra_state", "weight_norm", "orthogonal", "lstm"],
+    ids=["rebound_data", "hook", "checkpoint", "cache", "extra_state", "weight_norm", "orthogonal", "lstm"],
 )
 def test_passes_with_new_weights_equal_plain_pytorch(start_engine, build_model):
     engine, layout = start_engine(build_model)
@@ -121,6 +128,8 @@ class SelectOutputs(nn.Module):
         (lambda: nn.Embedding(5, CUT, max_norm=100.0), "max_norm=100.0"),
         (lambda: nn.Linear(FEATURES, CUT, dtype=torch.complex64), "'weight' is complex"),
         (lambda: nn.LazyLinear(CUT), "lazy module"),
+        (lambda: build_hooked_layer(lambda gradient: gradient.clamp(-5, 5)), "'weight' has a gradient hook"),
+        (lambda: build_hooked_layer(lambda gradient: gradient / gradient.norm()), "hook that is not linear"),
         (build_converting_layer, "converts the trainable parameter 'bias'"),
         (lambda: Layer(lambda layer, x: x - x.mean(0)), "depends on the other samples"),
         (lambda: Layer(lambda layer, x: x * layer.call_count), "keeps state in an attribute"),

@@ -278,6 +278,22 @@ def test_task_that_a_restore_would_change_is_refused_before_the_first_step(monke
         run.train_server(run.batches[:1])
 
 
+class PenalizedTask(ConfigurableTask):
+    def build_client_model(self):
+        self.client_model = super().build_client_model()
+        return self.client_model
+
+    def compute_loss(self, outputs, labels):
+        penalty = sum(parameter.abs().sum() for parameter in self.client_model.parameters())
+        return super().compute_loss(outputs, labels) + 1e-3 * penalty
+
+
+def test_penalty_on_client_side_parameters_is_refused_before_the_first_step():
+    run = SplitRun({}, task_name=f"{__name__}:PenalizedTask")
+    with pytest.raises(TrainerFailedError, match=r"uses the client-side parameter '0\.weight'"):
+        run.train_server(run.batches[:1])
+
+
 def test_check_keeps_a_rate_factor_that_was_set_before_the_first_step():
     config = {"scheduler": "lambda"}
     run = SplitRun(config)

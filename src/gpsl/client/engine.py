@@ -10,7 +10,12 @@ from typing import Any
 import torch
 from torch.utils._pytree import tree_map_only
 
-from gpsl.client.model_check import build_mutation_error, check_repeatability, check_sample_independence
+from gpsl.client.model_check import (
+    build_mutation_error,
+    check_gradient_hooks,
+    check_repeatability,
+    check_sample_independence,
+)
 from gpsl.errors import DataError, TaskError
 from gpsl.ledger.layout import Layout, RowType
 from gpsl.model.gradients import compute_gradient
@@ -130,6 +135,7 @@ class ClientEngine:
         """Refuse a model that split training would change. The batches share the first of two samples."""
         check_repeatability(self._model, self._run_probe, inputs)
         check_sample_independence(self._run_probe, inputs, other_inputs)
+        check_gradient_hooks(self._model)
         self.is_model_checked = True
 
     def run_forward(

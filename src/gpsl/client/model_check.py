@@ -7,9 +7,12 @@ import torch
 from torch.utils._pytree import tree_leaves
 
 from gpsl.errors import TaskError
+from gpsl.model.gradients import compute_gradient
 from gpsl.model.tensors import encode_tensor
 
 _MAX_RELATIVE_DIFFERENCE = 1e-3
+_PROBE_GRADIENT = 2.0**10
+"""Above any clipping threshold, and exact in float16."""
 
 RunPass = Callable[[Any], torch.Tensor]
 """Runs the client model on collated inputs, always from the same weights and random state."""
@@ -41,6 +44,22 @@ def check_sample_independence(run_pass: RunPass, inputs: Any, other_inputs: Any)
             "the client model's output for a sample depends on the other samples of the batch, but a "
             "client's share of a batch is often one sample; move that layer to the server model"
         )
+
+
+def check_gradient_hooks(model: torch.nn.Module) -> None:
+    """Refuse a parameter hook that is not linear: it runs on each chunk's share of the gradient."""
+    for name, parameter in model.named_parameters():
+        if parameter.requires_grad and parameter.numel():
+            single, double = (
+                compute_gradient(parameter, torch.full_like(parameter, factor * _PROBE_GRADIENT), [parameter])
+                for factor in (1, 2)
+            )
+            if not torch.allclose(2 * single, double):
+                raise TaskError(
+                    f"the client-side parameter {name!r} has a gradient hook that is not linear, but a hook "
+                    "sees only one client's share of the gradient; set training.max_gradient_norm, or change "
+                    "the gradient in the optimizer's register_step_pre_hook"
+                )
 
 
 def build_mutation_error(name: str) -> TaskError:

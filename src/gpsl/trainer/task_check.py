@@ -37,6 +37,10 @@ _Results = dict[str, torch.Tensor]
 """Each step's loss and the final weights, by a description."""
 
 
+class _ClientParameterError(TaskError):
+    """The loss depends on a client-side parameter other than through the activations."""
+
+
 @dataclass(frozen=True)
 class TaskCheck:
     settings: RunSettings
@@ -53,6 +57,8 @@ class TaskCheck:
         for row_count in sorted({min(ROW_COUNT, batch_size), batch_size}):
             try:
                 middle_state, expected = yield from self._train_plainly(model, initial_state, row_count)
+            except _ClientParameterError:
+                raise
             except (Exception, SystemExit) as error:  # If the first step fails too, it reports the error.
                 logger.warning("the Task's check on %d rows failed: %s", row_count, describe_exception(error))
                 continue
@@ -92,9 +98,11 @@ class TaskCheck:
             inputs = decode_rows(activations, self.layout.activation)
             inputs = inputs.to(device, get_torch_dtype(self.layout.compute_dtype)).requires_grad_()
             server.model.zero_grad()
+            model.client.model.zero_grad()
             outputs = server.model(inputs.clone())
             loss = model.task.compute_loss(outputs, decode_rows(labels, self.layout.label).to(device))
             loss.backward()
+            _check_client_gradients(model.client.model)
             if not loss.isfinite():
                 raise FloatingPointError("the loss is not finite")
             if server.optimizer:
@@ -144,6 +152,16 @@ class TaskCheck:
             )
         )
         return activations.ravel().data, labels.ravel().data
+
+
+def _check_client_gradients(client_model: torch.nn.Module) -> None:
+    for name, parameter in client_model.named_parameters():
+        if parameter.grad is not None:
+            raise _ClientParameterError(
+                f"compute_loss or the server model uses the client-side parameter {name!r}, whose gradient "
+                "comes only from the clients; use the optimizer's weight_decay, or add a penalty's gradient "
+                "in its register_step_pre_hook"
+            )
 
 
 def _copy_weights(model: SplitModel) -> _Results:
