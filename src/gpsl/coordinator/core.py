@@ -128,7 +128,8 @@ class Coordinator:
         if self._reachability.is_round_due():
             if self._proposer:
                 awaited = self._run_leader.find_awaited_clients() if self._run_leader else (set(), 0.0)
-                self._reachability.run_leader_round(self._proposer.term, *awaited)
+                session_count = len(self._run_leader.sessions) if self._run_leader else 0
+                self._reachability.run_leader_round(self._proposer.term, *awaited, session_count)
             else:
                 is_ready = self._is_ready and not self.health.problem
                 self._reachability.run_follower_round(self.consensus_status.leader_id, is_ready)

@@ -6,6 +6,7 @@ Rules:
 - The followers probe those that the leader does not hear. A probed client writes to all replicas at once, so
   a client that is down, busy or cut off from all replicas is evidence against none.
 - A client that only a follower hears is first told to reconnect: after an outage, TCP may retransmit late.
+- While the leader gains sessions it is working off handshakes, and the evidence starts again.
 - The successor must miss fewer clients than the leader, so that two replicas do not alternate.
 """
 
@@ -52,6 +53,8 @@ class ReachabilityMonitor:
         self._evidence: Counter[tuple[int, int]] = Counter()
         """For each pair of follower and client, the rounds in which only the follower heard the client."""
         self._missed_counts: dict[int, int] = {}
+        self._peak_session_count = 0
+        """The most sessions since the evidence began."""
 
     def is_round_due(self) -> bool:
         is_late = self._environment.get_time() >= self._round_started_at + MIN_ROUND_INTERVAL_S
@@ -90,8 +93,13 @@ class ReachabilityMonitor:
             ]
         broadcast_command(self._environment, command)
 
-    def run_leader_round(self, term: int, awaited_clients: Collection[int], waiting_s: float) -> None:
+    def run_leader_round(
+        self, term: int, awaited_clients: Collection[int], waiting_s: float, session_count: int
+    ) -> None:
         heard_clients, now = self._finish_round(), self._round_started_at
+        if not self._evidence or session_count > self._peak_session_count:
+            self._peak_session_count = session_count
+            self._evidence.clear()
         awaited = sorted(awaited_clients)[:MAX_AWAITED_CLIENTS] if waiting_s >= MIN_WAIT_S else []
         roster_size = len(self._state.clients)
         observed = sorted({*awaited, *range(0, roster_size, -(-roster_size // SAMPLE_SIZE) or 1)})
