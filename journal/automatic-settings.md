@@ -9,7 +9,8 @@ The first policy was the same for every optimizer, and was judged on the three s
 synthetic task with SGD (−0.77 pooled at 1,150 steps, −2.09 on the smallest clients at 5,000), and passed Fashion SGD
 only within noise. With an SGD rate of 0.1 it collapsed to chance in five of six Fashion runs.
 
-Accuracies come from `experiments/automatic_settings`: the update rule in one process, in points against 1 × 1 with the
+Accuracies come from `experiments/automatic_settings` of commit 263f9ca, which has the code and every run:
+the update rule in one process, in points against 1 × 1 with the
 same batches and initial weights, ± one standard error. Adam runs at 0.001, SGD at 0.03 with momentum 0.9. A setting is
 written window × depth. Synthetic figures give the pooled mix, then the smallest clients; Fashion's clients are equal
 in size. Times come from `benchmarks/timing_model.py` on the reference population (0.5 ms a step, mean of five seeds),

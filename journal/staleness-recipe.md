@@ -4,8 +4,8 @@
 synthetic task's client-side optimizer is Adam(1e-3) with betas (0.5, 0.95) and 8 times the rate for the
 biases. The server side, the model and the data are unchanged.
 
-Accuracies come from `experiments/staleness/study.py`, a single-process implementation of the update rule,
-not from cluster runs. `experiments/staleness/results.jsonl` has every run. A difference is in points
+Accuracies come from `experiments/staleness` of commit 263f9ca, a single-process implementation of the update rule,
+not from cluster runs. That commit has the code and every run. A difference is in points
 against centralized training with the same seed, and so the same population, initial weights, batches and
 100,000 held-out samples. "Small" is the mix of the smallest 10% of the clients. The gate is -0.5 on both.
 

@@ -14,7 +14,6 @@ from gpsl.trainer.sgemm import load_native_sgemm
 
 
 def measure_accuracy(workload_path: str, overrides: list[str]) -> dict:
-    load_native_sgemm()
     import torch
 
     from gpsl.simulation.workload_files import load_workload
@@ -36,4 +35,5 @@ def measure_accuracy(workload_path: str, overrides: list[str]) -> dict:
 
 
 if __name__ == "__main__":
+    load_native_sgemm()
     print(json.dumps(measure_accuracy(sys.argv[1], sys.argv[2:])))

@@ -9,9 +9,10 @@ import msgspec
 import numpy as np
 import torch
 
-from experiments.automatic_settings.problems import build_task
+from gpsl.model.loading import load_task
 from gpsl.model.task import ClientContext
 from gpsl.model.tensors import WeightsCodec, decode_tensor, encode_tensor
+from gpsl.settings import RunSettings
 from gpsl.simulation.links import HostNetwork, SimulatedLink
 from gpsl.simulation.stalls import build_link_profiles
 from gpsl.simulation.synthetic import SyntheticTask, build_task_config
@@ -86,7 +87,7 @@ class Client:
 async def serve_host(config: HostConfig, parent_socket: socket.socket) -> None:
     """Serve until the server process closes `parent_socket`."""
     torch.set_num_threads(1)
-    task, network = build_task(SyntheticTask, build_task_config(config.workload)), HostNetwork()
+    task, network = load_task(RunSettings(task=build_task_config(config.workload))), HostNetwork()
     profiles, loop = build_link_profiles(config.workload, task.population), asyncio.get_running_loop()
     # The first backward pass with explicit gradients imports modules for longer than the timeout.
     torch.ones(1, requires_grad=True).backward(torch.ones(1))

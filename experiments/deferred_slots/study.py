@@ -4,25 +4,27 @@ import argparse
 import json
 import math
 from collections.abc import Iterator
+from pathlib import Path
 
 import msgspec
 import numpy as np
 import torch
 
-from experiments.automatic_settings.problems import REFERENCE_WORKLOAD, build_task
-from experiments.automatic_settings.training import train_split_model
 from experiments.deferred_slots.model import ModelCluster
 from experiments.deferred_slots.policy import CatchUpPool, Cluster, RedrawPool, run_epoch
 from experiments.deferred_slots.server import Server
+from gpsl.model.loading import load_task
 from gpsl.processes import run_event_loop
 from gpsl.sampling.schedule import rank_occurrences
-from gpsl.settings import PipelineSettings, WindowSchedule, load_toml
+from gpsl.settings import RunSettings, WindowSchedule, load_toml
+from gpsl.simulation.baseline import train_on_batches
 from gpsl.simulation.population import Population
 from gpsl.simulation.stalls import build_link_profiles
 from gpsl.simulation.synthetic import SyntheticTask, build_task_config, evaluate_accuracy
 from gpsl.simulation.workload import StallSettings, Workload
 from gpsl.tuning.timing import Costs, estimate_timing, plan_windows
 
+REFERENCE_WORKLOAD = Path(__file__).parents[2] / "workloads/reference.toml"
 STEP_S, COMMIT_S = 0.0005, 0.002
 EXTRA_STALLS = {  # In addition to the reference stalls.
     "reference": (),
@@ -78,7 +80,7 @@ def train_on_slots(slots: np.ndarray, task: SyntheticTask, seed: int) -> torch.n
             used_counts += np.bincount(clients, minlength=len(used_counts))
             yield torch.from_numpy(inputs), torch.from_numpy(labels)
 
-    return train_split_model(task, iterate_batches(), PipelineSettings(), len(slots), seed)
+    return torch.nn.Sequential(*train_on_batches(task, iterate_batches(), len(slots), seed))
 
 
 class Study:
@@ -86,7 +88,7 @@ class Study:
 
     def __init__(self, options: argparse.Namespace, workload: Workload) -> None:
         self._options, self._workload = options, workload
-        self._task = build_task(SyntheticTask, build_task_config(workload))
+        self._task = load_task(RunSettings(task=build_task_config(workload)))
         self._timeout_s = math.inf if options.design == "wait" else options.timeout_ms / 1000
         self._step_count = workload.population.pool_size // workload.training.batch_size
 

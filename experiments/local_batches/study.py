@@ -12,10 +12,13 @@ from pathlib import Path
 import numpy as np
 import torch
 
-from examples.fashion_mnist.fashion_task import FashionTask, ImageDataset, partition_samples, read_split
-from experiments.automatic_settings.problems import BATCH_SIZE, build_task, evaluate_fashion_model
+from examples.fashion_mnist.fashion_task import ImageDataset, partition_samples, read_split
+from gpsl.model.loading import load_task
 from gpsl.sampling import iterate_batches
+from gpsl.settings import RunSettings, TrainingSettings
 
+TASK_NAME = "examples.fashion_mnist.fashion_task:FashionTask"
+BATCH_SIZE = 256
 CLIENT_COUNT = 128
 SIZE_SIGMAS = {"equal": 0.0, "unequal": 1.5}
 SAMPLERS = ("centralized", "global", "fixed-2", "fixed-16", "fixed-2-cycling", "proportional")
@@ -58,9 +61,17 @@ def build_batches(sampler: str, shards: Shards, epochs: int, seed: int) -> list[
     return [batch for _ in range(epochs) for batch in build_local_epoch(shards, local_sizes, rng)]
 
 
+@torch.no_grad()
+def compute_accuracy(model: torch.nn.Module, dataset: ImageDataset) -> float:
+    inputs, labels = dataset.load_batch(np.arange(len(dataset)))
+    predictions = torch.cat([model(chunk).argmax(1) for chunk in inputs.split(500)])
+    return (predictions == labels).float().mean().item()
+
+
 def run_study(sampler: str, sizes: str, optimizer_name: str, epochs: int, seed: int) -> dict:
-    task = build_task(FashionTask, {"optimizer": optimizer_name})
+    task = load_task(RunSettings(TrainingSettings(task=TASK_NAME), task={"optimizer": optimizer_name}))
     dataset = ImageDataset(*read_split(Path(task.options.data_dir), "train"))
+    test_set = ImageDataset(*read_split(Path(task.options.data_dir), "t10k"))
     weights = np.random.default_rng(seed).lognormal(0, SIZE_SIGMAS[sizes], CLIENT_COUNT)
     shards = [shard for shard in partition_samples(dataset.labels, weights) if len(shard)]
     batches = build_batches(sampler, shards, epochs, seed)
@@ -78,7 +89,7 @@ def run_study(sampler: str, sizes: str, optimizer_name: str, epochs: int, seed: 
         optimizer.step()
         scheduler.step()
         if step in evaluation_steps:
-            accuracies.append(round(evaluate_fashion_model(task, model)["accuracy"], 4))
+            accuracies.append(round(compute_accuracy(model, test_set), 4))
     return {
         "sampler": sampler,
         "sizes": sizes,

@@ -31,6 +31,14 @@ def iterate_pooled_batches(
 def train_centralized(
     task: SyntheticTask, batch_size: int, total_steps: int, seed: int
 ) -> tuple[nn.Module, nn.Module]:
+    return train_on_batches(
+        task, iterate_pooled_batches(task, batch_size, total_steps, seed), total_steps, seed
+    )
+
+
+def train_on_batches(
+    task: SyntheticTask, batches: Iterator[tuple[torch.Tensor, torch.Tensor]], total_steps: int, seed: int
+) -> tuple[nn.Module, nn.Module]:
     """Train the unsplit model with `task.build_optimizer`; return its client-side and server-side halves."""
     with torch.random.fork_rng(devices=[]):
         torch.manual_seed(seed)
@@ -38,7 +46,7 @@ def train_centralized(
         model = nn.Sequential(client_model, server_model)
         optimizer = task.build_optimizer(model.parameters())
         scheduler = task.build_scheduler(optimizer, total_steps)
-        for inputs, labels in iterate_pooled_batches(task, batch_size, total_steps, seed):
+        for inputs, labels in batches:
             optimizer.zero_grad()
             task.compute_loss(model(inputs), labels).backward()
             optimizer.step()

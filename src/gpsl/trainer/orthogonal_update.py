@@ -81,11 +81,7 @@ class OrthogonalUpdate:
                 if not self._is_decay_decoupled(group):
                     gradient += group["weight_decay"] * block.join_tensors()
                 gradient *= math.sqrt(step_count)
-                directions[index] = (
-                    _orthogonalize_matrix(gradient)
-                    if block.is_orthogonalized
-                    else self._normalize_elements(index, gradient, step_count)
-                )
+                directions[index] = self._compute_direction(index, gradient, step_count)
         return directions
 
     def apply_directions(
@@ -119,6 +115,11 @@ class OrthogonalUpdate:
 
     def _is_decay_decoupled(self, group: Mapping[str, Any]) -> bool:
         return isinstance(self._optimizer, AdamW) or bool(group.get("decoupled_weight_decay"))
+
+    def _compute_direction(self, index: int, gradient: torch.Tensor, step_count: int) -> Direction:
+        if self._blocks[index].is_orthogonalized:
+            return _orthogonalize_matrix(gradient)
+        return self._normalize_elements(index, gradient, step_count)
 
     def _normalize_elements(self, index: int, gradient: torch.Tensor, step_count: int) -> Direction:
         moment, update_count = self.second_moments.get(index, (torch.zeros_like(gradient), 0))
