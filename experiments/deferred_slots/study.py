@@ -16,7 +16,7 @@ from experiments.deferred_slots.server import Server
 from gpsl.model.loading import load_task
 from gpsl.processes import run_event_loop
 from gpsl.sampling.schedule import rank_occurrences
-from gpsl.settings import RunSettings, WindowSchedule, load_toml
+from gpsl.settings import PipelineSettings, RunSettings, WindowSchedule, load_toml
 from gpsl.simulation.baseline import train_on_batches
 from gpsl.simulation.population import Population
 from gpsl.simulation.stalls import build_link_profiles
@@ -139,7 +139,7 @@ async def run_study(options: argparse.Namespace) -> dict:
     workload = load_workload(options)
     if options.design == "pipeline":
         schedule = WindowSchedule(workload.training.window_steps or 1, workload.training.pipeline_depth or 1)
-        windows = plan_windows(workload, lambda _: schedule)
+        windows = plan_windows(workload, lambda _: schedule, PipelineSettings())
         timing = estimate_timing(workload, windows, Costs(step_s=STEP_S, commit_s=COMMIT_S))
         return {"minutes": round(timing.train_s / 60, 1)}
     study = Study(options, workload)

@@ -118,6 +118,28 @@ def test_step_follows_the_gradients_scale_only_for_sgd(weight_decay):
     assert measure_step(optim.Adam, 10) == pytest.approx(measure_step(optim.Adam, 1), rel=0.05)
 
 
+@pytest.mark.parametrize("layer", [torch.nn.Linear(20, 20, bias=False), torch.nn.Embedding(20, 20)])
+def test_sgd_trains_a_layer_whose_rows_are_mostly_unused(layer):
+    update = OrthogonalUpdate(layer, optim.SGD(layer.parameters()), gain=4)
+    weight, gradient = layer.weight.detach().clone(), torch.zeros(20, 20)
+    gradient[0] = 1
+    update.apply_directions(update.compute_directions({layer.weight: gradient}, 4), [0.01], [0.01], 4, 0)
+    torch.testing.assert_close(weight - layer.weight, 0.04 * gradient, atol=1e-5, rtol=0)
+
+
+def test_orthogonal_sgd_step_is_limited_by_max_gradient_norm():
+    def measure_step(scale):
+        half, updater = build_updater(partial(optim.SGD, lr=1e-3), ORTHOGONAL)
+        half.max_gradient_norm = 1.0
+        initial_weights = flatten_weights(half)
+        gradients = [scale * gradient for gradient in draw_gradients(half, 1)]
+        updater.apply_window(WindowPosition(0, 4, 1), gradients)
+        return (flatten_weights(half) - initial_weights).norm().item()
+
+    assert measure_step(10) == pytest.approx(measure_step(1), rel=0.01)
+    assert measure_step(1e-2) == pytest.approx(10 * measure_step(1e-3), rel=0.05)
+
+
 def build_hooked_adam(parameters):
     optimizer = optim.Adam(parameters)
     optimizer.register_step_post_hook(lambda *_: None)

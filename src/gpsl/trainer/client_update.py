@@ -87,7 +87,9 @@ class ClientUpdater:
         if update is None or (window.is_exact and not is_measuring):
             self._step_with_scaled_rate(window, used_gradients)
             return
-        directions = update.compute_directions(used_gradients, window.step_count)
+        directions = update.compute_directions(
+            self._clip_gradients(window, used_gradients), window.step_count
+        )
         if window.is_exact:
             self._step_with_scaled_rate(window, used_gradients)
         else:
@@ -121,6 +123,14 @@ class ClientUpdater:
         self._peak_rates = [rate * factor / change.previous_factor for rate in self._peak_rates]
         self._controller.extend_client_training(change.completed_steps, change.previous_total_steps)
         self._is_replanned = True
+
+    def _clip_gradients(self, window: WindowPosition, gradients: Gradients) -> Gradients:
+        """The limit is for one step's gradient, whose noise is sqrt(step_count) times that of the mean."""
+        if not (max_norm := self._half.max_gradient_norm):
+            return gradients
+        norm = torch.nn.utils.get_total_norm(gradients.values()).item() * math.sqrt(window.step_count)
+        factor = max_norm / max(norm, max_norm)
+        return {parameter: gradient * factor for parameter, gradient in gradients.items()}
 
     def _measure_window(self, window: WindowPosition, directions: dict[int, torch.Tensor]) -> None:
         self._meter.add_window(directions, window.step_count * self._batch_size)

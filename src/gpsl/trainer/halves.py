@@ -57,6 +57,7 @@ class ModelHalf:
         self.parameters = get_trainable_parameters(model)
         self.optimizer: torch.optim.Optimizer | None = None
         self.scheduler: torch.optim.lr_scheduler.LRScheduler | None = None
+        self.max_gradient_norm = task.training_settings.max_gradient_norm
         self._scheduler_steps_left = 0
         self._rate_factor = 1.0
         self._task = task
@@ -74,8 +75,8 @@ class ModelHalf:
             return
         with convert_task_errors(f"building the {self.name}-side optimizer and scheduler"):
             self.optimizer = self.build_checked_optimizer()
-            if max_norm := self._task.training_settings.max_gradient_norm:
-                add_gradient_clipping(self.optimizer, self.parameters, max_norm)
+            if self.max_gradient_norm:
+                add_gradient_clipping(self.optimizer, self.parameters, self.max_gradient_norm)
             if total_steps is not None:
                 self.scheduler = self._task.build_scheduler(self.optimizer, total_steps)
             if self.scheduler is not None:

@@ -127,8 +127,9 @@ class OrthogonalUpdate:
         moment = moment.lerp(gradient.square(), max(1 - decay, 1 / (update_count + 1)))
         self.second_moments[index] = moment, update_count + 1
         deviations = moment.sqrt()
-        deviations += 1e-3 * deviations.mean() + 1e-30
-        return Direction(gradient / deviations, deviations.median().item())
+        epsilon = 1e-3 * deviations.mean() + 1e-30
+        deviations += epsilon
+        return Direction(gradient / deviations, _estimate_noise_level(deviations, epsilon))
 
 
 def _orthogonalize_matrix(gradient: torch.Tensor) -> Direction:
@@ -144,7 +145,15 @@ def _orthogonalize_matrix(gradient: torch.Tensor) -> Direction:
     inverses = singular_values / (singular_values.square() + threshold.square())
     scale = math.sqrt(matrix.shape[1])
     values = (vectors * (scale * inverses)) @ (vectors.T @ matrix)
-    return Direction(values.float(), singular_values.median().item() / scale)
+    return Direction(values.float(), _estimate_noise_level(singular_values, threshold) / scale)
+
+
+def _estimate_noise_level(magnitudes: torch.Tensor, threshold: torch.Tensor) -> float:
+    """Return the median. If unused inputs or rows make it at most `threshold`, return that of the others."""
+    median = magnitudes.median()
+    if median <= threshold < magnitudes.max():
+        median = magnitudes[magnitudes > threshold].median()
+    return median.item()
 
 
 def _find_blocks(model: nn.Module, optimizer: Optimizer) -> Iterator[Block]:
