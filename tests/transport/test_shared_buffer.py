@@ -1,3 +1,5 @@
+import contextlib
+import gc
 import hashlib
 import os
 import subprocess
@@ -16,7 +18,11 @@ class Blobs(Message):
 
 
 def count_blob_descriptors():
-    return sum("gpsl-blob" in os.path.realpath(path) for path in Path("/proc/self/fd").iterdir())
+    descriptor_count = 0
+    for path in Path("/proc/self/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):  # A release thread has just closed it.
+            descriptor_count += "gpsl-blob" in os.readlink(path)
+    return descriptor_count
 
 
 def test_large_values_travel_beside_the_frame_and_are_freed_with_their_last_reference():
@@ -34,6 +40,29 @@ def test_large_values_travel_beside_the_frame_and_are_freed_with_their_last_refe
 
     assert count_blob_descriptors() > initial_count
     del blobs
+    while count_blob_descriptors() > initial_count:
+        time.sleep(0.01)
+
+
+def test_buffer_in_one_garbage_cycle_with_its_view_is_freed_without_an_error(monkeypatch):
+    class Holder:
+        def __del__(self):
+            """Delay the collection, so that the release thread runs while the view exists."""
+            deadline = time.monotonic() + 5
+            while os.path.exists(self.descriptor_path) and time.monotonic() < deadline:
+                time.sleep(0.01)
+
+    errors = []
+    monkeypatch.setattr(sys, "unraisablehook", errors.append)
+    gc.collect()
+    initial_count = count_blob_descriptors()
+    buffer = build_blob([bytes(MAX_INLINE_BYTES + 1)]).content
+    holder = Holder()
+    holder.cycle, holder.view = holder, memoryview(buffer)
+    holder.descriptor_path = f"/proc/self/fd/{buffer.descriptor}"
+    del buffer, holder
+    gc.collect()
+    assert not errors
     while count_blob_descriptors() > initial_count:
         time.sleep(0.01)
 
