@@ -105,7 +105,8 @@ class Cluster:
     def __enter__(self):
         async def create_processes():
             population = build_population(self._workload.population, 1)
-            return LocalCluster(self._workload, population, self.directory, LaunchOptions(host_count=1))
+            options = LaunchOptions(host_count=1, gateway_count=1)
+            return LocalCluster(self._workload, population, self.directory, options)
 
         with contextlib.ExitStack() as stack:
             stack.enter_context(self._runner)

@@ -22,9 +22,9 @@ def run_simulate(
     ] = None,
     device: Annotated[str, typer.Option(help="The PyTorch device of trainers and clients.")] = "cpu",
     compare: Annotated[bool, typer.Option(help="Also train the synthetic task centrally.")] = False,
-    hosts: Annotated[int | None, typer.Option(min=1, help="Client processes. Default: by cores.")] = None,
+    hosts: Annotated[int | None, typer.Option(min=1, help="Client processes. Default: automatic.")] = None,
     gateways: Annotated[
-        int | None, typer.Option(min=1, help="Gateways per replica. Default: by cores.")
+        int | None, typer.Option(min=1, help="Gateways per replica. Default: automatic.")
     ] = None,
 ) -> None:
     """Train a workload on a replicated cluster on this machine, and audit it."""

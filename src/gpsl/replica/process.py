@@ -40,6 +40,7 @@ from gpsl.protocol.gateway_messages import (
 )
 from gpsl.protocol.trainer_messages import TrainerConfig, TrainerReply, TrainerRequest
 from gpsl.replica.chain_writer import ChainWriter
+from gpsl.replica.gateway_count import count_gateways
 from gpsl.storage.blobs import BLOB_DIRECTORY, read_blob
 from gpsl.storage.files import create_directory, lock_directory
 from gpsl.transport.arena import Arena
@@ -50,8 +51,6 @@ from gpsl.transport.shared_buffer import BufferChannel
 logger = logging.getLogger(__name__)
 
 SNAPSHOT_INTERVAL_S = 5.0
-CLIENTS_PER_GATEWAY = 100
-CORES_PER_GATEWAY = 2
 
 
 class ReplicaConfig(msgspec.Struct):
@@ -102,10 +101,8 @@ class _ReplicaProcess:
         address = self._bundle.replicas[int(self._bundle.identity.name)]
         self._client_port, self._peer_port = config.ports or (address.client_port, address.peer_port)
         self._gateways: list[Connection] = []
-        automatic_count = min(
-            len(self._bundle.clients) // CLIENTS_PER_GATEWAY, count_usable_cores() // CORES_PER_GATEWAY, 16
-        )
-        self.gateway_count = config.gateway_count or max(1, automatic_count)
+        client_count = len(self._bundle.clients)
+        self.gateway_count = config.gateway_count or count_gateways(client_count, count_usable_cores())
 
     async def serve(self) -> None:
         for signal_number in (signal.SIGTERM, signal.SIGINT):

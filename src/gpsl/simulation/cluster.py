@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import heapq
 import logging
-import resource
 import signal
 import socket
 from collections import deque
@@ -27,10 +26,11 @@ from gpsl.processes import (
     signal_process_group,
     start_child,
 )
-from gpsl.replica.process import CLIENTS_PER_GATEWAY, ReplicaConfig
+from gpsl.replica.process import ReplicaConfig
 from gpsl.simulation import host_messages as messages
 from gpsl.simulation.directory import SimulationDirectory
 from gpsl.simulation.population import Population
+from gpsl.simulation.process_counts import count_processes
 from gpsl.simulation.proxy import FreezableProxy
 from gpsl.simulation.workload import Workload
 from gpsl.transport.connection import Connection, attach_local_socket
@@ -39,9 +39,6 @@ logger = logging.getLogger(__name__)
 
 LOOPBACK = "127.0.0.1"
 MAX_UNPLANNED_RESTARTS = 3
-MAX_HOSTS = 24
-RESERVED_DESCRIPTORS = 64
-FILES_PER_CLIENT = 2
 LEADER_TIMEOUT_S = 120.0
 
 
@@ -100,17 +97,9 @@ class LocalCluster:
         self._hosts: list[_HostHandle] = []
         self._proxies: dict[tuple[int, int], tuple[FreezableProxy, tuple[str, int]]] = {}
         self._unplanned_restarts = 0
-        core_count, client_count = count_usable_cores(), len(population.sample_counts)
-        usable_descriptors = max(1, resource.getrlimit(resource.RLIMIT_NOFILE)[1] - RESERVED_DESCRIPTORS)
-        self.gateway_count = options.gateway_count or max(
-            min(client_count // CLIENTS_PER_GATEWAY, core_count // 4),
-            1 + 2 * client_count // usable_descriptors,
-        )
-        automatic_count = max(
-            min(core_count * 3 // 4, MAX_HOSTS, -(-client_count // 4)),
-            1 + 2 * client_count * (self.replica_count + FILES_PER_CLIENT) // usable_descriptors,
-        )
-        self.host_count = min(options.host_count or automatic_count, client_count)
+        defaults = count_processes(workload, count_usable_cores())
+        self.gateway_count = options.gateway_count or defaults.gateway_count
+        self.host_count = min(options.host_count or defaults.host_count, len(population.sample_counts))
         self._host_by_client = _assign_hosts(population, self.host_count)
 
     def close(self) -> None:
