@@ -12,6 +12,7 @@ from gpsl.gateway.windows import GatewayWindow
 from gpsl.ledger.commands import CommitWindow
 from gpsl.ledger.run_state import RunState
 from gpsl.protocol.gateway_messages import ChainExtended
+from gpsl.protocol.masking import GradientMasker
 from gpsl.sampling.schedule import EpochSchedule
 
 
@@ -40,8 +41,14 @@ def release_weights_before_commit(monkeypatch):
     monkeypatch.setattr(Proposer, "propose", propose_and_release)
 
 
+def _remove_masks(monkeypatch):
+    """A sum with a missing or obsolete gradient then passes its checksum, and reaches the checker."""
+    monkeypatch.setattr(GradientMasker, "add_masks", lambda *_: None)
+
+
 def apply_obsolete_gradient(monkeypatch):
     """A gradient survives the end of its attempt, and replaces the client's next one for the same window."""
+    _remove_masks(monkeypatch)
     add_gradient, first_gradients = GatewayWindow.add_gradient, {}
 
     def add_first_gradient(self, client, gradient, batch):
@@ -59,6 +66,7 @@ def apply_obsolete_gradient(monkeypatch):
 
 def commit_without_one_gradient(monkeypatch):
     """A window stops waiting for its last gradient after half a second."""
+    _remove_masks(monkeypatch)
     advance = Pipeline.send_ready_requests
 
     def advance_without_last_gradient(self):
@@ -124,6 +132,7 @@ def keep_sample_errors_of_earlier_attempts(monkeypatch):
 
 def commit_window_with_unreadable_backward_pass(monkeypatch):
     """A client's unreadable samples in the backward pass count as a gradient of zero."""
+    _remove_masks(monkeypatch)
     invalidate_window = Pipeline.invalidate_window
 
     def void_forward_pass_only(self, window, client):

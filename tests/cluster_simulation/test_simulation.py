@@ -1,6 +1,5 @@
 import contextlib
 import logging
-import re
 from collections import Counter
 
 import pytest
@@ -96,8 +95,8 @@ def test_seeds_replay_exactly(capsys):
         (consensus_bugs.acknowledge_before_log_fsync, SafetyViolation, "durable on"),
         (consensus_bugs.vote_before_recovery, AssertionError, "committed|durable on|both lead"),
         (planted_bugs.release_weights_before_commit, SafetyViolation, "released before its commit"),
-        (planted_bugs.apply_obsolete_gradient, SafetyViolation, "differs from the reference|do not add up"),
-        (planted_bugs.commit_without_one_gradient, SafetyViolation, "without the gradients|do not add up"),
+        (planted_bugs.apply_obsolete_gradient, SafetyViolation, "differs from the reference"),
+        (planted_bugs.commit_without_one_gradient, SafetyViolation, "without the gradients|the reference"),
         (planted_bugs.disable_drop_guard, SafetyViolation, "drop guard"),
         (planted_bugs.drop_samples_without_drop_guard, SafetyViolation, "drop guard"),
         (planted_bugs.append_returned_slots, SafetyViolation, "P6: window"),
@@ -105,15 +104,10 @@ def test_seeds_replay_exactly(capsys):
     ],
 )
 def test_random_faults_detect_a_planted_bug(plant_bug, violation, message, monkeypatch):
-    """Another check may detect the bug in an earlier seed."""
     plant_bug(monkeypatch)
-    for seed in range(MAX_SEEDS_PER_BUG):
-        try:
+    with pytest.raises(violation, match=message):
+        for seed in range(MAX_SEEDS_PER_BUG):
             run_seed(seed)
-        except violation as error:
-            if re.search(message, str(error)):
-                return
-    pytest.fail(f"no seed raises {violation.__name__} with {message!r}")
 
 
 def test_random_faults_detect_an_acknowledgment_before_the_blob_write(monkeypatch):
@@ -130,7 +124,7 @@ def test_random_faults_detect_an_acknowledgment_before_the_blob_write(monkeypatc
     [
         (planted_bugs.drop_samples_at_first_report, "discards a window without unreadable samples"),
         (planted_bugs.keep_sample_errors_of_earlier_attempts, "readable, used or already dropped"),
-        (planted_bugs.commit_window_with_unreadable_backward_pass, "without the gradients|do not add up"),
+        (planted_bugs.commit_window_with_unreadable_backward_pass, "without the gradients"),
         (planted_bugs.await_client_with_unreadable_samples, "but its last fault ended|_are_runs_finished"),
     ],
 )
