@@ -84,6 +84,15 @@ def test_non_finite_value_is_found_in_any_structure(build_inputs, value):
         measure_magnitude(build_inputs(torch.tensor([1.0, value])))
 
 
+@pytest.mark.parametrize(
+    ("dtype", "expected"), [(torch.uint8, 200), (torch.uint16, 200), (torch.int32, 200), (torch.int64, 0)]
+)
+def test_integer_pixels_have_a_magnitude_unless_floats_accompany_them(dtype, expected):
+    values = torch.tensor([3, 200], dtype=dtype)
+    assert measure_magnitude(values) == expected
+    assert measure_magnitude([values, torch.tensor([2.0])]) == 2
+
+
 def test_content_probes_ignore_rounding_and_tell_similar_images_apart():
     def probe(images):
         return np.array([_project_inputs(image) for image in images], np.int8).tobytes()

@@ -56,6 +56,10 @@ def build_max_norm_layer(limit):
     return Layer(constrain_weight)
 
 
+def store_auxiliary_loss(layer, inputs):
+    layer.losses = [(inputs @ layer.weight.T).square().mean()]
+
+
 def fill_cache(layer, inputs):
     if layer.cache is None:
         layer.cache = torch.arange(FEATURES).cos()
@@ -130,6 +134,7 @@ class SelectOutputs(nn.Module):
         (lambda: nn.LazyLinear(CUT), "lazy module"),
         (lambda: build_hooked_layer(lambda gradient: gradient.clamp(-5, 5)), "'weight' has a gradient hook"),
         (lambda: build_hooked_layer(lambda gradient: gradient / gradient.norm()), "hook that is not linear"),
+        (lambda: Layer(store_auxiliary_loss), r"differentiable scalar in Layer\.losses"),
         (build_converting_layer, "converts the trainable parameter 'bias'"),
         (lambda: Layer(lambda layer, x: x - x.mean(0)), "depends on the other samples"),
         (lambda: Layer(lambda layer, x: x * layer.call_count), "keeps state in an attribute"),

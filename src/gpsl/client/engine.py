@@ -12,6 +12,7 @@ from torch.utils._pytree import tree_map_only
 
 from gpsl.client.model_check import (
     build_mutation_error,
+    check_auxiliary_losses,
     check_gradient_hooks,
     check_repeatability,
     check_sample_independence,
@@ -136,6 +137,9 @@ class ClientEngine:
         check_repeatability(self._model, self._run_probe, inputs)
         check_sample_independence(self._run_probe, inputs, other_inputs)
         check_gradient_hooks(self._model)
+        with torch.enable_grad():
+            self._run_model(self._initial_weights, inputs, (0, 0, 0))
+        check_auxiliary_losses(self._model)
         self.is_model_checked = True
 
     def run_forward(

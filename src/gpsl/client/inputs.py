@@ -24,15 +24,22 @@ def iterate_tensors(value: Any) -> Iterator[torch.Tensor]:
 
 
 def measure_magnitude(value: Any) -> float:
-    """Return the largest absolute floating-point value. Raise `FloatingPointError` for NaN or infinity."""
-    magnitude = 0.0
+    """Return the largest absolute floating-point value, or without any, that of the narrow integers.
+
+    Those hold pixels or other measurements, while int64 holds ids.
+    Raise `FloatingPointError` for NaN or infinity.
+    """
+    magnitudes, integer_magnitudes = [], [0.0]
     for tensor in iterate_tensors(value):
         if tensor.is_floating_point() and tensor.numel():
             minimum, maximum = (bound.item() for bound in torch.aminmax(tensor))
             if not (math.isfinite(minimum) and math.isfinite(maximum)):
                 raise FloatingPointError("the input or the label is not finite")
-            magnitude = max(magnitude, -minimum, maximum)
-    return magnitude
+            magnitudes += [-minimum, maximum]
+        elif tensor.element_size() < torch.int64.itemsize and tensor.numel():
+            values = tensor.numpy(force=True)  # `aminmax` lacks uint16.
+            integer_magnitudes += [-float(values.min()), float(values.max())]
+    return max(magnitudes or integer_magnitudes)
 
 
 def check_finite(batch: tuple[Any, torch.Tensor]) -> tuple[Any, torch.Tensor]:

@@ -50,15 +50,25 @@ def check_gradient_hooks(model: torch.nn.Module) -> None:
     """Refuse a parameter hook that is not linear: it runs on each chunk's share of the gradient."""
     for name, parameter in model.named_parameters():
         if parameter.requires_grad and parameter.numel():
-            single, double = (
-                compute_gradient(parameter, torch.full_like(parameter, factor * _PROBE_GRADIENT), [parameter])
-                for factor in (1, 2)
-            )
+            probe = torch.full_like(parameter, _PROBE_GRADIENT)
+            single, double = (compute_gradient(factor * parameter, probe, [parameter]) for factor in (1, 2))
             if not torch.allclose(2 * single, double):
                 raise TaskError(
                     f"the client-side parameter {name!r} has a gradient hook that is not linear, but a hook "
                     "sees only one client's share of the gradient; set training.max_gradient_norm, or change "
                     "the gradient in the optimizer's register_step_pre_hook"
+                )
+
+
+def check_auxiliary_losses(model: torch.nn.Module) -> None:
+    """Refuse a model whose last pass, with gradients enabled, left a differentiable scalar in a module."""
+    for module in model.modules():
+        for name, value in vars(module).items():
+            if any(isinstance(x, torch.Tensor) and x.grad_fn and x.ndim == 0 for x in tree_leaves(value)):
+                raise TaskError(
+                    f"the client model stores a differentiable scalar in {type(module).__name__}.{name}, but "
+                    "only the activations reach compute_loss; return an auxiliary loss for each sample as "
+                    "part of them, or detach the value"
                 )
 
 
