@@ -1,6 +1,7 @@
 """A cluster of real consensus processes on loopback, with the test as their application."""
 
 import asyncio
+import atexit
 import hashlib
 import logging
 import socket
@@ -17,11 +18,17 @@ from gpsl.deployment.provision import provision_cluster
 from gpsl.transport.connection import Connection, attach_local_socket
 
 
+def reserve_port():
+    """Bind without listening until the process exits, so that nothing else is assigned the port."""
+    reservation = socket.socket()
+    atexit.register(reservation.close)
+    reservation.bind(("127.0.0.1", 0))
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    return reservation.getsockname()[1]
+
+
 def build_configs(directory, replica_count, election_timeout_ms=400):
-    listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(2 * replica_count)]
-    ports = [listener.getsockname()[1] for listener in listeners]
-    for listener in listeners:
-        listener.close()
+    ports = [reserve_port() for _ in range(2 * replica_count)]
     addresses = [("127.0.0.1", port) for port in ports[:replica_count]]
     replicas = [ReplicaAddress("127.0.0.1", ports[replica_count + i], ports[i]) for i in range(replica_count)]
     provision_cluster(directory / "bundles", replicas, ["clinic"], "module:Task", election_timeout_ms)
