@@ -69,3 +69,11 @@ eligible while the leader's evidence was minutes old. A fall in a follower's cou
 
 With the new faults in the consensus simulation, the planted bug "acknowledge before the blob write" took 123 s to find. It had
 only ever been caught by a rare crash. The workload now checks the leader's blobs at each commit, and finds it at seed 3.
+
+## A sticky device error
+
+Every exception in the trainer paused the run. After a CUDA error the context is unusable, so `gpsl run resume` failed again on the
+same leader. Handing over at every exception would delay each ordinary Task error by several elections. The exception's type does not
+tell the two apart: `torch.AcceleratorError` is missing in the oldest supported PyTorch, and cuBLAS raises `RuntimeError`. So the trainer
+synchronizes its device after an exception. A device-side assertion, as for a label out of range, is sticky on every replica, so a
+second error on one replica at one step pauses the run. With 3 replicas that took 17 s. The tests emulate the device on the CPU.

@@ -49,3 +49,16 @@ leader's part runs inside the first window, on real activations and labels, beca
 
 A client layer that changes its weights in `forward` (`Embedding(max_norm=...)`, an active max-norm constraint) would have to return
 the change, and the changes of different clients do not add up. A constraint that first applies late stops the run at that window.
+
+Twenty-one further Tasks ran on real processes with a replica restart, against a plain loop of 30 steps. These finished with a passing
+audit and other weights:
+
+| Task | Largest weight difference | Now |
+| --- | --- | --- |
+| A clamping hook on a client-side parameter | 0.065 | Refused. A linear hook, such as a mask, is exact. |
+| An L2 penalty on the client half in `compute_loss` | 0.35 | Refused |
+| An auxiliary loss in an attribute of the client half | 0.50 | Refused, if it is a scalar. Stored feature maps are common and harmless. |
+| A list of past losses that first matters at step 11 | 0.62 | Not detected: the check has 4 steps, and a list that only logs must stay allowed. |
+
+The hook check scales one parameter's gradient. Comparing whole backward passes would mistake the rounding noise of a bias before a
+normalization layer for a difference.

@@ -193,7 +193,8 @@ def test_drop_guard_waits_for_the_operator(deployment, tmp_path, accept_command)
     assert "holds nothing" in run_operator("run", "accept-loss", exit_code=1).stderr
     run_operator("clients", "drop", "East")
     departures = deployment.get_status()["run"]["departures"]
-    assert [d["reason"] for d in departures] == ["accepted", "accepted", "operator"]
+    reasons = {departure["client"]: departure["reason"] for departure in departures}
+    assert reasons == {"North": "accepted", "South": "accepted", "East": "operator"}
     assert "Accepted the inputs of 'North'" in run_operator("clients", "accept-inputs", "north").stdout
     assert "readmits" in run_operator("clients", "renew", "East", exit_code=1).stderr
     assert "Readmitted 'East'" in run_operator("clients", "add", "East").stdout
