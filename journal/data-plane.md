@@ -31,7 +31,7 @@ So the trainer's thread is the only serial limit, and TLS and the disk are far f
   handler for a full disk.
 - **uvloop's TLS stays.** In a gateway's profile, TLS takes 39%, the event loop and socket writes 26%, and the arena 16%.
 - **Parts of 256 KiB.** OpenSSL's memory buffers never shrink, so each connection kept the size of its largest write, and a
-  gateway grew whenever a client set a new maximum. That probably explains the slow growth of gateways; it was not measured apart.
+  gateway grew whenever a client set a new maximum. That limits the growth; see below.
 
 ## Measurements
 
@@ -61,10 +61,37 @@ gateways 1.0 GiB for 900 connections, and the coordinator 42 MiB in the first.
 **Large states.** On the busy machine, one replica trained a step with a state of 4.2 GB in under two minutes, and its export took 71 s.
 Three replicas trained a step with 2.2 GB in 46 s, without an election.
 
+## Why memory rises slowly
+
+One replica and one gateway on `workloads/scale.toml` at 256 x 4, with `mallinfo2` read every 20 s. With 100 clients, over 244,000 steps:
+
+| Process | Private memory, MiB | Allocated | Free in the heap | Python objects |
+| --- | --- | --- | --- | --- |
+| Gateway | 89 to 107, still rising | 63 to 70 | 7 to 18 | +0.7% |
+| Consensus | 27 to 119, then level for 200 s | 7 to 22: the log's cache fills | 8 to 85 | +3% |
+| Coordinator | 42 to 44 | 14 | 8 to 9 | +2% |
+| Trainer | 230 to 237 | 118 to 119 | 4 to 9 | +0.1% |
+
+So Python objects do not accumulate. Under `tracemalloc`, a gateway's Python allocations stayed between 48 and 52 MiB while its heap in
+use rose from 82 to 89. The rest is native memory, most probably OpenSSL's two buffers for each connection, and fragmentation. With 1,000
+clients a gateway went from 410 to 454 MiB in 55,000 steps, or 45 KiB a client; the rise seen at 10,000 clients is 31 KiB a client.
+That run was not repeated. A `malloc_trim` every 10 s changed nothing in 140 s, and was dropped.
+
+## Gateways for few clients
+
+Gateways start before any run is known. Restarting them for a run would close every connection, and an idle one takes 30 MiB, so a replica
+starts enough for 10 Gbit/s. A simulation also starts client hosts, which import PyTorch, so it goes by the Task and the links' bandwidth.
+With 8 clients and ResNet's sizes on 12 cores of an overloaded machine, one run each: 2.7 steps/s with 3 gateways and 8 hosts, and 2.2
+with the former 1 and 2.
+
 ## Failures and what is left
 
 - A finalizer started a `threading.Thread`, which waits forever while the interpreter exits. It now uses `_thread`.
-- Converting to and from bfloat16 is two thirds of the trainer's main thread. Two helper threads could overlap it, as the CUDA streams do.
-- The number of gateways still follows the roster and the cores, not the bytes: they start before any run is known. Together they took
-  0.5 cores for each step/s, so a few clients with wide rows need `--gateways`.
+- The garbage collector calls a buffer's finalizer while a view in the same cycle still exists, so `close` raised `BufferError`. The
+  view's release now unmaps it.
+- Converting to and from bfloat16 is two thirds of the trainer's main thread. Four threads gave the same bits and a step of 35 ms
+  instead of 47 in one trial, but no clear gain in three others on a busier machine, for a quarter more CPU time. They were dropped.
+- After the heap change, a step cost about 0.8 s of CPU time in the client hosts, 0.5 s in the gateways and 0.08 s in the trainer (one
+  replica, 16 x 6, 12 cores of an overloaded machine, 2.8 steps/s). No function dominated: the largest were TLS (34% of a gateway) and its
+  writes to the arena (24%, including the first access to each page).
 - Validation rows and the client-side weights still pass through the coordinator.
