@@ -7,6 +7,8 @@ from tests.end_to_end.command import Simulation
 
 GROWING = ("DocsTask", 16_000, "the client layers finish")
 RETREATING = ("RecallTask", 5000, "much to learn")
+# RETREATING has about 5,000 exact steps. At 2 round trips of 20 ms each, their latency alone is 200 s.
+RUN_TIMEOUT_S = 900
 
 
 def run_automatically(directory, task_name, step_count, faults=(), replica_count=1):
@@ -24,7 +26,7 @@ def run_automatically(directory, task_name, step_count, faults=(), replica_count
         population={"sample_counts": [step_count * count for count in (48, 12, 4)]},
         network={"round_trip_ms": 20 if faults else 0},
     )
-    return simulation.run_to_end()
+    return simulation.run_to_end(RUN_TIMEOUT_S)
 
 
 def test_example_of_the_docs_reaches_centralized_accuracy(tmp_path):
@@ -35,6 +37,7 @@ def test_example_of_the_docs_reaches_centralized_accuracy(tmp_path):
 
 
 @pytest.mark.slow
+@pytest.mark.timeout(2 * RUN_TIMEOUT_S)
 @pytest.mark.parametrize(("task_name", "step_count", "last_reason"), [GROWING, RETREATING])
 def test_faults_at_every_change_of_the_schedule_leave_the_weights_identical(
     tmp_path, task_name, step_count, last_reason
