@@ -99,8 +99,15 @@ def test_seeds_replay_exactly(capsys):
         (planted_bugs.commit_without_one_gradient, SafetyViolation, "without the gradients|the reference"),
         (planted_bugs.disable_drop_guard, SafetyViolation, "drop guard"),
         (planted_bugs.drop_samples_without_drop_guard, SafetyViolation, "drop guard"),
-        (planted_bugs.append_returned_slots, SafetyViolation, "P6: window"),
-        (planted_bugs.ignore_timeouts_of_reentering_clients, LivenessViolation, "_are_runs_finished"),
+        pytest.param(
+            planted_bugs.append_returned_slots, SafetyViolation, "P6: window", marks=pytest.mark.slow
+        ),
+        pytest.param(
+            planted_bugs.ignore_timeouts_of_reentering_clients,
+            LivenessViolation,
+            "_are_runs_finished",
+            marks=pytest.mark.slow,
+        ),
     ],
 )
 def test_random_faults_detect_a_planted_bug(plant_bug, violation, message, monkeypatch):

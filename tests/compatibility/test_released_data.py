@@ -25,6 +25,7 @@ UNFINISHED_RUNS = sorted(Path(__file__).parent.glob("*-unfinished"))
 RELEASES = sorted(
     {path.parent for path in Path(__file__).parent.glob("*/workload.toml")} - {*UNFINISHED_RUNS}
 )
+NEWEST_RELEASE = "263f9ca"
 SAMPLE_COUNTS = [41, 30, 12]
 PRESERVED_KEYS = ("run_id", "committed_steps", "borrowed_samples", "membership_events")
 
@@ -37,7 +38,11 @@ def assert_same_summary(summary, expected_summary, keys):
     assert summary["dropped_samples"] == expected_summary["dropped_samples"] + missed_count
 
 
-@pytest.mark.parametrize("release", RELEASES, ids=lambda path: path.name)
+@pytest.mark.parametrize(
+    "release",
+    [pytest.param(path, marks=() if path.name == NEWEST_RELEASE else pytest.mark.slow) for path in RELEASES],
+    ids=lambda path: path.name,
+)
 def test_released_simulation_exports_the_same_model_and_passes_its_audit(release, tmp_path):
     simulation = Simulation(tmp_path)
     shutil.copytree(release, tmp_path, dirs_exist_ok=True)

@@ -86,7 +86,10 @@ def wait_for_end(cluster):
     return cluster.wait_until(lambda status: status.run.phase == "finished")
 
 
-@pytest.mark.parametrize("name", ["trainer", "gateway-0", "coordinator"])
+@pytest.mark.parametrize(
+    "name",
+    ["trainer", *(pytest.param(name, marks=pytest.mark.slow) for name in ("gateway-0", "coordinator"))],
+)
 def test_stopped_process_of_the_leader_causes_a_takeover(replicated, leader, name):
     with stop_process(find_process(replicated, leader.replica_id, name)):
         replicated.resume_run()

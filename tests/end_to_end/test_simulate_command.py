@@ -126,6 +126,7 @@ def test_run_with_a_step_that_the_launcher_did_not_observe_is_not_replaced(tmp_p
     assert read_files(simulation.output_directory) == files
 
 
+@pytest.mark.slow
 def test_run_whose_replicas_lost_their_disks_is_not_replaced(tmp_path):
     simulation = Simulation(tmp_path, [(10, "kill", "leader", 3)], network={"round_trip_ms": 60})
     with simulation.start() as process:

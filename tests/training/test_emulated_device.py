@@ -11,6 +11,7 @@ from tests.cli.harness import REPOSITORY_ROOT
 
 # The emulation has no sparse tensors, fused LSTM cell or autocast, and takes minutes for the X-ray example.
 EXCLUDED_TESTS = "sparse_embedding or lstm or mixed_precision or xray"
+QUICK_TESTS = "16_bit or quantized or long_window"
 
 
 def run_on_emulated_device(directory, keywords):
@@ -29,7 +30,14 @@ def run_on_emulated_device(directory, keywords):
 
 
 @pytest.mark.skipif(not IS_TESTED_VERSION, reason="the emulation uses a private interface of PyTorch")
-def test_device_tests_pass_on_the_emulated_device(tmp_path):
-    result = run_on_emulated_device(tmp_path, f"not ({EXCLUDED_TESTS})")
+@pytest.mark.parametrize(
+    "keywords",
+    [
+        pytest.param(QUICK_TESTS, id="quick"),
+        pytest.param(f"not ({QUICK_TESTS} or {EXCLUDED_TESTS})", id="others", marks=pytest.mark.slow),
+    ],
+)
+def test_device_tests_pass_on_the_emulated_device(tmp_path, keywords):
+    result = run_on_emulated_device(tmp_path, keywords)
     assert result.returncode == 0, result.stdout + result.stderr
     assert "skipped" not in result.stdout
