@@ -175,6 +175,9 @@ def _copy_weights(model: SplitModel) -> _Results:
 def _find_difference(actual: _Results, expected: _Results) -> str | None:
     for name, value in expected.items():
         other = actual.get(name)
-        if other is None or other.shape != value.shape or not torch.allclose(other, value, equal_nan=True):
+        if other is None or other.shape != value.shape:
+            return name
+        # `allclose` allocates several copies, which takes long for a large tensor.
+        if not (torch.equal(other, value) or torch.allclose(other, value, equal_nan=True)):
             return name
     return None
