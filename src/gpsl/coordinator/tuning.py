@@ -14,11 +14,12 @@ import numpy as np
 from gpsl.coordinator.memory import TensorSizes, describe_memory_excess
 from gpsl.errors import ConfigurationError
 from gpsl.settings import PipelineSettings, TrainingSettings
+from gpsl.trainer.schedule_controller import get_length_factor
 
-MIN_ROUND_COUNT = 32
-LONG_RUN_STEPS = 100_000
-"""The automatic staleness is at most a long run's step count divided by the round count. A shorter run has
-noisier windows, so its round count grows with the square root of the ratio."""
+MIN_ROUND_COUNT = 56
+"""The automatic staleness is at most a long run's step count divided by this."""
+MIN_AUTOMATIC_STEPS = 10_000
+"""A shorter run is exact, because a failed trial would take too much of it."""
 MIN_ROUNDS_PER_EPOCH = 4
 """The pipeline drains after each epoch, so more staleness would save little time."""
 MIN_SAMPLES_PER_PARAMETER = 20
@@ -72,11 +73,12 @@ def choose_pipeline_settings(
     is_automatic = not (training.window_steps or training.pipeline_depth)
     if is_automatic:
         staleness = min(
-            int(total_steps / MIN_ROUND_COUNT * min(1, math.sqrt(total_steps / LONG_RUN_STEPS))),
+            int(total_steps / MIN_ROUND_COUNT * math.sqrt(get_length_factor(total_steps))),
             epoch_steps // MIN_ROUNDS_PER_EPOCH,
             math.ceil(LONGEST_STALL_S / _bound_step_seconds(training.batch_size, sizes)),
         )
-        if epoch_steps * training.batch_size < MIN_SAMPLES_PER_PARAMETER * sizes.client_gradient_bytes / 4:
+        min_samples = MIN_SAMPLES_PER_PARAMETER * sizes.client_gradient_bytes / 4
+        if total_steps < MIN_AUTOMATIC_STEPS or epoch_steps * training.batch_size < min_samples:
             staleness = 1
         max_depth = max(1, min(MAX_AUTOMATIC_DEPTH, staleness))
         min_depth = _find_largest(

@@ -65,7 +65,7 @@ class ClientUpdater:
         return self._controller.get_schedule(completed_steps) if self._half.optimizer else None
 
     def apply_window(
-        self, window: WindowPosition, gradients: Sequence[torch.Tensor | None] | None
+        self, window: WindowPosition, gradients: Sequence[torch.Tensor | None] | None, mean_loss: float
     ) -> WindowSchedule | None:
         """Return the new schedule, or None if it is unchanged.
 
@@ -76,11 +76,13 @@ class ClientUpdater:
         if gradients is None or self._half.optimizer is None:
             self._half.advance_scheduler(window.step_count)
         else:
-            self._apply_gradients(window, gradients)
+            self._apply_gradients(window, gradients, mean_loss)
         schedule = self.get_schedule(window.completed_steps + window.step_count)
         return None if schedule == previous_schedule else schedule
 
-    def _apply_gradients(self, window: WindowPosition, gradients: Sequence[torch.Tensor | None]) -> None:
+    def _apply_gradients(
+        self, window: WindowPosition, gradients: Sequence[torch.Tensor | None], mean_loss: float
+    ) -> None:
         pairs = zip(self._half.parameters, gradients, strict=True)
         used_gradients = {parameter: gradient for parameter, gradient in pairs if gradient is not None}
         update, is_measuring = self._orthogonal_update, self._controller.is_measuring
@@ -94,7 +96,7 @@ class ClientUpdater:
             self._step_with_scaled_rate(window, used_gradients)
         else:
             self._half.advance_scheduler(window.step_count // 2)
-            rates = self._read_limited_rates(window)
+            rates = [rate * self._controller.state.rate_factor for rate in self._read_limited_rates(window)]
             # The optimizer's moments stay current, in case that exact training resumes.
             self._step_optimizer(used_gradients, [0.0] * len(rates), math.sqrt(window.step_count))
             update.apply_directions(
@@ -102,7 +104,9 @@ class ClientUpdater:
             )
             self._half.advance_scheduler(window.step_count - window.step_count // 2)
         if is_measuring:
-            self._measure_window(window, {index: direction.values for index, direction in directions.items()})
+            self._measure_window(
+                window, {index: direction.values for index, direction in directions.items()}, mean_loss
+            )
 
     def save_state(self) -> dict[str, Any]:
         return {
@@ -132,11 +136,13 @@ class ClientUpdater:
         factor = max_norm / max(norm, max_norm)
         return {parameter: gradient * factor for parameter, gradient in gradients.items()}
 
-    def _measure_window(self, window: WindowPosition, directions: dict[int, torch.Tensor]) -> None:
+    def _measure_window(
+        self, window: WindowPosition, directions: dict[int, torch.Tensor], mean_loss: float
+    ) -> None:
         self._meter.add_window(directions, window.step_count * self._batch_size)
         if self._meter.window_count > max(1, window.delay_windows):
             completed_steps = window.completed_steps + window.step_count
-            self._controller.handle_measurement(*self._meter.finish_round(), completed_steps)
+            self._controller.handle_measurement(*self._meter.finish_round(), mean_loss, completed_steps)
             if not self._controller.is_measuring:
                 self._meter = ResidualMeter()
 

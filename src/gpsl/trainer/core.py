@@ -241,7 +241,7 @@ class Trainer:
             )
             gradient = torch.from_numpy(decode_mean_gradient(words, request.gradient_format))
             gradients = split_gradients(gradient, self._model.client.parameters)
-        schedule = updater.apply_window(position, gradients)
+        schedule = updater.apply_window(position, gradients, trained.mean_loss)
         self._model.client.update_average(position.step_count)
         build_blobs, mean_loss = self._complete_snapshot(trained.snapshot), trained.mean_loss
         self._send(

@@ -5,7 +5,8 @@ Rules of the automatic schedule:
   client layers still have to learn, times the share of the run that is over: an early loss can be made up.
 - Well below the limit, the staleness grows. Above the limit, it halves.
 - If it is less than `MIN_STALENESS` and cannot grow, the rest of the run is exact.
-- Once the client layers have stopped advancing, they finish early.
+- The client-side rate falls while the rounds overshoot.
+- Once the client layers have stopped advancing, they finish early, unless the optimizer is SGD.
 
 Under any schedule with a last client-side step, the client-side rate falls to 0 there, and later windows have
 no backward phase. The constants were measured in journal/automatic-schedule.md.
@@ -16,13 +17,23 @@ import msgspec
 from gpsl.settings import PipelineSettings, WindowSchedule
 
 MAX_RISK = 0.025
+LONG_RUN_STEPS = 100_000
+LOW_LOSS = 0.4
+"""Below this training loss, the residual counts in proportion to the loss."""
+DRIFT_WEIGHT = 4.0
+RATE_DECREASE = 0.7
+RATE_INCREASE = 1.4
+MIN_RATE_FACTOR = 0.05
 MIN_STALENESS = 4
 PROBE_FRACTION = 1 / 256
 """The staleness is at most the number of completed steps, or this share of the run."""
 SETTLED_ROUND_COUNT = 2
 EARLIEST_FINISH_FRACTION = 0.65
-SGD_STALENESS_FRACTION = 2 / 3
-"""SGD tolerates less staleness than Adam, and its client layers never finish early."""
+
+
+def get_length_factor(total_steps: int) -> float:
+    """Return the factor on the risk limit. A short run cannot make up for as much."""
+    return min(1.0, total_steps / LONG_RUN_STEPS)
 
 
 class ControllerState(msgspec.Struct):
@@ -33,6 +44,8 @@ class ControllerState(msgspec.Struct):
     is_exact: bool = False
     """Whether the rest of the run is ordinary training."""
     settled_rounds: int = 0
+    rate_factor: float = 1.0
+    """It falls after each round that overshoots, and recovers after each that advances."""
 
 
 class ScheduleController:
@@ -65,25 +78,31 @@ class ScheduleController:
         last_step = self.state.client_training_steps
         return 1.0 if last_step is None else min(1.0, max(0.0, 2 * (1 - step / last_step)))
 
-    def handle_measurement(self, residual_loss: float, drift: float, completed_steps: int) -> None:
+    def handle_measurement(
+        self, residual_loss: float, drift: float, mean_loss: float, completed_steps: int
+    ) -> None:
         state, max_staleness = self.state, self._pipeline.max_staleness_steps
-        if self._is_sgd:
-            max_staleness = max(MIN_STALENESS, int(SGD_STALENESS_FRACTION * max_staleness))
-        risk = max(residual_loss, drift) * min(1.0, completed_steps / self._total_steps)
-        is_settled = drift < 0 and state.staleness == max_staleness and risk <= MAX_RISK
+        max_risk = MAX_RISK * get_length_factor(self._total_steps)
+        if state.staleness > self._pipeline.pipeline_depth:
+            change = RATE_INCREASE if drift > 0 else RATE_DECREASE
+            state.rate_factor = min(1.0, max(MIN_RATE_FACTOR, state.rate_factor * change))
+        if 0 < mean_loss < LOW_LOSS:
+            residual_loss *= LOW_LOSS / mean_loss
+        risk = max(residual_loss, DRIFT_WEIGHT * drift) * min(1.0, completed_steps / self._total_steps)
+        is_settled = drift < 0 and state.staleness == max_staleness and risk <= max_risk
         state.settled_rounds = state.settled_rounds + 1 if is_settled else 0
         if state.settled_rounds >= SETTLED_ROUND_COUNT and state.client_training_steps and not self._is_sgd:
             last_step = max(2 * completed_steps, round(EARLIEST_FINISH_FRACTION * self._total_steps))
             state.client_training_steps = min(state.client_training_steps, last_step)
-        reason = f"the risk was {risk:.2g} at step {completed_steps:,}, and its limit is {MAX_RISK}"
-        if risk > MAX_RISK:
+        reason = f"the risk was {risk:.2g} at step {completed_steps:,}, and its limit is {max_risk:.2g}"
+        if risk > max_risk:
             state.staleness, state.reason = state.staleness // 2, reason
-        elif risk < MAX_RISK / 2:
+        elif risk < max_risk / 2:
             limit = min(max_staleness, max(completed_steps, int(PROBE_FRACTION * self._total_steps)))
-            staleness = min(limit, state.staleness * (4 if risk < MAX_RISK / 16 else 2))
+            staleness = min(limit, state.staleness * (4 if risk < max_risk / 16 else 2))
             if staleness > state.staleness:
                 state.staleness, state.reason = staleness, reason
-        if risk >= MAX_RISK / 2 and state.staleness < MIN_STALENESS:
+        if risk >= max_risk / 2 and state.staleness < MIN_STALENESS:
             self.choose_exact_training(f"the client layers have much to learn; {reason}")
 
     def get_schedule(self, completed_steps: int) -> WindowSchedule:

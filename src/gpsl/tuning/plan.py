@@ -62,7 +62,7 @@ def list_fastest_windows(
         windows.append(window)
         round_windows, completed_steps = round_windows + 1, completed_steps + window.step_count
         if controller.is_measuring and round_windows > max(1, window.delay_windows):
-            controller.handle_measurement(0, -1, completed_steps)
+            controller.handle_measurement(0, -1, 1, completed_steps)
             round_windows = 0
     return windows
 

@@ -83,11 +83,13 @@ class _LocalRun:
         }
         self._client_codec.load_weights(self._versions[window.weights_version])
         self._client_model.zero_grad()
+        loss_sum = 0.0
         for inputs, labels in map(self._copy_to_device, batches):
             with torch.set_grad_enabled(window.trains_client):
                 activations = self._client_model(inputs)
             loss = self._model.task.compute_loss(server.model(activations.clone()), labels)
-            if not math.isfinite(loss.item()):
+            loss_sum += loss.item()
+            if not math.isfinite(loss_sum):
                 raise TaskError(f"the loss is not finite after step {self._completed_steps}")
             if loss.requires_grad:
                 loss.backward()
@@ -100,7 +102,9 @@ class _LocalRun:
             for parameter in get_trainable_parameters(self._client_model)
         ]
         position = WindowPosition(self._completed_steps, window.step_count, index - window.weights_version)
-        self._updater.apply_window(position, gradients if window.trains_client else None)
+        self._updater.apply_window(
+            position, gradients if window.trains_client else None, loss_sum / window.step_count
+        )
         self._versions[index + 1] = self._model.encode_client_weights()
         if position.is_exact:  # Otherwise validation uses the weights on which the server half trained.
             self._client_codec.load_weights(self._versions[index + 1])
