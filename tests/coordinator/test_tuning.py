@@ -79,7 +79,7 @@ def test_single_step_above_memory_limit_names_batch_size():
         choose_settings(sizes=RESNET_SIZES, max_in_flight_bytes=2**27)
 
 
-@pytest.mark.parametrize(("total_steps", "expected"), [(1, 1), (4_000, 24), (18_400, 240), (117_188, 3656)])
+@pytest.mark.parametrize(("total_steps", "expected"), [(1, 1), (9_999, 1), (18_400, 136), (117_188, 2088)])
 def test_automatic_staleness_is_bounded_by_run_length(total_steps, expected):
     settings = choose_settings(total_steps)
     assert settings.is_automatic and settings.client_update == "orthogonal"

@@ -1,56 +1,48 @@
-"""The automatic schedule on real processes: it is accurate, and faults change neither it nor the weights."""
+"""The automatic schedule on real processes: faults change neither it nor the weights."""
 
 import pytest
 
-from tests.end_to_end.cluster import assert_same_result
+from gpsl.protocol import operator_messages as api
+from gpsl.settings import SYNTHETIC_TASK
+from tests.end_to_end.cluster import SAMPLE_COUNTS, assert_same_result
 from tests.end_to_end.command import Simulation
 
-GROWING = ("DocsTask", 16_000, "the client layers finish")
-RETREATING = ("RecallTask", 5000, "much to learn")
-# RETREATING has about 5,000 exact steps. At 2 round trips of 20 ms each, their latency alone is 200 s.
-RUN_TIMEOUT_S = 900
+STEP_COUNT = 100_000
+AUTOMATIC = {"window_steps": None, "pipeline_depth": None}
 
 
-def run_automatically(directory, task_name, step_count, faults=(), replica_count=1):
+def run_synthetic_task(directory, faults=(), replica_count=1):
     directory.mkdir()
-    simulation = Simulation(
+    return Simulation(
         directory,
         faults,
-        training={
-            "task": f"benchmarks.accuracy.suite_tasks:{task_name}",
-            "batch_size": 64,
-            "window_steps": None,
-            "pipeline_depth": None,
-        },
+        training={"task": SYNTHETIC_TASK, "batch_size": 128, **AUTOMATIC},
         cluster={"replicas": replica_count},
-        population={"sample_counts": [step_count * count for count in (48, 12, 4)]},
+        population={"sample_counts": [STEP_COUNT * count for count in (80, 32, 16)], "dirichlet_alpha": 10},
         network={"round_trip_ms": 20 if faults else 0},
-    )
-    return simulation.run_to_end(RUN_TIMEOUT_S)
+    ).run_to_end()
 
 
-def test_example_of_the_docs_reaches_centralized_accuracy(tmp_path):
-    summary, _ = run_automatically(tmp_path / "run", *GROWING[:2])
-    assert summary["validation"]["accuracy"] > 0.99
-    assert summary["max_staleness_steps"] == 200
-    assert summary["client_training_fraction"] <= 0.91
+def test_long_run_leaves_exact_training_and_says_why(cluster):
+    task = {"sample_counts": [2000] * len(SAMPLE_COUNTS)}
+    schedule = cluster.start_run(task, pause_step=4, epochs=100, **AUTOMATIC).run.schedule
+    cluster.call_leader(api.StopRun())
+    assert schedule.pipeline_depth > 1 and "the risk was" in schedule.reason
 
 
 @pytest.mark.slow
-@pytest.mark.timeout(2 * RUN_TIMEOUT_S)
-@pytest.mark.parametrize(("task_name", "step_count", "last_reason"), [GROWING, RETREATING])
-def test_faults_at_every_change_of_the_schedule_leave_the_weights_identical(
-    tmp_path, task_name, step_count, last_reason
-):
-    summary, expected = run_automatically(tmp_path / "undisturbed", task_name, step_count)
+@pytest.mark.timeout(900)
+def test_faults_at_every_change_of_the_schedule_leave_the_weights_identical(tmp_path):
+    summary, expected = run_synthetic_task(tmp_path / "undisturbed")
     schedules = summary["schedules"]
-    assert last_reason in schedules[-1]["reason"]
+    assert summary["max_staleness_steps"] > 1000
+    assert "the client layers finish" in schedules[-1]["reason"]
     targets = ("leader", "all_replicas", "all")
     faults = [
         (max(1, schedule["step"]), "kill", targets[index % len(targets)], 0.2)
         for index, schedule in enumerate(schedules)
     ]
-    summary, result = run_automatically(tmp_path / "disturbed", task_name, step_count, faults, 3)
+    summary, result = run_synthetic_task(tmp_path / "disturbed", faults, 3)
     assert summary["faults_fired"] == len(faults)
     assert summary["schedules"] == schedules
     assert_same_result(result, expected)

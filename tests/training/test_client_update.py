@@ -63,7 +63,7 @@ def test_every_optimizer_step_gets_the_unmodified_gradient():
     half, updater = build_updater(partial(optim.SGD, lr=0.5), PipelineSettings(4, 1, 0, 1.0, 2))
     half.optimizer.register_step_post_hook(lambda optimizer, *_: optimizer.zero_grad(False))
     initial_weights = flatten_weights(half)
-    updater.apply_window(WindowPosition(0, 4, 0), list(map(torch.ones_like, half.parameters)))
+    updater.apply_window(WindowPosition(0, 4, 0), list(map(torch.ones_like, half.parameters)), 1.0)
     torch.testing.assert_close(flatten_weights(half), initial_weights - 2)
 
 
@@ -71,7 +71,7 @@ def test_every_optimizer_step_gets_the_unmodified_gradient():
 def test_parameter_without_a_gradient_is_not_decayed(pipeline):
     half, updater = build_updater(partial(optim.AdamW, weight_decay=0.5), pipeline)
     initial_weights = flatten_weights(half)
-    updater.apply_window(WindowPosition(0, pipeline.window_steps, 0), [None] * len(half.parameters))
+    updater.apply_window(WindowPosition(0, pipeline.window_steps, 0), [None] * len(half.parameters), 1.0)
     assert flatten_weights(half).equal(initial_weights)
 
 
@@ -110,7 +110,7 @@ def test_step_follows_the_gradients_scale_only_for_sgd(weight_decay):
         half, updater = build_updater(partial(optimizer_type, lr=1e-5, weight_decay=weight_decay), ORTHOGONAL)
         initial_weights = flatten_weights(half)
         updater.apply_window(
-            WindowPosition(0, 4, 1), [scale * gradient for gradient in draw_gradients(half, 1)]
+            WindowPosition(0, 4, 1), [scale * gradient for gradient in draw_gradients(half, 1)], 1.0
         )
         return (flatten_weights(half) - initial_weights).norm().item()
 
@@ -133,7 +133,7 @@ def test_orthogonal_sgd_step_is_limited_by_max_gradient_norm():
         half.max_gradient_norm = 1.0
         initial_weights = flatten_weights(half)
         gradients = [scale * gradient for gradient in draw_gradients(half, 1)]
-        updater.apply_window(WindowPosition(0, 4, 1), gradients)
+        updater.apply_window(WindowPosition(0, 4, 1), gradients, 1.0)
         return (flatten_weights(half) - initial_weights).norm().item()
 
     assert measure_step(10) == pytest.approx(measure_step(1), rel=0.01)
@@ -152,7 +152,7 @@ def build_hooked_adam(parameters):
 def test_unsupported_optimizer_trains_exactly_or_is_refused(build_optimizer):
     half, updater = build_updater(build_optimizer, AUTOMATIC, 100_000)
     for step in range(8):
-        assert updater.apply_window(WindowPosition(step, 1, 0), draw_gradients(half, step)) is None
+        assert updater.apply_window(WindowPosition(step, 1, 0), draw_gradients(half, step), 1.0) is None
     schedule = updater.get_schedule(99_999)
     assert (schedule.window_steps, schedule.pipeline_depth, schedule.trains_client) == (1, 1, True)
     assert "does not support" in schedule.reason
@@ -165,7 +165,7 @@ def test_exact_windows_of_an_automatic_schedule_are_ordinary_steps():
     for pipeline in (PipelineSettings(), AUTOMATIC):
         half, updater = build_updater(optim.AdamW, pipeline, 100_000)
         for step in range(3):
-            updater.apply_window(WindowPosition(step, 1, 0), draw_gradients(half, step))
+            updater.apply_window(WindowPosition(step, 1, 0), draw_gradients(half, step), 1.0)
         results.append(flatten_weights(half))
     assert results[0].equal(results[1])
 
@@ -182,7 +182,7 @@ def test_updater_continues_identically_from_any_saved_state():
                 updater = ClientUpdater(model.client, AUTOMATIC, 10**7, 256)
                 updater.load_state(decode_state(snapshot.encode_state())["updater"])
             gradients = draw_gradients(model.client, index)
-            schedules.append(updater.apply_window(WindowPosition(4 * index, 4, 2), gradients))
+            schedules.append(updater.apply_window(WindowPosition(4 * index, 4, 2), gradients, 1.0))
         return flatten_weights(model.client).tolist(), schedules
 
     weights, schedules = train_windows(is_restored=False)

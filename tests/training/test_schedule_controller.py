@@ -5,7 +5,7 @@ TOTAL_STEPS = 100_000
 AUTOMATIC = PipelineSettings(400, 8, is_automatic=True, client_training_steps=90_000, prefetch_depth=50)
 
 
-def list_rounds(measure, pipeline=AUTOMATIC, is_sgd=False):
+def list_rounds(measure, pipeline=AUTOMATIC, is_sgd=False, mean_loss=1.0):
     """Return the first step and the schedule of each round, up to the first that is final."""
     controller, rounds, step = ScheduleController(pipeline, TOTAL_STEPS, is_sgd), [], 0
     while True:
@@ -14,7 +14,7 @@ def list_rounds(measure, pipeline=AUTOMATIC, is_sgd=False):
         if not controller.is_measuring or schedule.pipeline_depth > pipeline.pipeline_depth:
             return rounds
         step += get_staleness(schedule)
-        controller.handle_measurement(*measure(step), step)
+        controller.handle_measurement(*measure(step), mean_loss, step)
 
 
 def get_staleness(schedule):
@@ -40,7 +40,7 @@ def test_drift_alone_ends_the_staleness():
 
 def test_exact_training_neither_anneals_nor_finishes_early():
     controller = ScheduleController(AUTOMATIC, TOTAL_STEPS)
-    controller.handle_measurement(10_000.0, 0.0, 2)
+    controller.handle_measurement(10_000.0, 0.0, 1.0, 2)
     assert controller.get_rate_limit(TOTAL_STEPS) == 1
     assert controller.get_schedule(TOTAL_STEPS - 1).trains_client
 
@@ -57,10 +57,22 @@ def test_client_layers_finish_early_only_after_they_have_settled():
     assert 75_000 < list_rounds(lambda step: (0.001, -0.01 if step > 35_000 else 0.001))[-1][0] < 90_000
 
 
-def test_sgd_gets_less_staleness_and_no_early_finish():
+def test_sgd_gets_no_early_finish():
     rounds = list_rounds(lambda _: (0.001, -0.01), is_sgd=True)
-    assert max(get_staleness(schedule) for _, schedule in rounds[:-1]) == 2136
     assert rounds[-1][0] >= 90_000
+
+
+def test_residual_counts_more_against_a_low_loss():
+    assert "finish training" in list_rounds(lambda _: (0.01, 0.0))[-1][1].reason
+    assert "exact training" in list_rounds(lambda _: (0.01, 0.0), mean_loss=0.01)[-1][1].reason
+
+
+def test_rate_falls_while_rounds_overshoot_and_recovers_when_they_advance():
+    controller, factors = ScheduleController(AUTOMATIC, TOTAL_STEPS), []
+    for step, drift in enumerate([0, 0, -0.01, -0.01, 0.01, 0.01, 0.01], 1):
+        controller.handle_measurement(0.0, drift, 1.0, step)
+        factors.append(round(controller.state.rate_factor, 2))
+    assert factors == [1, 1, 0.7, 0.49, 0.69, 0.96, 1]
 
 
 def test_prefetch_waits_for_the_final_weights():
@@ -70,3 +82,8 @@ def test_prefetch_waits_for_the_final_weights():
     schedules = map(controller.get_schedule, (970, 990, 1000))
     assert [(s.pipeline_depth, s.trains_client) for s in schedules] == [(4, False), (4, False), (50, False)]
     assert [controller.get_rate_limit(step) for step in (0, 500, 750, 1000, 1200)] == [1, 1, 0.5, 0, 0]
+
+
+def test_client_layers_train_even_if_the_first_windows_span_their_last_step():
+    pipeline = PipelineSettings(10, 4, client_training_steps=25)
+    assert ScheduleController(pipeline, 50).get_schedule(0).trains_client

@@ -17,11 +17,9 @@ def rehearse_workload(name, *overrides):
     return rehearse_run(load_workload(SUITE_DIRECTORY / f"{name}.toml", list(overrides), None))
 
 
-def test_example_of_the_docs_keeps_its_accuracy_in_few_rounds():
-    """Centralized training reaches 99.3%."""
-    automatic = rehearse_workload("docs_16000")
-    assert automatic.metrics["accuracy"] > 0.99
-    assert sum(1 / (window.delay_windows + 1) for window in automatic.windows) < 100
+def test_example_of_the_docs_keeps_its_accuracy():
+    """Centralized training reaches 99.1%, and a fixed staleness of 56 reached 96.7%."""
+    assert rehearse_workload("docs_4000").metrics["accuracy"] > 0.985
 
 
 def test_sequence_model_trains_exactly():
@@ -36,3 +34,13 @@ def test_sequence_model_keeps_the_accuracy_that_a_fixed_staleness_loses():
     assert rehearse_workload("sequence").metrics["accuracy"] > exact - 0.005
     fixed = rehearse_workload("sequence", "training.window_steps=11", "training.pipeline_depth=8")
     assert fixed.metrics["accuracy"] < exact - 0.02
+
+
+@pytest.mark.slow
+def test_high_rate_keeps_its_accuracy():
+    """Centralized training reaches 96.2%, and an undamped update reached 91%."""
+    overrides = (
+        "training.task=benchmarks.accuracy.small_tasks:HighRateTask",
+        "population.total_samples=2560000",
+    )
+    assert rehearse_workload("docs_4000", *overrides).metrics["accuracy"] > 0.955

@@ -112,7 +112,9 @@ class ScheduleController:
             depth = min(depth, state.staleness)
             window_steps, reason = min(window_steps, round(state.staleness / depth)), state.reason
         last_step = state.client_training_steps
-        if last_step is None or completed_steps + (depth - 1) * window_steps < last_step:
+        # The first schedule plans all windows in flight, and a later one only the last.
+        planned_steps = completed_steps and completed_steps + (depth - 1) * window_steps
+        if last_step is None or planned_steps < last_step:
             return WindowSchedule(window_steps, depth, True, reason)
         reason = f"the client layers finish training at step {last_step:,}"
         if completed_steps < last_step:  # A deeper prefetch would run on weights that are not final.
