@@ -52,9 +52,39 @@ Points against centralized training; 4 to 8 seeds, standard errors 0.1 to 0.25. 
 | 1/48, 65% | +0.28 | −0.14 | +0.34 | 319 s |
 | 1/48, 90% | +0.27 | +0.17 | +0.46 | 359 s |
 
-The synthetic task passes in every row, and its signals equal the CNN's, so the CNN sets the constants: 1/32 and 65% for Adam, 1/48
-and 90% for SGD. **That is why the automatic reference epoch misses 180 s**: it has about 32 rounds, 8 of them in the growth from
-1 × 1, and 180 s allows about 14.
+The synthetic task passes in every row. With 1/32 and 65% for Adam, and 1/48 and 90% for SGD, the whole suite passed on fresh seeds
+(the CNN at −0.30 ± 0.10 and −0.27 ± 0.09), and the reference took 273, 209, 200, 292 and 319 s.
+
+## The suite was not enough
+
+A review then tried 21 small Tasks with noise-free labels, and five lost accuracy. Longer runs of them lost more. The main ones are in
+`benchmarks/accuracy/small_tasks.py`. Points against exact training at 100,000 steps; 2 or 3 seeds, so differences below 0.5 are noise.
+
+| Rule | Adam at 0.01 | Adam at 0.003 | Rare findings | Zero-initialized, SGD | Ill-conditioned | Synthetic, smallest clients |
+| --- | --- | --- | --- | --- | --- | --- |
+| As above | −8.4 | −2.9 | −1.2 | −2.1 | −10.9 | +0.7 |
+| Movement in flight at most 1/2 of the weights | −0.3 | −1.3 | −1.9 | −1.7 | −11.5 | +0.2 |
+| At most 1/4 | +0.1 | −0.9 | −2.1 | −1.7 | −8.2 | −0.5 |
+| Instead: the rate follows the drift's sign | −0.1 | −0.7 | −1.4 | −1.4 | −9.5 | +0.6 |
+| Also: the residual relative to a low loss | −0.1 | −0.7 | −0.8 | −1.7 | −9.5 | |
+| **Also: 56 rounds, and 4 times the drift** | −0.1 | −0.4 | −0.7 | −1.2 | −3.1 | +0.7 |
+| With 10 times the drift | −0.2 | −0.6 | −0.6 | | −1.5 | +0.6 |
+
+The high rate was a plain overshoot: the weights grew twentyfold, and a negative drift read as "settled". A tighter bound on the
+movement cured it, but slowed everything else. Lowering the rate after each round with a negative drift costs nothing elsewhere.
+
+The last two Tasks are **not solved**. One of three seeds of the SGD Task also reached a non-finite loss, which pauses a run. The
+residual takes the change between two windows for noise. In long windows that change is the update's own effect, so with few
+parameters the residual reads far too low: on the ill-conditioned Task it stayed at 0.03, and rose to 0.15 as the staleness fell from
+784 to 6. The next things to try are a round of short windows as a probe before the client layers count as settled, and whitening on
+the input side, which the polar factor of a wide matrix lacks. Ten times the drift helps, but a false alarm on the reference would cost
+35 hours, and 7 runs did not seem enough to exclude one.
+
+At 6,000 steps these Tasks lost about 1 point even after a return to exact training, because the trial had taken a third of the run. So
+the risk limit is now proportional to the run's length below 100,000 steps, and a run below 10,000 steps gets no trial. The price is
+that the CNN and the example of docs/tasks.md, which tolerate staleness, now train exactly for most of their steps.
+
+**This is why the automatic reference epoch misses 180 s**: it has about 46 rounds, and 180 s allows about 14.
 
 ## What is not known
 
@@ -62,5 +92,5 @@ and 90% for SGD. **That is why the automatic reference epoch misses 180 s**: it 
   default is safe for them, and nothing about the measurement.
 - Large client halves get no speed by default, even where staleness would be harmless. With 158,000 parameters and the short windows
   that memory allows, the residual's noise alone should exceed the limit within the first tenth of the run (calculated, not run).
-- The risk limit has a margin of only 1.3 to 2 on the reference. Exceeding it costs time, not accuracy.
+- The reference comes near the risk limit, and sometimes halves its staleness for a round. That costs time, not accuracy.
 - A plateau with no gradient at all would look converged. The recall Task's plateau shows a residual of 3 to 10.
