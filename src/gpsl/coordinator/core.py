@@ -207,6 +207,8 @@ class Coordinator:
 
     def _handle_trainer_failure(self, failure: trainer.TrainerFailed) -> None:
         """A device error pauses the run only if it recurs at the same step in a new trainer process."""
+        if self.health.has_device_error:
+            return  # The process has failed before, and is about to be replaced.
         if failure.is_device_error and (run := self.state.run):
             is_repeated = self._last_device_error == (run.run_id, run.step_count)
             self._last_device_error = run.run_id, run.step_count

@@ -48,6 +48,10 @@ class HealthMonitor:
         return any(gateway.inactivity.duration >= SUSPICION_TIMEOUT_S for gateway in self.gateways)
 
     @property
+    def has_device_error(self) -> bool:
+        return bool(self._device_problem)
+
+    @property
     def needs_worker_restart(self) -> bool:
         """Whether the caller must replace the trainer and the gateways."""
         if self._device_problem and self._checked_at > self._device_failed_at + RESTART_DELAY_S:
