@@ -67,6 +67,7 @@ def test_random_faults_break_no_promise():
     assert [event for event in EXPECTED_EVENTS if not coverage[event]] == []
 
 
+@pytest.mark.slow
 def test_many_changing_unreadable_samples_break_no_promise():
     coverage = Counter()
     for seed in range(UNREADABLE_SEED_COUNT):

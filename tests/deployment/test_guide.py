@@ -231,6 +231,7 @@ def test_clinic_data_changes_during_an_epoch(tmp_path):
         deployment.terminate_nodes(0, "North")
 
 
+@pytest.mark.slow
 def test_operator_sees_every_omitted_sample(tmp_path):
     with Deployment(tmp_path, 1, ["North", "South"]) as deployment:
         run_operator = deployment.run_operator

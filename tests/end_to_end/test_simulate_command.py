@@ -25,6 +25,7 @@ def read_files(directory):
     return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
 
 
+@pytest.mark.slow
 def test_interrupted_run_leaves_no_process_and_resumes_to_the_same_weights(cluster, tmp_path):
     simulation = Simulation(tmp_path, training={"epochs": 2}, task=RANDOM_TASK, network={"round_trip_ms": 60})
     with simulation.start() as process:
@@ -92,9 +93,8 @@ def test_invalid_task_gives_a_short_error(tmp_path, override, cause):
     assert cause in Simulation(tmp_path).run_to_error(override)
 
 
-@pytest.mark.parametrize(
-    ("activation_dtype", "learning_rate"), [mark_slow("float32", 50.0), ("float16", 2.0)]
-)
+@pytest.mark.slow
+@pytest.mark.parametrize(("activation_dtype", "learning_rate"), [("float32", 50.0), ("float16", 2.0)])
 def test_diverging_run_gives_a_short_error(tmp_path, activation_dtype, learning_rate):
     """With float16, the activations overflow while the weights and the loss are still finite."""
     simulation = Simulation(

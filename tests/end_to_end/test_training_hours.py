@@ -9,6 +9,7 @@ from tests.end_to_end.cluster import CLIENT_COUNT, assert_same_result
 DEPARTURE_TIMEOUT_S = 3
 
 
+@pytest.mark.slow
 def test_run_waits_for_its_hours_without_timeouts_and_keeps_its_result(cluster):
     """tests/cluster_simulation/test_liveness.py covers hours that end in the middle of a window."""
     expected = cluster.train({"is_random": True})
