@@ -155,3 +155,8 @@ def test_storage_faults_detect_a_planted_bug(plant_bug, message, monkeypatch):
     with pytest.raises(SafetyViolation, match=message):
         for seed in range(MAX_SEEDS_PER_BUG):
             run_with_storage_faults(seed)
+
+
+def test_refused_return_does_not_void_the_next_epoch():
+    """A departed client without its old sample list answers each offer just after the epoch has opened."""
+    assert run_seed(102035).coverage["departures: sample_list_changed"] >= 1

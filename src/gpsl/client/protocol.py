@@ -304,7 +304,13 @@ class ClientProtocol:
             )
 
     def _accept_return(self, worker: Worker, offer: wire.ReturnOffer) -> wire.ReturnRequest:
-        worker.check_allocation(offer.allocation)
+        try:
+            worker.check_allocation(offer.allocation)
+        except SampleListChangedError as error:
+            # It has departed already. A late `Leave` would void the next epoch's opening, again and again.
+            raise DataError(
+                "its dataset differs from the sample list that it committed for this epoch"
+            ) from error
         return wire.ReturnRequest()
 
     def _schedule(
