@@ -46,3 +46,26 @@ def test_faults_at_every_change_of_the_schedule_leave_the_weights_identical(tmp_
     assert summary["faults_fired"] == len(faults)
     assert summary["schedules"] == schedules
     assert_same_result(result, expected)
+
+
+@pytest.mark.slow
+def test_kills_during_the_return_to_exact_training_leave_the_state_identical(cluster):
+    def start_run(pause_step):
+        task = {"sample_counts": [2000] * len(SAMPLE_COUNTS), "optimizer": "adamw"}
+        return cluster.start_run(task, pause_step=pause_step, epochs=7, **AUTOMATIC).run
+
+    def stop_run():
+        cluster.call_leader(api.StopRun())
+        return cluster.call_leader(api.ListRuns(), api.RunList).runs[-1].checkpoints[-1]
+
+    run, schedules = start_run(1), []
+    while sum("much to learn" in schedule.reason for schedule in schedules) < 10:
+        assert len(schedules) < 100, schedules
+        cluster.processes.kill_replica(0)
+        cluster.processes.start_replica(0)
+        run = cluster.resume_run(run.committed_steps + 4 * run.schedule.window_steps).run
+        schedules.append(run.schedule)
+    assert max(schedule.pipeline_depth for schedule in schedules) > 1
+    checkpoint = stop_run()
+    assert start_run(run.committed_steps).schedule == run.schedule
+    assert stop_run() == checkpoint
