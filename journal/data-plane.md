@@ -53,7 +53,8 @@ runs on 12 cores of a busy machine, with windows of 16 steps:
 | Before (depth 8, stalls) | 173 ms | 0.35 and 0.91 cores |
 | After (depth 4, no stalls) | 100 ms, about three quarters of it on the main thread | 0.58 and 0.06 cores |
 
-Alone, the step took 58 ms even before, which hid the problem.
+Alone, the step took 58 ms even before, which hid the problem. With this change and more gateways (4d4ab96), three runs of 1,600 steps on
+32 idle cores reached 9.57, 10.04 and 9.95 steps/s after the first minute, and 8.54, 8.59 and 8.10 if the last 512 steps are left out.
 
 **Memory.** In the second run the estimate was 7.4 GiB and the leader peaked at 10.9. The trainer held 1.9 GiB of its own, the
 gateways 1.0 GiB for 900 connections, and the coordinator 42 MiB in the first.
