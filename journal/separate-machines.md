@@ -106,9 +106,52 @@ Two delays showed in the logs, and remain. An idle client notices a rebooted rep
 interrupted, which held training for 17 s. A shorter first timeout would also abort the slow handshakes of a large
 start-up; that trade was not measured.
 
+### With hung processes, at 3 and 5 replicas
+
+At `4d4ab96`, both clusters got the same fault plans at the same time: 8 minutes, first scripted and then random, about 4 s
+apart. Each had 28 `gpsl client` processes with 2,000,003 samples, 20 of them unreadable, and trained one run of 2 epochs
+after another. The model had dropout, augmentation and server-side BatchNorm. The clients' records were on the disks that
+lost power. Departures were announced under load. Each run was then repeated without faults, and paused at the steps of its
+departures and returns to replay them, so P6 was compared across membership events too.
+
+A new checker that imports nothing from gpsl parsed the logs, chains and records. It detected each of 6 altered copies: a lost
+commit, early weights, a missing sample, a duplicate, a sorted order and an unrecorded drop. It also checked that no status
+read was older than one that had returned before it began.
+
+| Fault | 3 replicas | 5 replicas |
+| --- | --- | --- |
+| Power loss: a minority / all / a client machine | 6 / 4 / 3 | 6 / 4 / 3 |
+| Partition: two-way / one-way | 5 / 12 | 5 / 12 |
+| SIGKILL / SIGSTOP of the leader or one of its processes | 6 / 6 | 6 / 6 |
+| A minority's disks at 10 IOPS; of these, the leader's | 3; 1 | 3; 1 |
+| Disks wiped / rolled back | 5 / 3 | 9 / 5 |
+| A different log record corrupted on every replica; of these, with a restart of all | 3; 1 | 3; 1 |
+| Client killed / killed and wiped | 4 / 3 | 3 / 1 |
+| Departures / returns within the epoch | 12 / 8 | 11 / 9 |
+
+| Result | 3 replicas | 5 replicas |
+| --- | --- | --- |
+| Runs with the automatic schedule / with 16 x 4 | 2 / 1 | 2 / 1 |
+| Steps, closed epochs, terms | 46,382, 6, 30 | 39,705, 5, 28 |
+| P1 to P5, by the checker and by `gpsl audit` | passed | passed |
+| Commits that a client saw and the ledger lacks | 0 | 0 |
+| Windows whose samples, weights or state differ from the undisturbed run | 0 of 9,301 | 0 of 9,680 |
+| Stale status reads | 0 of 3,280 | 0 of 3,215 |
+| Next term's first window after a SIGSTOP of the trainer, coordinator or a gateway | 6.3 to 6.5 s | 6.2 to 6.4 s |
+| The same, of the consensus process | 1.2 s | 0.5 s |
+| New leader after the leader's disk fell to 10 IOPS | 7.5 s | 8.2 s |
+| Longest commit gap | 11.8 s | 14.7 s |
+
+The longest gaps span a power loss of all replicas; the 14.7 s began with a SIGSTOP just before one. All logs ended equal and
+intact. A replica exited only when one of its processes was killed. Not exercised: departures by timeout, the drop guard, full
+disks, and hangs long enough for a restart. The last 5-replica run was stopped after 8,771 steps.
+
+Three of the four automatic runs fell back to 1 x 1 in mid-run, at the same step with and without faults. They then ran at
+about 25 steps/s instead of about 400. A further run at 3 replicas ended before the first fault, and is not counted.
+
 ### What failed
 
-No promise did. Two defects cost time:
+No promise did. In the first series, two defects cost time:
 
 - **A power loss discarded the snapshot.** The snapshot was fsynced and the chain file that it depends on was not, so
   61 restarts replayed the whole log, after 62 power losses of a replica. With the chain fsynced first, 0 of 37 did.
@@ -161,3 +204,36 @@ At `18b5911`, the rate was 551 steps/s without faults and 600 and 663 with them.
 CPU time to its host in the first run, and the trainer was then half idle; with the two worst machines replaced, the
 rate was 833. The gaps were 0.85 and 1.27 s for a kill, 1.95 and 1.47 s for a pause, and 1.47 and 1.53 s for a
 partition. All four runs had the same weights in every window.
+
+## A ResNet's tensor sizes
+
+At `4d4ab96`, `workloads/resnet_size.toml`'s Task and its 900 clients, with their simulated delays and stalls, ran in 64 processes on
+16 machines with 4 cores. Three replicas had 8 cores, 32 GiB and 5 gateways each. Memory limited the schedule to 32 x 4.
+
+**With the default settings, nothing committed in over 4 minutes.** There were three elections. The two whose logs were read
+came 1 to 3 s after the trainer began the first window. The gateways then send 3.3 GB of gradients on 900 connections at once. The leader's
+interface, with a queue of 2,000 packets, dropped 28,964, and its kernel counted 2,351 retransmission timeouts, so the heartbeats
+were probably lost with them. One client's upload also stood still for over 120 s, probably in TCP's backoff. This is
+the opening burst above in the other direction, and **gpsl does not pace it yet**.
+
+With `net.ipv4.tcp_wmem` limited to 128 KiB on all machines, and `election_timeout_ms = 2000`:
+
+| 512 steps | Undisturbed | Three faults of the leader |
+| --- | --- | --- |
+| Time | 262 s | about 425 s |
+| Steps/s from step 32 to step 416, while the pipeline is full | 2.3 | 2.5 to 2.9 between the faults |
+| First commit | 78 s | 78 s |
+| Elections without a fault | 0 | 0 |
+| New leader, and its first own commit, after SIGKILL | | 6 s, 69 s |
+| The same after a power loss | | 5 s, 75 s |
+| The same after a SIGSTOP of one gateway | | 8 s, 61 s |
+| P1 to P5, by the checker and by `gpsl audit` | passed | passed |
+| Windows whose samples, weights or state differ | | 0 of 16 |
+
+The rate is far from the target of 10 steps/s. It is 1.9 Gbit/s of rows each way, through a tunnel, with over half of the leader's
+cores idle in a sample of 4 s. A failover costs a minute, probably because the first window needs all of its 3.3 GB while it shares the link with
+the next three, and because a stall then has no pipeline to hide in; the two were not measured apart.
+
+A control with the small send buffers and the default election timeout committed 160 steps in 140 s without an election, and was
+then ended. So the buffers were the cause. A fixed `SO_SNDBUF` in the gateways is no general fix: 128 KiB allows a clinic at 80 ms
+at most 13 Mbit/s. A budget for the unacknowledged bytes of all connections together was not tried.
