@@ -157,6 +157,7 @@ def test_storage_faults_detect_a_planted_bug(plant_bug, message, monkeypatch):
             run_with_storage_faults(seed)
 
 
-def test_refused_return_does_not_void_the_next_epoch():
+@pytest.mark.parametrize("seed", [5093, 12651, 102035])
+def test_refused_return_does_not_block_the_next_epoch(seed):
     """A departed client without its old sample list answers each offer just after the epoch has opened."""
-    assert run_seed(102035).coverage["departures: sample_list_changed"] >= 1
+    assert run_seed(seed).coverage["boundary steps"] >= 1

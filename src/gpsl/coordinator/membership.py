@@ -109,7 +109,8 @@ class Membership:
             )
 
     def offer_return(self, client: int) -> None:
-        if allocation := self._get_returnable_allocation(client):
+        """A client that the pending epoch counts on gets no offer, whose failure would discard its work."""
+        if not self._run.is_present(client) and (allocation := self._get_returnable_allocation(client)):
             self._sessions.send_request(client, wire.ReturnOffer(allocation))
 
     def readmit_client(self, client: int) -> None:
