@@ -51,3 +51,10 @@ P6. But `random_split` in both methods then gave a new split each time, and vali
 for all constructions fixed that, and broke the opposite case as silently: a Task that subsamples with `torch.randperm`
 trained on the same 9 of 201 samples in every epoch. The two differ in whether `load_validation_dataset` draws random
 numbers, so the client checks that before each later epoch, at the cost of one more call. Only then is the seed shared.
+
+## A return that cannot succeed
+
+Simulation seed 102035 never finished. A departed client that had lost its old sample list answered each offer to return with `Leave`.
+That arrived just after the next epoch had opened with the client in it, voided the opening, and led to another offer. Reporting a
+problem instead of leaving cured that seed and broke two others in 20,000: each failed offer also discarded the client's work for the
+boundary step. So a client that the pending epoch counts on now gets no offer. With both changes, seeds 0 to 19,999 pass.
