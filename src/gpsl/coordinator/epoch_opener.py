@@ -11,7 +11,7 @@ from gpsl.coordinator.drop_guard import GuardedLoss, check_opening
 from gpsl.coordinator.environment import Environment
 from gpsl.coordinator.inventory import InventoryRound
 from gpsl.coordinator.membership import Membership
-from gpsl.coordinator.memory import TensorSizes
+from gpsl.coordinator.memory import derive_tensor_sizes
 from gpsl.coordinator.pipeline import Pipeline
 from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.session_arbiter import SessionArbiter
@@ -166,8 +166,7 @@ class EpochOpener:
         sample_counts = np.array([entry.sample_count for _, entry in sorted(inventory.inventories.items())])
         total_steps = -(-training.epochs * int(sample_counts.sum()) // training.batch_size)
         total_steps = min(total_steps, training.max_steps or total_steps)
-        row_bytes = layout.activation.row_bytes + layout.label.row_bytes
-        sizes = TensorSizes(row_bytes, prepared.weights_bytes, prepared.gradient_bytes, prepared.state_bytes)
+        sizes = derive_tensor_sizes(layout, prepared)
         try:
             settings = choose_pipeline_settings(training, total_steps, sample_counts, sizes)
         except ConfigurationError as error:

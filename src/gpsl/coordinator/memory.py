@@ -5,7 +5,8 @@ import math
 import msgspec
 import numpy as np
 
-from gpsl.protocol.trainer_messages import MAX_STATE_BYTES
+from gpsl.ledger.layout import Layout
+from gpsl.protocol.trainer_messages import MAX_STATE_BYTES, Prepared
 from gpsl.settings import TrainingSettings
 
 MAX_GATEWAYS = 16
@@ -20,6 +21,11 @@ class TensorSizes(msgspec.Struct, frozen=True):
     client_gradient_bytes: int
     state_bytes: int
     """One snapshot of the model and optimizer state."""
+
+
+def derive_tensor_sizes(layout: Layout, prepared: Prepared) -> TensorSizes:
+    row_bytes = layout.activation.row_bytes + layout.label.row_bytes
+    return TensorSizes(row_bytes, prepared.weights_bytes, prepared.gradient_bytes, prepared.state_bytes)
 
 
 def estimate_in_flight_bytes(

@@ -15,7 +15,7 @@ from gpsl.settings import PipelineSettings, RateChange, WindowSchedule
 from gpsl.trainer.halves import ModelHalf
 from gpsl.trainer.orthogonal_update import Gradients, OrthogonalUpdate, is_supported_optimizer
 from gpsl.trainer.residual_meter import ResidualMeter
-from gpsl.trainer.schedule_controller import ControllerState, ScheduleController
+from gpsl.trainer.schedule_controller import ControllerState, ScheduleController, is_round_complete
 
 
 class WindowPosition(NamedTuple):
@@ -140,7 +140,7 @@ class ClientUpdater:
         self, window: WindowPosition, directions: dict[int, torch.Tensor], mean_loss: float
     ) -> None:
         self._meter.add_window(directions, window.step_count * self._batch_size)
-        if self._meter.window_count > max(1, window.delay_windows):
+        if is_round_complete(self._meter.window_count, window.delay_windows):
             completed_steps = window.completed_steps + window.step_count
             self._controller.handle_measurement(*self._meter.finish_round(), mean_loss, completed_steps)
             if not self._controller.is_measuring:

@@ -36,6 +36,11 @@ def get_length_factor(total_steps: int) -> float:
     return min(1.0, total_steps / LONG_RUN_STEPS)
 
 
+def is_round_complete(window_count: int, delay_windows: int) -> bool:
+    """A round spans the delay of its last window, and has at least two windows to compare."""
+    return window_count > max(1, delay_windows)
+
+
 class ControllerState(msgspec.Struct):
     client_training_steps: int | None
     """The client layers train for this many steps. None: until the end, at the scheduler's own rate."""

@@ -14,7 +14,7 @@ import torch
 from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.engine import ClientEngine
 from gpsl.client.sample_loader import SampleLoader
-from gpsl.coordinator.memory import TensorSizes
+from gpsl.coordinator.memory import TensorSizes, derive_tensor_sizes
 from gpsl.errors import DataError
 from gpsl.ledger.layout import Layout
 from gpsl.model.loading import convert_task_errors, select_device
@@ -151,6 +151,4 @@ def measure_tensor_sizes(settings: RunSettings, device: torch.device, layout: La
 
 
 def _get_tensor_sizes(trainer: LocalTrainer, layout: Layout) -> TensorSizes:
-    prepared = trainer.prepared
-    row_bytes = layout.activation.row_bytes + layout.label.row_bytes
-    return TensorSizes(row_bytes, prepared.weights_bytes, prepared.gradient_bytes, prepared.state_bytes)
+    return derive_tensor_sizes(layout, trainer.prepared)

@@ -10,7 +10,7 @@ from gpsl.model.loading import build_client_model, build_server_model, convert_t
 from gpsl.settings import PipelineSettings, WindowSchedule
 from gpsl.simulation.population import build_population
 from gpsl.simulation.workload import Workload
-from gpsl.trainer.schedule_controller import ScheduleController
+from gpsl.trainer.schedule_controller import ScheduleController, is_round_complete
 from gpsl.tuning.costs import CostRequest, measure_costs, open_dataset
 from gpsl.tuning.cuts import Cut, list_cuts
 from gpsl.tuning.timing import Costs, WindowPlan, count_total_steps, estimate_timing, plan_windows
@@ -61,7 +61,7 @@ def list_fastest_windows(
     for window in plan_windows(workload, get_schedule, pipeline):
         windows.append(window)
         round_windows, completed_steps = round_windows + 1, completed_steps + window.step_count
-        if controller.is_measuring and round_windows > max(1, window.delay_windows):
+        if controller.is_measuring and is_round_complete(round_windows, window.delay_windows):
             controller.handle_measurement(0, -1, 1, completed_steps)
             round_windows = 0
     return windows
