@@ -1,5 +1,8 @@
 """Errors that the command line reports as one message, without a traceback."""
 
+SAMPLE_LIST_CHANGED = "the dataset differs from the sample list that was committed for this epoch"
+"""The client logs it, and the leader shows it as that client's problem."""
+
 
 class GpslError(Exception):
     """An error whose message names the cause and is meant for the user."""

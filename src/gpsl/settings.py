@@ -144,10 +144,6 @@ class PipelineSettings(Table, frozen=True):
             return window_steps
         return min(window_steps, 1 + completed_steps // self.window_ramp_steps)
 
-    def get_weights_version(self, window: int) -> int:
-        """Return how many windows the client-side weights for `window` include, if the depth is constant."""
-        return max(0, window + 1 - self.pipeline_depth)
-
 
 def split_task_name(name: str) -> tuple[str, str]:
     """Return the module and the class of `training.task`."""

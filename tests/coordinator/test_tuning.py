@@ -27,7 +27,7 @@ def test_explicit_window_has_no_ramp_by_default():
 def test_synchronous_settings_use_current_weights_at_every_step():
     settings = choose_settings(window_steps=1, pipeline_depth=1)
     assert [settings.get_window_steps(step) for step in (0, 1, 100_000)] == [1, 1, 1]
-    assert [settings.get_weights_version(window) for window in (0, 1, 9)] == [0, 1, 9]
+    assert settings.max_staleness_steps == 1
 
 
 def test_estimate_counts_every_term():

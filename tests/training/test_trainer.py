@@ -87,7 +87,7 @@ class SplitRun:
     def train_server(self, batches):
         """Return the weights, and each batch's inputs, random key and activation gradients."""
         window = len(self.versions) - 1
-        version = self.pipeline.get_weights_version(window)
+        version = max(0, window + 1 - self.pipeline.pipeline_depth)
         weights = self.versions[version]
         chunks = [(inputs, (window, 0, index)) for index, (inputs, _) in enumerate(batches)]
         activations = b"".join(self.engine.run_forward(weights, *chunk) for chunk in chunks)

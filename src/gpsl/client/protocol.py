@@ -20,7 +20,7 @@ import msgspec
 
 from gpsl.client.sample_errors import describe_kind, iterate_causes
 from gpsl.client.sample_list import SampleListChangedError
-from gpsl.errors import ConfigurationError, DataError, GpslError
+from gpsl.errors import SAMPLE_LIST_CHANGED, ConfigurationError, DataError, GpslError
 from gpsl.ledger.chain import LINK_BYTES, ChainError, ChainStore, count_valid_links, read_link
 from gpsl.ledger.commands import Allocation
 from gpsl.protocol import client_messages as wire
@@ -308,9 +308,7 @@ class ClientProtocol:
             worker.check_allocation(offer.allocation)
         except SampleListChangedError as error:
             # It has departed already. A late `Leave` would void the next epoch's opening, again and again.
-            raise DataError(
-                "its dataset differs from the sample list that it committed for this epoch"
-            ) from error
+            raise DataError(SAMPLE_LIST_CHANGED) from error
         return wire.ReturnRequest()
 
     def _schedule(

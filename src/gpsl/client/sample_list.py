@@ -14,7 +14,7 @@ from typing import Self
 import msgspec
 import numpy as np
 
-from gpsl.errors import GpslError, TaskError
+from gpsl.errors import SAMPLE_LIST_CHANGED, GpslError, TaskError
 from gpsl.sampling.draws import Array
 from gpsl.storage.files import create_directory, write_file_atomically
 
@@ -58,9 +58,7 @@ class SampleList:
             return self
         ids = None if self.ids is None else read_sample_ids(directory, digest)
         if ids is None:
-            raise SampleListChangedError(
-                "the dataset differs from the sample list that was committed for this epoch"
-            )
+            raise SampleListChangedError(SAMPLE_LIST_CHANGED)
         return SampleList(ids, len(ids), self._row_by_id)
 
     def save(self, directory: Path) -> None:

@@ -9,6 +9,7 @@ from gpsl.coordinator.drop_guard import GuardedLoss, check_departures
 from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.sessions import Sessions
 from gpsl.coordinator.timeouts import ClientTimers
+from gpsl.errors import SAMPLE_LIST_CHANGED
 from gpsl.ledger import commands
 from gpsl.ledger.commands import Allocation
 from gpsl.ledger.run_state import RunState
@@ -97,8 +98,7 @@ class Membership:
         if self._run.is_present(client) and not self._run.is_finished:
             if leave.reason in commands.GUARDED_REASONS and check_departures(self._run, [client]):
                 # It tries again, and unless its data is restored it times out.
-                detail = "its dataset differs from the sample list that it committed for this epoch"
-                self.report_problem(client, detail, is_outage=True)
+                self.report_problem(client, SAMPLE_LIST_CHANGED, is_outage=True)
             else:
                 self.depart_clients({client: leave.reason})
         elif leave.reason == "announced":

@@ -42,6 +42,12 @@ class PlannedWindow(msgspec.Struct, frozen=True, array_like=True):
     trains_client: bool
 
 
+def fill_pipeline(planned_windows: list[PlannedWindow], schedule: WindowSchedule, window_count: int) -> None:
+    """Append windows up to the depth of `schedule`, on the weights that `window_count` commits have left."""
+    window = PlannedWindow(schedule.window_steps, window_count, schedule.trains_client)
+    planned_windows += [window] * (schedule.pipeline_depth - len(planned_windows))
+
+
 class Epoch(msgspec.Struct):
     index: int
     allocations: list[Allocation | None] = msgspec.field(name="shares")
@@ -364,8 +370,7 @@ class RunState(msgspec.Struct):
 
     def _plan_windows(self, schedule: WindowSchedule) -> None:
         self.schedule = schedule
-        window = PlannedWindow(schedule.window_steps, self.window_count, schedule.trains_client)
-        self.planned_windows += [window] * (schedule.pipeline_depth - len(self.planned_windows))
+        fill_pipeline(self.planned_windows, schedule, self.window_count)
 
     def _begin_pending_epoch(self) -> None:
         assert self.opening

@@ -4,7 +4,6 @@ The population, links and stall traces are those that `gpsl simulate` injects fo
 A window's participants are drawn from a multinomial. Each resource serves its work in order of arrival.
 """
 
-import collections
 import heapq
 import itertools
 from collections.abc import Callable, Iterable, Iterator
@@ -14,6 +13,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from gpsl.ledger.run_state import PlannedWindow, fill_pipeline
 from gpsl.settings import PipelineSettings, WindowSchedule
 from gpsl.simulation.population import build_population
 from gpsl.simulation.stalls import build_link_profiles
@@ -84,20 +84,20 @@ def plan_windows(
     """
     batch_size, pool_size = workload.training.batch_size, workload.population.pool_size
     total_steps, completed_steps = count_total_steps(workload), 0
-    planned: collections.deque[tuple[WindowSchedule, int]] = collections.deque()
+    planned: list[PlannedWindow] = []
     index = drained_index = 0
     while completed_steps < total_steps:
-        schedule = get_schedule(completed_steps)
-        planned += [(schedule, index)] * (schedule.pipeline_depth - len(planned))
-        schedule, version = planned.popleft()
+        fill_pipeline(planned, get_schedule(completed_steps), index)
+        window = planned.pop(0)
         epoch_samples = completed_steps * batch_size % pool_size
         remaining_steps = min((pool_size - epoch_samples) // batch_size, total_steps - completed_steps)
         if remaining_steps == 0 or epoch_samples < batch_size:
             drained_index = index
         step_count = max(
-            1, min(pipeline.get_window_steps(completed_steps, schedule.window_steps), remaining_steps)
+            1, min(pipeline.get_window_steps(completed_steps, window.window_steps), remaining_steps)
         )
-        yield WindowPlan(step_count, index - max(version, drained_index), schedule.trains_client, version)
+        version = window.weights_version
+        yield WindowPlan(step_count, index - max(version, drained_index), window.trains_client, version)
         completed_steps += step_count
         index += 1
 
