@@ -2,21 +2,31 @@
 
     python benchmarks/measure.py workloads/lan.toml --set training.max_steps=20000
 
-Arguments other than `--output-dir` go to `gpsl simulate`. Memory is the proportional set size, which counts a
-shared page once. CPU use is in cores, averaged over training.
+Arguments other than `--output-dir` go to `gpsl simulate`. Memory is what the kernel cannot reclaim: anonymous
+pages, page tables, and each memory file once. CPU use is in cores, averaged over training.
+
+The steady state lasts from the commit of the first `pipeline_depth` windows to the request of the last window,
+so the pipeline neither fills nor drains in it. Commits come in bursts, so its rate is a least-squares slope.
 """
 
 import argparse
 import contextlib
+import itertools
 import json
+import re
+import statistics
 import subprocess
 import sys
 import tempfile
 import time
-from collections import Counter, defaultdict
+from collections import defaultdict
 from pathlib import Path
+from typing import NamedTuple
 
 import psutil
+
+from gpsl.audit.ledger_file import read_ledger
+from gpsl.ledger.commands import CommitWindow, decode_record
 
 SAMPLE_INTERVAL_S = 2.0
 SUMMARY_KEYS = """
@@ -24,6 +34,16 @@ SUMMARY_KEYS = """
     failover_gap_seconds leader_changes accuracy small_client_accuracy centralized_accuracy
     centralized_small_client_accuracy audit_passed audit_seconds cores
 """
+
+
+class Sample(NamedTuple):
+    time: float
+    cpu_times: dict
+    memory_bytes: dict
+
+    @property
+    def leader_bytes(self):
+        return max((size for replica, size in self.memory_bytes.items() if replica), default=0)
 
 
 def read_process_kind(process):
@@ -37,41 +57,72 @@ def read_process_kind(process):
     return kind, {"replica": process.pid, "host": None, "launcher": None}.get(kind, process.ppid())
 
 
+def read_memory(process):
+    """Return the bytes of the process's private memory by its id, and of its memory files by their inodes."""
+    directory = Path(f"/proc/{process.pid}")
+    sizes_kib = re.findall(r"(?:RssAnon|VmPTE):\s+(\d+)", (directory / "status").read_text())
+    memory = {("process", process.pid): sum(map(int, sizes_kib)) << 10}
+    for path in (directory / "fd").iterdir():
+        with contextlib.suppress(OSError):
+            if str(path.readlink()).startswith("/memfd:"):
+                status = path.stat()
+                memory["file", status.st_ino] = status.st_blocks * 512
+    return memory
+
+
 def sample_processes(launcher):
-    """Return each process's kind, replica, CPU seconds and memory, by process id."""
-    samples = {}
+    """Return each process's kind and CPU seconds by its id, and the memory in bytes by replica."""
+    cpu_times, memory = {}, defaultdict(dict)
     with contextlib.suppress(psutil.Error):
         for process in (launcher, *launcher.children(recursive=True)):
-            with contextlib.suppress(psutil.Error):
-                cpu_s = sum(process.cpu_times()[:2])
-                samples[process.pid] = (*read_process_kind(process), cpu_s, process.memory_full_info().pss)
-    return samples
+            with contextlib.suppress(psutil.Error, OSError):
+                kind, replica = read_process_kind(process)
+                cpu_times[process.pid] = kind, sum(process.cpu_times()[:2])
+                memory[replica] |= read_memory(process)
+    return Sample(time.time(), cpu_times, {replica: sum(sizes.values()) for replica, sizes in memory.items()})
 
 
-def summarize_samples(history, summary):
-    total_bytes, replica_bytes = [], []
-    for _, samples in history:
-        by_replica = Counter()
-        for _, replica, _, memory_bytes in samples.values():
-            by_replica[replica] += memory_bytes
-        total_bytes.append(by_replica.total())
-        replica_bytes.append(max((size for replica, size in by_replica.items() if replica), default=0))
-    start_s = summary["startup_seconds"]
-    training = [
-        index for index, (at, _) in enumerate(history) if 0 <= at - start_s <= summary["train_seconds"]
-    ]
+def read_commits(directory):
+    """Return the time and the command of each commit."""
+    records = (decode_record(entry.payload) for entry in read_ledger(directory / "ledger") if entry.payload)
+    return [(record.time, record.command) for record in records if isinstance(record.command, CommitWindow)]
+
+
+def count_cores(samples):
+    """Return the mean cores in use between the first and the last of `samples`, by kind of process."""
     cores = defaultdict(float)
-    if len(training) > 1:
-        (first_at, first), (last_at, last) = history[training[0]], history[training[-1]]
-        for process_id in first.keys() & last.keys():
-            cores[last[process_id][0]] += (last[process_id][2] - first[process_id][2]) / (last_at - first_at)
+    if len(samples) > 1:
+        first, last = samples[0], samples[-1]
+        for process_id in first.cpu_times.keys() & last.cpu_times.keys():
+            kind, cpu_s = last.cpu_times[process_id]
+            cores[kind] += (cpu_s - first.cpu_times[process_id][1]) / (last.time - first.time)
+    return dict(cores)
+
+
+def summarize_samples(history, commits):
+    training = [sample for sample in history if commits[0][1].requested_at <= sample.time <= commits[-1][0]]
     return {
-        "peak_mib": max(total_bytes) >> 20,
-        "leader_peak_mib": max(replica_bytes) >> 20,
+        "peak_mib": max(sum(sample.memory_bytes.values()) for sample in history) >> 20,
+        "leader_peak_mib": max(sample.leader_bytes for sample in history) >> 20,
         "leader_mib_by_quarter": [
-            replica_bytes[training[(len(training) - 1) * q // 4]] >> 20 for q in range(1, 5) if training
+            training[(len(training) - 1) * q // 4].leader_bytes >> 20 for q in range(1, 5) if training
         ],
-        "cores_used": dict(cores),
+        "cores_used": count_cores(training),
+    }
+
+
+def summarize_steady_state(history, commits, depth):
+    step_counts = itertools.accumulate(window.step_count for _, window in commits)
+    points = [(commit_time, steps) for (commit_time, _), steps in zip(commits, step_counts, strict=True)]
+    points = points[depth - 1 : -depth]
+    if len(points) <= 2 * depth:
+        return {}
+    rate = statistics.linear_regression(*zip(*points, strict=True)).slope
+    cores = count_cores([sample for sample in history if points[0][0] <= sample.time <= points[-1][0]])
+    return {
+        "steady_cpu_ms_per_step": {kind: 1000 * count / rate for kind, count in cores.items()},
+        "steady_seconds": points[-1][0] - points[0][0],
+        "steady_steps_per_second": rate,
     }
 
 
@@ -81,18 +132,19 @@ def main():
     options, arguments = parser.parse_known_args()
     with tempfile.TemporaryDirectory() as temporary_directory:
         directory = options.output_dir or Path(temporary_directory)
-        started_at, history = time.monotonic(), []
+        history = []
         command = [sys.executable, "-m", "gpsl", "simulate", *arguments, "--output-dir", str(directory)]
         launcher = psutil.Popen(command, stdout=sys.stderr)
         while launcher.poll() is None:
-            history.append((time.monotonic() - started_at, sample_processes(launcher)))
+            history.append(sample_processes(launcher))
             time.sleep(SAMPLE_INTERVAL_S)
         if not (directory / "summary.json").exists():
             raise subprocess.CalledProcessError(launcher.returncode, command)
         summary = json.loads((directory / "summary.json").read_text())
-    result = {key: summary[key] for key in SUMMARY_KEYS.split() if key in summary} | summarize_samples(
-        history, summary
-    )
+        commits = read_commits(directory)
+    result = {key: summary[key] for key in SUMMARY_KEYS.split() if key in summary}
+    result |= summarize_samples(history, commits)
+    result |= summarize_steady_state(history, commits, summary["pipeline_depth"])
     print(json.dumps(json.loads(json.dumps(result), parse_float=lambda text: round(float(text), 4))))
     sys.exit(launcher.returncode)
 
