@@ -1,9 +1,12 @@
 """The times that a simulated link computes from its bandwidth and its delay."""
 
+import asyncio
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
+from gpsl.protocol.client_messages import GradientRows
 from gpsl.simulation import links
 from gpsl.simulation.links import HostNetwork, SimulatedLink
 from gpsl.simulation.stalls import LinkProfile
@@ -35,3 +38,21 @@ def test_unsent_bytes_drain_at_the_bandwidth(monkeypatch, now, expected_bytes):
     link.get_delivery_time(10.0, 2000)
     monkeypatch.setattr(links, "time", SimpleNamespace(monotonic=lambda: now))
     assert link.get_unsent_bytes() == expected_bytes
+
+
+@pytest.mark.parametrize("cause", ["stall", "slow gateway"])
+def test_blocked_upload_counts_as_unsent_and_stays_out_of_the_transport(cause):
+    async def send_message():
+        link, transport = SimulatedLink(LinkProfile(0.0, None), HostNetwork()), mock.Mock()
+        transport.is_closing.return_value, transport.get_write_buffer_size.return_value = False, 0
+        connection = link.create_connection(0, mock.Mock(), mock.Mock())
+        connection.connection_made(transport)
+        if cause == "stall":
+            link.freeze_count = 1
+        else:
+            connection.pause_writing()
+        connection.send(GradientRows(0, 0, memoryview(bytes(3 * links.SEND_BUFFER_BYTES))))
+        assert connection.get_unsent_bytes() >= 2 * links.SEND_BUFFER_BYTES
+        transport.write.assert_not_called()
+
+    asyncio.run(send_message())

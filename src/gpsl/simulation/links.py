@@ -17,6 +17,8 @@ from gpsl.transport.connection import Connection
 from gpsl.transport.framing import encode_frames
 
 SEGMENT_BYTES = 256 * 2**10
+SEND_BUFFER_BYTES = 4 * 2**20
+"""Linux's default limit of a TCP send buffer, which holds the bytes in transit."""
 TIMER_RESOLUTION_S = 0.001
 FROZEN_POLL_INTERVAL_S = 0.02
 
@@ -125,10 +127,12 @@ class _DelayedConnection(Connection):
         self._link = link
         self._inbound = _DelayQueue(lambda: link.is_frozen(replica))
         self._outbound = _DelayQueue(lambda: link.is_frozen(replica))
+        self._delayed_bytes = 0
 
     def send(self, *messages: msgspec.Struct) -> None:
         if self.is_open:
             now, frames = time.monotonic(), memoryview(encode_frames(*messages))
+            self._delayed_bytes += len(frames)
             for start in range(0, len(frames), SEGMENT_BYTES):
                 segment = frames[start : start + SEGMENT_BYTES]
                 self._outbound.add_call(
@@ -136,7 +140,9 @@ class _DelayedConnection(Connection):
                 )
 
     def get_unsent_bytes(self) -> int:
-        return self._link.get_unsent_bytes()
+        """As on a real link, a stall or a slow gateway holds the client's further uploads back."""
+        undelivered_bytes = max(self._link.get_unsent_bytes(), self._delayed_bytes - SEND_BUFFER_BYTES)
+        return undelivered_bytes + super().get_unsent_bytes()
 
     def abort(self) -> None:
         """The client sees the connection closed at once. The replica does when the link carries the reset."""
@@ -153,5 +159,6 @@ class _DelayedConnection(Connection):
         self._inbound.add_call(now, self._link.get_arrival_time(now, 0), super().connection_lost, exc)
 
     def _write(self, segment: memoryview) -> None:
-        if self.is_open and not self.transport.is_closing():
-            self.transport.write(segment)
+        self._delayed_bytes -= len(segment)
+        if self.is_open:
+            self.send_frames(segment)
