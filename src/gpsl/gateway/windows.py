@@ -55,7 +55,9 @@ class GatewayWindow:
             row_type = self.shape.layout.activation
             stop = min(part.first_row + len(part.activations) // row_type.row_bytes, len(request.offsets))
             offsets = request.offsets[part.first_row : stop]
-            buffer.activations[offsets] = _check_rows("activations", part.activations, len(offsets), row_type)
+            buffer.write_activations(
+                offsets, _check_rows("activations", part.activations, len(offsets), row_type)
+            )
             request.received_rows = stop
 
     def write_last_rows(self, request: OpenRequest, reply: wire.ForwardReply) -> bool:
@@ -67,7 +69,7 @@ class GatewayWindow:
         buffer.labels[request.offsets] = _check_rows(
             "labels", reply.labels, len(request.offsets), layout.label
         )
-        buffer.activations[offsets] = activations
+        buffer.write_activations(offsets, activations)
         self._written_clients.add(request.client)
         return True
 

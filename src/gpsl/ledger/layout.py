@@ -11,7 +11,7 @@ ElementType = Literal[
     "qint8", "qint4",
 ]  # fmt: skip
 QUANTIZED_BITS: dict[ElementType, int] = {"qint8": 8, "qint4": 4}
-_BFLOAT16_EXPONENT_MASK = 0x7F80
+_BFLOAT16_INFINITY, _BFLOAT16_NEGATIVE_INFINITY = 0x7F80, 0xFF80
 
 
 class RowType(msgspec.Struct, frozen=True, array_like=True):
@@ -69,6 +69,9 @@ def is_finite(data: bytes | memoryview, row_type: RowType) -> bool:
         rows = np.frombuffer(data, np.uint8).reshape(-1, row_type.row_bytes)
         return bool(np.isfinite(rows[:, : 4 * row_type.channel_count].copy().view("<f4")).all())
     if dtype == "bfloat16":
-        exponents = np.frombuffer(data, "<u2") & _BFLOAT16_EXPONENT_MASK
-        return not (exponents == _BFLOAT16_EXPONENT_MASK).any()
+        # As integers, infinity and NaN are the largest values of each sign.
+        return bool(
+            np.frombuffer(data, "<i2").max(initial=0) < _BFLOAT16_INFINITY
+            and np.frombuffer(data, "<u2").max(initial=0) < _BFLOAT16_NEGATIVE_INFINITY
+        )
     return not dtype.startswith("float") or bool(np.isfinite(np.frombuffer(data, dtype)).all())

@@ -9,7 +9,10 @@ import mmap
 import msgspec
 
 from gpsl.ledger.layout import Layout
+from gpsl.sampling.draws import Array
 from gpsl.transport.arena import Bytes, SharedMemory
+
+FAULT_AROUND_BYTES = 2**16
 
 
 class WindowShape(msgspec.Struct, frozen=True, array_like=True):
@@ -57,3 +60,9 @@ class WindowBuffer:
         )
         self.labels = view_rows(rows_bytes, row_count, layout.label.row_bytes)
         self.gradient_sums = view_rows(rows_bytes + labels_bytes, shape.sum_count, shape.sum_bytes)
+
+    def write_activations(self, indices: Array, rows: Bytes) -> None:
+        """Read first: a read fault maps `FAULT_AROUND_BYTES` of shared memory, and a write fault one page."""
+        if rows.shape[1] >= FAULT_AROUND_BYTES:
+            self.activations[indices, ::FAULT_AROUND_BYTES]
+        self.activations[indices] = rows
