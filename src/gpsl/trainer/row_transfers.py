@@ -9,6 +9,7 @@ import torch
 from gpsl.ledger.layout import Layout, RowType
 from gpsl.model.quantization import dequantize_rows, quantize_rows
 from gpsl.model.tensors import get_torch_dtype
+from gpsl.trainer.parallel_copy import copy_rows
 
 
 class RowTransfers:
@@ -31,13 +32,17 @@ class RowTransfers:
 
     def read_activations(self, step: int) -> torch.Tensor:
         """Return the step's rows on the device. They may share the memory of `activations`."""
-        rows = self._upload_rows(step)
-        return dequantize_rows(rows, self._activation_type) if self._activation_type.is_quantized else rows
+        rows, row_type = self._upload_rows(step), self._activation_type
+        if not row_type.is_quantized:
+            return rows
+        values = rows.new_empty((len(rows), *row_type.shape), dtype=torch.float32)
+        return copy_rows(values, rows, lambda codes: dequantize_rows(codes, row_type))
 
     def write_gradients(self, step: int, rows: torch.Tensor) -> None:
         """The window's gradients are complete when the call for its last step returns."""
-        if self._gradient_type.is_quantized:
-            rows = quantize_rows(rows, self._gradient_type)
+        if (row_type := self._gradient_type).is_quantized:
+            codes = rows.new_empty((len(rows), row_type.row_bytes), dtype=torch.uint8)
+            rows = copy_rows(codes, rows, lambda values: quantize_rows(values, row_type))
         self._download_rows(step, rows)
 
     def prefetch_activations(self, step: int) -> None:
@@ -47,7 +52,7 @@ class RowTransfers:
         return self._sources[step].to(self._device)
 
     def _download_rows(self, step: int, rows: torch.Tensor) -> None:
-        self._destinations[step].copy_(rows)
+        copy_rows(self._destinations[step], rows)
 
 
 class CudaRowTransfers(RowTransfers):
@@ -90,7 +95,7 @@ class CudaRowTransfers(RowTransfers):
         if self._download:
             step, pinned_rows, is_downloaded = self._download
             is_downloaded.synchronize()
-            self._destinations[step].copy_(pinned_rows)
+            copy_rows(self._destinations[step], pinned_rows)
 
 
 @functools.cache

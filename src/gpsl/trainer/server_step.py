@@ -16,6 +16,7 @@ from gpsl.model.tensors import decode_rows, get_torch_dtype
 from gpsl.settings import TrainingSettings
 from gpsl.trainer.captured_step import CapturedPass, PassResult
 from gpsl.trainer.halves import SplitModel
+from gpsl.trainer.parallel_copy import copy_rows
 from gpsl.trainer.row_transfers import CudaRowTransfers, RowTransfers
 
 _CHANNELS_LAST_FORMATS = {4: torch.channels_last, 5: torch.channels_last_3d}
@@ -95,7 +96,7 @@ class ServerTrainer:
         if self._training.channels_last:  # A convolution's output follows the format of its input.
             memory_format = _CHANNELS_LAST_FORMATS.get(rows.ndim, memory_format)
         dtype = get_torch_dtype(self._layout.compute_dtype)
-        return rows.to(dtype, copy=True, memory_format=memory_format), labels
+        return copy_rows(torch.empty_like(rows, dtype=dtype, memory_format=memory_format), rows), labels
 
     def _run_eager_pass(
         self, needs_input_gradient: bool, inputs: torch.Tensor, labels: torch.Tensor
