@@ -4,10 +4,10 @@ The engine keeps no autograd graph between requests: a backward pass repeats the
 weights, inputs and random state, and verifies by a checksum that it reproduced the activations.
 """
 
-import zlib
 from typing import Any
 
 import torch
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from torch.utils._pytree import tree_map_only
 
 from gpsl.client.model_check import (
@@ -32,6 +32,8 @@ from gpsl.model.tensors import (
 from gpsl.settings import RunSettings
 
 INPUT_CACHE_BYTES = 512 * 2**20
+MAX_CHECKSUM_PART_BYTES = 2**30
+_GMAC = AESGCM(bytes(16))
 
 ChunkKey = tuple[int, int, int]
 """Window, client index and chunk index. With the seed, it determines a chunk's random state."""
@@ -75,18 +77,24 @@ class PassMismatchError(TaskError, DataError):
     """Two passes over one chunk differ, so a gradient would belong to other activations."""
 
 
+def _compute_checksum(data: memoryview) -> bytes:
+    """GMAC with a public key is a checksum like CRC-32, and several times as fast as zlib's."""
+    starts = range(0, len(data), MAX_CHECKSUM_PART_BYTES)
+    return b"".join(_GMAC.encrypt(bytes(12), b"", data[start:][:MAX_CHECKSUM_PART_BYTES]) for start in starts)
+
+
 class _PassChecksums:
     """The checksums of the latest attempt's activations whose backward pass has not finished."""
 
     def __init__(self) -> None:
         self._attempt = 0
-        self._checksums: dict[tuple[int, ChunkKey], int] = {}
+        self._checksums: dict[tuple[int, ChunkKey], bytes] = {}
 
     def verify_activations(self, attempt: int, key: ChunkKey, activations: memoryview) -> None:
         """Record the chunk's first pass, and compare each later one with it."""
         if attempt > self._attempt:
             self._attempt, self._checksums = attempt, {}
-        checksum = zlib.crc32(activations)
+        checksum = _compute_checksum(activations)
         if self._checksums.setdefault((attempt, key), checksum) != checksum:
             raise PassMismatchError(
                 f"two passes over the same samples of window {key[0]} gave different activations: a sample "
