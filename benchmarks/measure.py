@@ -5,8 +5,8 @@
 Arguments other than `--output-dir` go to `gpsl simulate`. Memory is what the kernel cannot reclaim: anonymous
 pages, page tables, and each memory file once. CPU use is in cores, averaged over training.
 
-The steady state lasts from the commit of the first `pipeline_depth` windows to the request of the last window,
-so the pipeline neither fills nor drains in it. Commits come in bursts, so its rate is a least-squares slope.
+The steady state lasts from commit number `pipeline_depth` to the request of the last window, so the pipeline
+neither fills nor drains in it. Commits come in bursts, so its rate is a least-squares slope.
 """
 
 import argparse
