@@ -3,6 +3,7 @@
 import datetime
 import itertools
 import math
+import types
 
 import msgspec
 import numpy as np
@@ -166,6 +167,17 @@ def scale_by_history(head, inputs):
     return inputs / np.mean(head.history)
 
 
+def build_head_with_closure():
+    state = types.SimpleNamespace(history=[])
+    return Head(lambda _, inputs: scale_by_history(state, inputs))
+
+
+def build_momentum_in_closure(parameters, rate):
+    hidden, optimizer = HiddenMomentumSGD(parameters, rate), optim.SGD(parameters, 0)
+    optimizer.register_step_pre_hook(lambda *_: hidden.step())
+    return optimizer
+
+
 def add_embedding(head, inputs):
     return inputs + head.embedding((inputs[:, 0].abs() * 4).long())
 
@@ -190,6 +202,8 @@ VALID_CASES = {
     "late_buffer": describe_case(lambda: Head(register_cache)),
     "counter": describe_case(lambda: Head(lambda head, inputs: inputs * (1 + head.call_count // 8))),
     "tensor_attribute": describe_case(lambda: Head(center_inputs, center=torch.zeros(CUT))),
+    "list_attribute": describe_case(lambda: Head(scale_by_history, history=[])),
+    "optimizer_attribute": describe_case(optimizer=HiddenMomentumSGD),
     "extra_state": describe_case(lambda: ExtraStateHead(scale_by_history, history=[])),
     "torchscript": describe_case(lambda: torch.jit.script(nn.BatchNorm1d(CUT))),
     "unused_with_weight_decay": describe_case(variant=Variant(PartlyUsedLayer)),
@@ -230,10 +244,10 @@ VALID_CASES = {
     ),
 }
 INVALID_CASES = {
-    "the loss of step 3 differs": describe_case(lambda: Head(scale_by_history, history=[])),
-    "the loss of step 4 differs": describe_case(optimizer=HiddenMomentumSGD),
+    "the loss of step 3 differs": describe_case(build_head_with_closure),
+    "the loss of step 4 differs": describe_case(optimizer=build_momentum_in_closure),
     "client-side tensor '0.weight' differs": describe_case(
-        optimizer=HiddenMomentumSGD, variant=VARIANTS["frozen_server"]
+        optimizer=build_momentum_in_closure, variant=VARIANTS["frozen_server"]
     ),
     "no unseeded generator": describe_case(lambda: Head(lambda _, x: x * np.random.default_rng().random())),
     r"LBFGS, whose step\(\) requires 'closure'": describe_case(optimizer=optim.LBFGS),

@@ -28,7 +28,7 @@ class Snapshot:
         self._trees: dict[str, bytes] = {}
 
     def add_tree(self, name: str, tree: Any) -> None:
-        self._trees[name] = msgspec.msgpack.encode(_flatten_tree(tree))
+        self._trees[name] = encode_tree(tree)
 
     def list_parts(self) -> list[bytes]:
         """Return the consecutive parts of the encoded state, without copying the trees."""
@@ -39,6 +39,14 @@ class Snapshot:
 
     def encode_state(self) -> bytes:
         return b"".join(self.list_parts())
+
+
+def encode_tree(tree: Any) -> bytes:
+    return msgspec.msgpack.encode(_flatten_tree(tree))
+
+
+def decode_tree(content: bytes) -> Any:
+    return _unflatten_tree(msgspec.msgpack.decode(content))
 
 
 def decode_state(state: bytes | memoryview) -> dict[str, Any]:
@@ -63,7 +71,7 @@ def _flatten_tree(value: Any) -> Any:
     if isinstance(value, deque):
         return ["deque", _flatten_tree(list(value)), value.maxlen]
     if isinstance(value, np.ndarray):
-        return ["array", _flatten_tree(torch.from_numpy(value))]
+        return ["array", _flatten_tree(torch.from_numpy(value.copy(order="K")))]
     if isinstance(value, dict):
         # A scheduler's constructor recreates its functions.
         items = [

@@ -179,7 +179,7 @@ class Trainer:
     def _restore_state(self, request: messages.Restore) -> None:
         model, change, factor = self._model, request.rate_change, request.learning_rate_factor
         self._restore_request = request
-        model.reset_optimizers(request.pipeline, request.total_steps)
+        model.reset_optimizers(request.pipeline, request.total_steps, resets_attributes=True)
         state = memoryview(self._read_blob(request.state_digest))
         trees = model.load_state(state, factor, change.completed_steps if change else None)
         self._server_trainer = ServerTrainer(model, self._settings.training, request.layout, self._device)

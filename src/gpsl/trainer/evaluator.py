@@ -83,12 +83,12 @@ class Evaluator:
         self._model = build_server_model(self._task, self._training.seed, self._device)
         if find_shared_tensor(torch.nn.ModuleList([client_model, self._model]), self._trained_model):
             raise TaskError("validation needs each Task instance to build modules of its own")
-        self._model.eval()
         trees["server"]["model"] |= select_inference_weights(trees)[1]
         paired_client = trees.get("paired_client", {})
         trees["client"]["model"] |= paired_client.get("model", {})
-        load_model_state(client_model, trees["client"], self._device)
-        load_model_state(self._model, trees["server"], self._device)
+        load_model_state(client_model, trees["client"], self._task, self._device)
+        load_model_state(self._model, trees["server"], self._task, self._device)
+        self._model.eval()
         weights = WeightsCodec(client_model).encode_weights(trees["client"].get("average"))
         return messages.EvaluationBegun(
             request.evaluation_id, memoryview(weights), paired_client.get("version")

@@ -1,13 +1,14 @@
 """Both halves of the model with their optimizers, as the leader's trainer holds them."""
 
 import cmath
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 import torch
 from torch.utils._pytree import tree_leaves
 
 from gpsl.errors import TaskError
+from gpsl.model.attributes import AttributeStore, load_attributes
 from gpsl.model.initial_weights import load_weights_file
 from gpsl.model.loading import (
     build_client_model,
@@ -16,14 +17,8 @@ from gpsl.model.loading import (
     find_shared_tensor,
     get_trainable_parameters,
 )
-from gpsl.model.module_state import (
-    Namespaces,
-    list_task_namespaces,
-    load_attributes,
-    load_model_state,
-    save_attributes,
-    save_model_state,
-)
+from gpsl.model.module_state import load_model_state, save_model_state
+from gpsl.model.namespaces import Namespaces, list_namespaces
 from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.state_codec import Snapshot, decode_state
 from gpsl.model.task import Task
@@ -50,7 +45,7 @@ class ModelHalf:
         task: Task,
         build_optimizer: OptimizerBuilder,
         device: torch.device,
-        list_other_namespaces: Callable[[], Namespaces] = dict,
+        halves: Sequence[torch.nn.Module],
     ) -> None:
         self.name = name
         self.model = model
@@ -63,7 +58,14 @@ class ModelHalf:
         self._task = task
         self._build_optimizer = build_optimizer
         self._device = device
-        self._list_other_namespaces = list_other_namespaces
+        self._halves = halves
+        tensors = tree_leaves([(half.state_dict(), list(half.buffers())) for half in halves])
+        self.attribute_stores = {
+            "attributes": AttributeStore(
+                lambda: list_namespaces({"": model}, task, [model]), tensors, device
+            ),
+            "other_attributes": AttributeStore(self._list_other_namespaces, tensors, device),
+        }
         self._has_moving_average = bool(task.training_settings.ema_decay and self.parameters)
         self._average = MovingAverage(task.training_settings.ema_decay)
 
@@ -132,10 +134,11 @@ class ModelHalf:
             "optimizer": optimizer_state,
             "scheduler": self.scheduler.state_dict() if self.scheduler else None,
             "scheduler_steps_left": self._scheduler_steps_left,
-            "other_attributes": save_attributes(self._list_namespaces()),
             "average": self.read_average(),
             "average_steps": self._average.step_count,
         }
+        for key, store in self.attribute_stores.items():
+            tree[key], tree[f"{key}_objects"] = store.save_attributes()
         snapshot.add_tree(self.name, tree)
 
     def load_state(
@@ -145,7 +148,7 @@ class ModelHalf:
         self._rate_factor = rate_factor
         if replanned_steps is not None:
             tree = self._replan_rates(tree, replanned_steps)
-        load_model_state(self.model, tree, self._device)
+        load_model_state(self.model, tree, self._task, self._device)
         self._scheduler_steps_left = tree["scheduler_steps_left"]
         self._average.step_count = tree.get("average_steps", 0)
         self._average.tensors = tree["average"] if self._average.step_count else {}
@@ -153,7 +156,9 @@ class ModelHalf:
             load_optimizer_state(self.optimizer, tree["optimizer"])
         if self.scheduler:
             self.scheduler.load_state_dict(tree["scheduler"])
-        load_attributes(self._list_namespaces(), tree.get("other_attributes", {}), self._device)
+        load_attributes(self._list_other_namespaces(), tree.get("other_attributes", {}), self._device)
+        for key, store in self.attribute_stores.items():
+            store.begin_attempt(tree.get(f"{key}_objects"))
 
     def _replan_rates(self, tree: dict[str, Any], completed_steps: int) -> dict[str, Any]:
         if self.optimizer is None:
@@ -168,9 +173,12 @@ class ModelHalf:
             "scheduler_steps_left": self._scheduler_steps_left,
         }
 
-    def _list_namespaces(self) -> Namespaces:
-        optimizer_namespace = vars(self.optimizer) if self.optimizer else {}
-        return {".optimizer": optimizer_namespace, **self._list_other_namespaces()}
+    def _list_other_namespaces(self) -> Namespaces:
+        """`compute_loss` runs in the server-side steps, so the Task's own state is saved with them."""
+        roots: dict[str, object] = {"": self._task} if self.name == "server" else {}
+        if self.optimizer:
+            roots[".optimizer"] = self.optimizer
+        return list_namespaces(roots, self._task, self._halves)
 
 
 class SplitModel:
@@ -182,23 +190,21 @@ class SplitModel:
             raise TaskError(
                 f"the client model's {name!r} is also in the server model; the halves cannot share it"
             )
-        self.client = ModelHalf("client", models[0], task, task.build_client_optimizer, device)
-        # `compute_loss` runs in the server-side steps, so the Task's own state is saved with them.
-        self.server = ModelHalf(
-            "server",
-            models[1],
-            task,
-            task.build_optimizer,
-            device,
-            lambda: list_task_namespaces(task, *models),
-        )
+        self.client = ModelHalf("client", models[0], task, task.build_client_optimizer, device, models)
+        self.server = ModelHalf("server", models[1], task, task.build_optimizer, device, models)
         self.weights_codec = WeightsCodec(self.client.model)
         self._generators = PrivateGenerators((self.server.model, task))
 
     def seed_private_generators(self, window: int) -> None:
         self._generators.seed_all(self._seed, "server window", window)
 
-    def reset_optimizers(self, pipeline: PipelineSettings, total_steps: int | None) -> None:
+    def reset_optimizers(
+        self, pipeline: PipelineSettings, total_steps: int | None, resets_attributes: bool = False
+    ) -> None:
+        """Before `load_state`, reset the attributes too. That comes first, because a builder may set some."""
+        for half in (self.client, self.server) if resets_attributes else ():
+            for store in half.attribute_stores.values():
+                store.reset_attributes()
         self.task.pipeline = pipeline
         self.client.reset_optimizer(total_steps)
         self.server.reset_optimizer(total_steps)

@@ -71,7 +71,7 @@ class TaskCheck:
                     raise TaskError(
                         f"after a restore, {difference} differs from plain PyTorch, so a failover would "
                         "change the result; keep what the server model, compute_loss, the optimizers and the "
-                        "schedulers change in a buffer or a state_dict, and use no unseeded generator"
+                        "schedulers change in attributes or a state_dict, and use no unseeded generator"
                     )
             break
 
@@ -82,7 +82,7 @@ class TaskCheck:
         model = SplitModel(load_task(self.settings), seed, device)
         trees = decode_state(initial_state)
         for half in (model.client, model.server):
-            load_model_state(half.model, trees[half.name], device)
+            load_model_state(half.model, trees[half.name], model.task, device)
         model.reset_optimizers(source.task.pipeline, self.total_steps)
         server = model.server
         results: _Results = {}
@@ -115,7 +115,7 @@ class TaskCheck:
     def _train_from_state(
         self, model: SplitModel, state: memoryview, row_count: int
     ) -> Generator[None, None, _Results]:
-        model.reset_optimizers(model.task.pipeline, self.total_steps)
+        model.reset_optimizers(model.task.pipeline, self.total_steps, resets_attributes=True)
         model.load_state(state)
         training = replace(
             self.settings.training, batch_size=row_count, mixed_precision=False, channels_last=False
