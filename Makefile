@@ -1,15 +1,24 @@
 PYTHON ?= python3
 BIN := .venv/bin
+BUILD_INPUTS := pyproject.toml $(wildcard src/gpsl/trainer/*.[ch])
 # One test worker for every four cores: an end-to-end test starts about ten processes.
 WORKERS ?= $(shell $(PYTHON) -c "import os; print(max(2, min(8, len(os.sched_getaffinity(0)) // 4)))")
 
-.PHONY: install demo test test-all lint
+.PHONY: install install-xray demo test test-all test-xray lint
 
 install: .venv/installed
 
-.venv/installed: pyproject.toml constraints.txt $(wildcard src/gpsl/trainer/*.[ch])
+# timm imports torchvision, which must come from the same index as PyTorch, so it gets its own environment.
+install-xray: .venv-xray/installed
+
+.venv/installed: constraints.txt $(BUILD_INPUTS)
 	$(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet --constraint constraints.txt --editable ".[dev]"
+	touch $@
+
+.venv-xray/installed: constraints-xray.txt $(BUILD_INPUTS)
+	$(PYTHON) -m venv .venv-xray
+	.venv-xray/bin/pip install --quiet --constraint constraints-xray.txt --editable ".[dev,xray]"
 	touch $@
 
 demo: install
@@ -19,7 +28,11 @@ test: install
 	$(BIN)/pytest --numprocesses $(WORKERS) --dist worksteal
 
 test-all: install
-	$(BIN)/pytest --numprocesses $(WORKERS) --dist worksteal -m "slow or not slow"
+	$(BIN)/pytest --numprocesses $(WORKERS) --dist worksteal -m "not timm"
+
+# One at a time: each of these clusters holds several copies of a full-size model.
+test-xray: install-xray
+	.venv-xray/bin/pytest -m timm
 
 lint: install
 	$(BIN)/ruff check .

@@ -2,10 +2,10 @@
 FROM python:3.11-bookworm AS build
 ARG EXTRAS=xray
 WORKDIR /source
-COPY README.md constraints.txt pyproject.toml ./
+COPY README.md constraints-xray.txt pyproject.toml ./
 COPY src src
 RUN python -m venv /opt/gpsl/venv \
-    && /opt/gpsl/venv/bin/pip install --no-cache-dir --constraint constraints.txt ".[${EXTRAS}]"
+    && /opt/gpsl/venv/bin/pip install --no-cache-dir --constraint constraints-xray.txt ".[${EXTRAS}]"
 
 FROM python:3.11-slim-bookworm
 # A new named volume takes the owner of the directory on which it is mounted.

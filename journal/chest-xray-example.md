@@ -2,10 +2,9 @@
 
 ## The model definition
 
-torchvision must match the exact build of torch: the default 0.28.0 fails to import beside torch 2.13.0+cpu
-(`operator torchvision::nms does not exist`), and timm depends on it. The example therefore defines the ResNet
-itself, with the standard key names. With the same weights, its outputs equal those of torchvision's Python
-definition exactly (maximum difference 0.0) for ResNet-18, -34 and -50.
+The example first defined its own ResNet, because torchvision does not import beside the pinned CPU build of PyTorch. It now
+splits a timm model, in [an environment of its own](split-model.md#an-environment-for-timm). The measurements below used the
+first definition, which computes the same function.
 
 ## The client-side learning rate
 

@@ -15,9 +15,26 @@ fix a random draw without any error, so the generators' states are compared arou
 constant buffer that both halves read; each now gets a copy.
 
 Outputs are bit-identical to the unsplit model's, in both modes, for ResNet-18, DenseNet-121 and a ViT from each of timm 1.1.0
-and torchvision 0.29.1. That ran on PyTorch 2.14.1. PyPI's torchvision 0.28.0 links against `libtorch_cuda.so` and does not import
-beside the pinned CPU build of PyTorch 2.13.0, and timm imports torchvision. So those six tests are skipped in `make test`, and
-the example keeps its ResNet.
+and torchvision 0.29.1.
+
+## An environment for timm
+
+timm imports torchvision, whose PyPI builds link against `libtorch_cuda.so`. So it does not import beside the CPU build of the
+pinned PyTorch 2.13.0. At first those tests were skipped, the deployment test had a small DenseNet of its own, and the example kept
+its ResNet: the promise was tested nowhere.
+
+| Option | Result |
+| --- | --- |
+| Another torchvision beside 2.13.0 | 0.28.0 lacks its operators, and 0.29.1 requires PyTorch 2.14. |
+| Move the pin | Not tried: the fused optimizers are enabled for 2.13 only, and every figure was measured on it. |
+| Stub torchvision's operators | Rejected: it would test a library that no user has. |
+| A second environment, `.venv-xray` | Chosen. It installs in 2 minutes and takes 5.6 GB. It also runs real clusters on PyTorch 2.14.1. |
+
+The tests that need it have the marker `timm` and import it unconditionally, so a broken installation fails instead of skipping.
+`gpsl simulate` wrote `client.` and `server.` keys even after `split_model`, which the first such test found.
+
+timm's own loader is not used for the weights: with another class count it loads non-strictly, so a file of another architecture
+would only log a warning. The accuracy suite keeps a plain ResNet-18, since its results come from the pinned PyTorch.
 
 ## Averaged weights
 

@@ -1,4 +1,4 @@
-"""Tests marked `slow` are deselected unless `-m` is given: `-m slow` runs them, and `-m ""` runs all."""
+"""Tests marked `slow` or `timm` are deselected unless `-m` is given, as in `-m slow`."""
 
 import os
 
@@ -8,13 +8,23 @@ os.environ.setdefault("OMP_NUM_THREADS", "1")
 for name in ("HTTPS_PROXY", "https_proxy", "NO_PROXY", "no_proxy"):
     os.environ.pop(name, None)
 
+OPTIONAL_MARKERS = {
+    "slow": "exceeds the time budget of the default suite",
+    "timm": "needs timm and torchvision, which `make test-xray` installs",
+}
+
 
 def pytest_configure(config):
-    config.addinivalue_line("markers", "slow: exceeds the time budget of the default suite")
+    for name, description in OPTIONAL_MARKERS.items():
+        config.addinivalue_line("markers", f"{name}: {description}")
+
+
+def is_optional(item):
+    return any(map(item.get_closest_marker, OPTIONAL_MARKERS))
 
 
 def pytest_collection_modifyitems(config, items):
     if config.option.markexpr or "-m" in config.invocation_params.args:
         return
-    config.hook.pytest_deselected(items=[item for item in items if item.get_closest_marker("slow")])
-    items[:] = [item for item in items if not item.get_closest_marker("slow")]
+    config.hook.pytest_deselected(items=list(filter(is_optional, items)))
+    items[:] = [item for item in items if not is_optional(item)]

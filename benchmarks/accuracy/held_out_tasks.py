@@ -14,8 +14,8 @@ from torch.optim.lr_scheduler import CosineAnnealingLR, LambdaLR
 
 import gpsl
 from benchmarks.accuracy.prodigy import Prodigy
+from benchmarks.accuracy.resnet import build_resnet18
 from benchmarks.accuracy.suite_tasks import AugmentedFashionTask, GeneratedTask, hash_indices
-from examples.chest_xray.xray_resnet import build_resnet
 
 
 def build_warmup_scheduler(optimizer, total_steps):
@@ -43,7 +43,7 @@ class PretrainedResnetTask(AugmentedFashionTask):
         return build_warmup_scheduler(optimizer, total_steps)
 
     def _build_model(self):
-        model = build_resnet("resnet18", 10)
+        model = build_resnet18(10)
         weights = safetensors.torch.load_file(Path(self.options.data_dir, "model.safetensors"))
         model.load_state_dict(weights | model.fc.state_dict(prefix="fc."))
         model.conv1.weight, model.conv1.in_channels = nn.Parameter(model.conv1.weight.sum(1, keepdim=True)), 1

@@ -1,21 +1,20 @@
-"""Multi-label chest X-ray classification with a pretrained ResNet that is split at a configurable cut."""
+"""Multi-label chest X-ray classification with a pretrained timm model that is split by name."""
 
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated
 
 import msgspec
 import safetensors.torch
+import timm
 import torch
+from huggingface_hub import hf_hub_download
 from torch.optim.lr_scheduler import CosineAnnealingLR
-from xray_resnet import Architecture, build_resnet
 
 import gpsl
 from gpsl.data import ImageDataset, compute_masked_bce_loss
 from gpsl.errors import ConfigurationError
 from gpsl.model.metrics import compute_default_metrics
-
-Cut = Literal["maxpool", "layer1", "layer2", "layer3", "layer4"]
 
 IMAGENET_MEAN = torch.tensor([0.485, 0.456, 0.406]).view(3, 1, 1)
 IMAGENET_STD = torch.tensor([0.229, 0.224, 0.225]).view(3, 1, 1)
@@ -31,11 +30,12 @@ class XraySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         "Mass",
         "Pneumothorax",
     )
-    architecture: Architecture = "resnet18"
+    architecture: str = "resnet18"
+    """A name from `timm.list_models()`."""
     weights: str | None = None
     """`hf:REPOSITORY`, the path of a safetensors file, or `random`; by default timm's ImageNet weights."""
-    cut: Cut = "layer1"
-    """The last client-side layer."""
+    cut: str = "layer1"
+    """The last client-side module."""
     image_size: Annotated[int, msgspec.Meta(ge=32, le=2048)] = 224
     learning_rate: Annotated[float, msgspec.Meta(gt=0)] = 1e-3
     dropout: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.0
@@ -51,16 +51,10 @@ def read_weights(source: str) -> dict[str, torch.Tensor]:
     """Return the tensors of `source`, which is `hf:REPOSITORY` or the path of a safetensors file."""
     try:
         if source.startswith(HUB_PREFIX):
-            from huggingface_hub import hf_hub_download
-
             return safetensors.torch.load_file(
                 hf_hub_download(source.removeprefix(HUB_PREFIX), "model.safetensors")
             )
         return safetensors.torch.load_file(Path(source).expanduser())
-    except ImportError as error:
-        raise ConfigurationError(
-            f"task.weights = {source!r} needs the `xray` extra, `gpsl[xray]`: {error}"
-        ) from error
     except (OSError, safetensors.SafetensorError) as error:
         raise ConfigurationError(f"cannot load task.weights = {source!r}: {error}") from error
 
@@ -73,15 +67,26 @@ class ChestXrayTask(gpsl.Task):
             self.settings = msgspec.convert(self.config, XraySettings)
         except msgspec.ValidationError as error:
             raise ConfigurationError(f"[task]: {error}") from error
+        if not timm.is_model(self.settings.architecture):
+            raise ConfigurationError(
+                f"task.architecture = {self.settings.architecture!r} is not in timm.list_models()"
+            )
 
-    def build_unsplit_model(self) -> torch.nn.Sequential:
+    def build_unsplit_model(self) -> torch.nn.Module:
         """Return the model with its initial weights. A classifier for another class count is not loaded."""
-        model = build_resnet(self.settings.architecture, len(self.settings.classes), self.settings.dropout)
-        source = self.settings.weights or f"{HUB_PREFIX}timm/{self.settings.architecture}.a1_in1k"
+        model = timm.create_model(
+            self.settings.architecture,
+            num_classes=len(self.settings.classes),
+            drop_rate=self.settings.dropout,
+        )
+        repository = model.pretrained_cfg.get("hf_hub_id", f"timm/{self.settings.architecture}")
+        source = self.settings.weights or HUB_PREFIX + repository
         if source != "random":
             weights = read_weights(source)
-            if "fc.bias" not in weights or len(weights["fc.bias"]) != len(self.settings.classes):
-                weights.update(model[-1].state_dict(prefix="fc."))
+            names = model.pretrained_cfg["classifier"]
+            classifier = {key: value for key, value in model.state_dict().items() if key.startswith(names)}
+            if any(key not in weights or weights[key].shape != classifier[key].shape for key in classifier):
+                weights |= classifier
             try:
                 model.load_state_dict(weights)
             except RuntimeError as error:
@@ -117,15 +122,8 @@ class ChestXrayTask(gpsl.Task):
             return None
         return self._load_images(client, "validation.csv")
 
-    def export_state_dict(
-        self, client_state: dict[str, torch.Tensor], server_state: dict[str, torch.Tensor]
-    ) -> dict[str, torch.Tensor]:
-        return client_state | server_state  # A slice of a Sequential keeps the layers' names.
-
     def _build_halves(self) -> tuple[torch.nn.Module, torch.nn.Module]:
-        model = self.build_unsplit_model()
-        split_index = [name for name, _ in model.named_children()].index(self.settings.cut) + 1
-        return model[:split_index], model[split_index:]
+        return gpsl.split_model(self.build_unsplit_model(), self.settings.cut)
 
     def _load_images(self, client: gpsl.ClientContext, labels_file: str) -> ImageDataset:
         return ImageDataset(

@@ -14,19 +14,14 @@ import uvloop
 from gpsl.cli.common import escape_text, resolve_output_file
 from gpsl.cli.export import MAX_READ_ATTEMPTS, fetch_state
 from gpsl.cli.status import format_status
-from gpsl.deployment.cluster_file import load_cluster_file
 from gpsl.deployment.operator import Operator, RequestFailedError
 from gpsl.errors import GpslError
 from gpsl.ledger.commands import RecordEvaluation
 from gpsl.ledger.run_state import Checkpoint
 from gpsl.ledger.state import PastRun
-from gpsl.model.export import export_weights
-from gpsl.model.loading import load_task
-from gpsl.model.state_codec import Snapshot
 from gpsl.protocol import operator_messages as api
 from gpsl.settings import RunSettings
 from gpsl.storage.files import lock_directory
-from gpsl.trainer.halves import SplitModel
 from tests.cli.harness import REPOSITORY_ROOT, Deployment, run_gpsl, wait_until
 from tests.cli.image_task import build_unsplit_model, write_clinic
 
@@ -121,20 +116,6 @@ def test_run_start_checks_the_initial_weights_locally(deployment, tmp_path, chan
         safetensors.torch.save_file({key: value for key, value in tensors.items() if value is not None}, path)
     arguments = ["run", "start", deployment.cluster_file, "--initial-weights", path, "--timeout", 0.1]
     assert message in deployment.run_operator(*arguments, exit_code=1).stderr
-
-
-def test_exported_xray_model_loads_as_initial_weights(tmp_path, monkeypatch):
-    example_directory = REPOSITORY_ROOT / "examples" / "chest_xray"
-    monkeypatch.syspath_prepend(example_directory)
-    task = load_task(load_cluster_file(example_directory / "cluster.toml", ["task.weights=random"]))
-    source, target = (SplitModel(task, seed, torch.device("cpu")) for seed in (1, 2))
-    snapshot = Snapshot()
-    source.client.save_state(snapshot)
-    source.server.save_state(snapshot)
-    export_weights(snapshot.encode_state(), 0, tmp_path / "model", task)
-    target.load_initial_weights((tmp_path / "model").read_bytes())
-    for expected, actual in ((source.client, target.client), (source.server, target.server)):
-        torch.testing.assert_close(actual.model.state_dict(), expected.model.state_dict(), rtol=0, atol=0)
 
 
 def test_client_check_lists_unreadable_samples(deployment):

@@ -81,12 +81,9 @@ def compute_validation_loss(deployment, model):
     return compute_masked_bce_loss(model.eval()(images), labels).item()
 
 
-@pytest.mark.slow
+@pytest.mark.timm
 @pytest.mark.timeout(TEST_TIMEOUT_S)
-@pytest.mark.parametrize("library", ["torch", "timm"])
-def test_proxy_hours_and_replica_change_leave_the_weights_unchanged(tmp_path, library):
-    pytest.importorskip(library)
-    settings = SETTINGS | {"task.library": library}
+def test_proxy_hours_and_replica_change_leave_the_weights_unchanged(tmp_path):
     with ChangingDeployment(tmp_path, 3, CLIENTS) as deployment, HttpProxy() as proxy:
 
         def start_client(name, *options):
@@ -99,14 +96,14 @@ def test_proxy_hours_and_replica_change_leave_the_weights_unchanged(tmp_path, li
         for seed, name in enumerate(CLIENTS):
             write_clinic(deployment.get_data_directory(name), 40, 8, seed)
             start_client(name)
-        start_run(deployment, settings)
+        start_run(deployment, SETTINGS)
         expected_losses, *expected_weights = continue_run(deployment)
         assert list(expected_losses) == [10, 20, 30, 40]
 
         deployment.terminate_nodes("South")
         with mock.patch.dict(os.environ, HTTPS_PROXY=proxy.url):
             start_client("South", "--max-bandwidth", "20")
-        start_run(deployment, settings | build_hours_settings(), "--pause-at", 4)
+        start_run(deployment, SETTINGS | build_hours_settings(), "--pause-at", 4)
         end_hours_during_a_window(deployment, pause_step=14)
 
         # Without replicas 0 and 1, every commit needs both new replicas.
@@ -120,7 +117,7 @@ def test_proxy_hours_and_replica_change_leave_the_weights_unchanged(tmp_path, li
 
         assert losses == expected_losses
         torch.testing.assert_close([best_weights, last_weights], expected_weights, rtol=0, atol=0)
-        model = build_unsplit_model(library)
+        model = build_unsplit_model()
         model.load_state_dict(best_weights)
         assert compute_validation_loss(deployment, model) == pytest.approx(min(losses.values()), rel=1e-3)
         assert min(losses.values()) < losses[10]

@@ -1,4 +1,6 @@
 import importlib
+import json
+import subprocess
 import sys
 from pathlib import Path
 
@@ -9,10 +11,16 @@ import torch
 import gpsl
 from gpsl.deployment.cluster_file import load_cluster_file, read_client_names
 from gpsl.errors import GpslError
+from gpsl.model.export import export_weights
 from gpsl.model.loading import build_client_model, build_server_model, load_task
+from gpsl.model.state_codec import Snapshot
 from gpsl.settings import load_toml
+from gpsl.trainer.halves import SplitModel
 
-EXAMPLE_DIR = Path(__file__).parents[2] / "examples" / "chest_xray"
+REPOSITORY_ROOT = Path(__file__).parents[2]
+EXAMPLE_DIR = REPOSITORY_ROOT / "examples" / "chest_xray"
+TIMM_TASK = "xray_task:ChestXrayTask"
+TORCHVISION_TASK = "tests.examples.torchvision_task:TorchvisionTask"
 CPU = torch.device("cpu")
 
 
@@ -25,9 +33,16 @@ def configure_example(monkeypatch):
     torch.set_num_threads(thread_count)
 
 
+def format_overrides(config):
+    return [f"task.{key}={value!r}" for key, value in ({"weights": "random"} | config).items()]
+
+
 def load_settings(**config):
-    overrides = [f"task.{key}={value!r}" for key, value in ({"weights": "random"} | config).items()]
-    return load_cluster_file(EXAMPLE_DIR / "cluster.toml", overrides)
+    return load_cluster_file(EXAMPLE_DIR / "cluster.toml", format_overrides(config))
+
+
+def generate_clinics(directory, names, image_count):
+    importlib.import_module("generate_clinics").generate_clinics(directory, names, image_count, 48, seed=1)
 
 
 def stack_samples(datasets):
@@ -40,58 +55,86 @@ def test_workload_has_one_client_per_clinic():
     assert workload["population"]["clients"] == len(read_client_names(EXAMPLE_DIR / "clinics.csv"))
 
 
+@pytest.mark.timm
 @pytest.mark.parametrize(
-    ("architecture", "parameter_count"),
-    [("resnet18", 11_689_512), ("resnet34", 21_797_672), ("resnet50", 25_557_032)],
+    ("task_name", "architecture", "cut", "image_size"),
+    [
+        (TIMM_TASK, "resnet18", "layer1", 64),
+        (TIMM_TASK, "densenet121", "features.transition1", 32),
+        (TIMM_TASK, "vit_tiny_patch16_224", "blocks.1", 224),
+        (TORCHVISION_TASK, "resnet18", "layer2.0", 64),
+        (TORCHVISION_TASK, "densenet121", "features.denseblock1", 32),
+        (TORCHVISION_TASK, "vit_tiny_patch16_224", "encoder.layers.encoder_layer_1", 64),
+    ],
 )
-def test_resnet_has_the_standard_size_and_keys(architecture, parameter_count):
-    with torch.device("meta"):
-        model = importlib.import_module("xray_resnet").build_resnet(architecture, 1000)
-    assert sum(parameter.numel() for parameter in model.parameters()) == parameter_count
-    assert {"conv1.weight", "layer2.0.downsample.1.running_var", "fc.bias"} <= set(model.state_dict())
+def test_simulation_writes_weights_that_load_into_the_unsplit_model(
+    tmp_path, monkeypatch, task_name, architecture, cut, image_size
+):
+    monkeypatch.setenv("PYTHONPATH", str(REPOSITORY_ROOT))
+    generate_clinics(tmp_path / "data", ["a", "b"], 64)
+    config = {"architecture": architecture, "cut": cut, "image_size": image_size}
+    overrides = [f"training.task={task_name}", "training.activation_dtype=float32", *format_overrides(config)]
+    options = [*overrides, "population.clients=2", "cluster.replicas=1", "training.batch_size=16"]
+    command = [sys.executable, "-m", "gpsl", "simulate", "workload.toml", *(f"--set={o}" for o in options)]
+    command += ["--data-dir", tmp_path / "data", "--output-dir", tmp_path / "output"]
+    subprocess.run(command, cwd=EXAMPLE_DIR, check=True)
+    summary = json.loads((tmp_path / "output" / "summary.json").read_text())
+    assert summary["audit_passed"]
 
-
-@pytest.mark.parametrize("cut", ["maxpool", "layer4"])
-def test_export_loads_into_the_unsplit_model(cut):
-    task = load_task(load_settings(cut=cut))
-    client_model, server_model = build_client_model(task, 1, CPU), build_server_model(task, 1, CPU).eval()
+    task = load_task(load_cluster_file(EXAMPLE_DIR / "cluster.toml", overrides))
     model = task.build_unsplit_model().eval()
-    model.load_state_dict(task.export_state_dict(client_model.state_dict(), server_model.state_dict()))
-    images = torch.randn(2, 3, 32, 32)
-    assert list(dict(client_model.named_children()))[-1] == cut
-    torch.testing.assert_close(model(images), server_model(client_model(images)))
+    model.load_state_dict(safetensors.torch.load_file(tmp_path / "output" / "model.safetensors"))
+    clients = [gpsl.ClientContext(name, data_dir=tmp_path / "data" / name) for name in "ab"]
+    images, labels = stack_samples(map(task.load_validation_dataset, clients))
+    loss = task.compute_loss(model(images), labels).item()
+    assert loss == pytest.approx(summary["validation"]["loss"], rel=1e-3)
 
 
+@pytest.mark.timm
+def test_exported_model_loads_as_initial_weights(tmp_path):
+    task = load_task(load_settings())
+    source, target = (SplitModel(task, seed, CPU) for seed in (1, 2))
+    snapshot = Snapshot()
+    source.client.save_state(snapshot)
+    source.server.save_state(snapshot)
+    export_weights(snapshot.encode_state(), 0, tmp_path / "model", task)
+    target.load_initial_weights((tmp_path / "model").read_bytes())
+    for expected, actual in ((source.client, target.client), (source.server, target.server)):
+        torch.testing.assert_close(actual.model.state_dict(), expected.model.state_dict(), rtol=0, atol=0)
+
+
+@pytest.mark.timm
 @pytest.mark.parametrize("class_count", [4, 1000])
 def test_weights_file_keeps_its_classifier_only_if_it_fits(tmp_path, class_count):
-    weights = importlib.import_module("xray_resnet").build_resnet("resnet18", class_count).state_dict()
+    weights = importlib.import_module("timm").create_model("resnet18", num_classes=class_count).state_dict()
     safetensors.torch.save_file(weights, tmp_path / "weights")
     state = load_task(load_settings(weights=str(tmp_path / "weights"))).build_unsplit_model().state_dict()
     changed_keys = {key for key in weights if not torch.equal(weights[key], state[key])}
     assert changed_keys == (set() if class_count == 4 else {"fc.weight", "fc.bias"})
 
 
+@pytest.mark.timm
 @pytest.mark.parametrize(
     ("config", "message"),
     [
-        ({"cut": "layer5"}, r"'layer5' - at `\$.cut`"),
+        ({"cut": "layer5"}, "no module 'layer5'; its top-level modules are conv1"),
+        ({"architecture": "resnet19"}, "task.architecture = 'resnet19' is not in timm"),
         ({"weights": "absent"}, "cannot load task.weights"),
         ({"weights": str(EXAMPLE_DIR / "clinics.csv")}, "cannot load task.weights"),
         ({"weights": "other_model"}, "does not match task.architecture"),
-        ({"weights": "hf:timm/resnet18.a1_in1k"}, r"gpsl\[xray\]"),
     ],
 )
 def test_invalid_task_settings_name_the_cause(tmp_path, monkeypatch, config, message):
-    monkeypatch.setitem(sys.modules, "huggingface_hub", None)
     monkeypatch.chdir(tmp_path)
     safetensors.torch.save_file({"weight": torch.zeros(1)}, "other_model")
     with pytest.raises(GpslError, match=message):
         build_client_model(load_task(load_settings(**config)), 1, CPU)
 
 
+@pytest.mark.timm
 def test_training_on_generated_dicom_and_png_files_reduces_the_loss(tmp_path):
     names = ["a", "b", "c", "d", "e"]
-    importlib.import_module("generate_clinics").generate_clinics(tmp_path / "data", names, 24, 48, seed=1)
+    generate_clinics(tmp_path / "data", names, 24)
     assert {path.suffix for path in tmp_path.glob("data/*/images/*")} == {".dcm", ".png"}
     task = load_task(load_settings(image_size=32))
     clients = [gpsl.ClientContext(name, data_dir=tmp_path / "data" / name) for name in names]
@@ -104,7 +147,7 @@ def test_training_on_generated_dicom_and_png_files_reduces_the_loss(tmp_path):
         task.build_optimizer(model[1].parameters()),
     ]
     losses = []
-    for _ in range(6):
+    for _ in range(10):
         model.zero_grad()
         outputs = model(images)
         loss = task.compute_loss(outputs, labels)

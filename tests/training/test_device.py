@@ -165,6 +165,7 @@ def test_long_window_equals_the_same_window_on_the_cpu():
     assert_weights_close(weights, SplitRun(config, pipeline).train_windows([12]), 1e-4)
 
 
+@pytest.mark.timm
 def test_xray_example_is_bit_identical_after_a_leader_kill(tmp_path):
     subprocess.run([sys.executable, EXAMPLE_DIRECTORY / "generate_clinics.py", tmp_path / "data"], check=True)
     expected_summary, expected_weights = simulate_xray_example(tmp_path, "undisturbed")

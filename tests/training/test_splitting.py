@@ -1,6 +1,7 @@
-"""`gpsl.split_model`. The tests on timm and torchvision are skipped where those are not installed."""
+"""`gpsl.split_model`."""
 
 import copy
+import importlib
 import random
 
 import pytest
@@ -78,6 +79,7 @@ def test_halves_compute_the_model_in_both_modes_and_have_its_keys(name):
     assert_split_equals_model(Transformer(), name, torch.randn(3, FEATURES))
 
 
+@pytest.mark.timm
 @pytest.mark.parametrize(
     ("library", "architecture", "name"),
     [
@@ -90,7 +92,7 @@ def test_halves_compute_the_model_in_both_modes_and_have_its_keys(name):
     ],
 )
 def test_library_model_is_split(library, architecture, name):
-    module = pytest.importorskip(library)
+    module = importlib.import_module(library)
     model = (
         module.create_model(architecture, drop_rate=0.2)
         if library == "timm"

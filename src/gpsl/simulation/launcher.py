@@ -25,6 +25,7 @@ from gpsl.model.loading import (
     load_task,
     select_device,
 )
+from gpsl.model.splitting import ModelPart
 from gpsl.processes import count_usable_cores, run_event_loop
 from gpsl.protocol import operator_messages as api
 from gpsl.settings import RunSettings
@@ -89,7 +90,8 @@ def run_simulation(
             logger.info("the run in %s has already finished", output_directory)
             return dict(json.loads(directory.summary.read_text()))
         outcome = run_event_loop(_Launcher(workload, settings, directory, options, display, is_resumed).run())
-        export_weights(outcome.state, outcome.run.committed_steps, directory.model)
+        exporting_task = task if isinstance(models[0], ModelPart) else None
+        export_weights(outcome.state, outcome.run.committed_steps, directory.model, exporting_task)
         write_ledger(directory.ledger, outcome.entries)
         summary = (
             summarize_ledger(outcome.entries, outcome.run, launched_at, outcome.finished_at) | outcome.details
