@@ -30,6 +30,7 @@ from gpsl.transport.tls import (
     get_peer_expiry,
     get_peer_identity,
 )
+from gpsl.transport.tls_stream import TlsServerStream
 
 logger = logging.getLogger(__name__)
 
@@ -79,9 +80,8 @@ async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket
     context = build_server_context(Credentials.from_directory(Path(config.bundle_directory)))
     servers = [
         await loop.create_server(
-            lambda: _accept_connection(gateway, emit_event, files),
+            lambda: TlsServerStream(context, _accept_connection(gateway, emit_event, files)),
             sock=socket.socket(fileno=descriptor),
-            ssl=context,
             backlog=LISTEN_BACKLOG,
         )
         for descriptor in config.listener_descriptors
