@@ -1,6 +1,7 @@
 """The consensus process: runs a `Replica` on real sockets, files, threads and time."""
 
 import asyncio
+import ctypes
 import logging
 import os
 import signal
@@ -38,6 +39,7 @@ logger = logging.getLogger(__name__)
 TICKS_PER_ELECTION_TIMEOUT = 40
 WATCH_INTERVAL_S = 0.25
 DISK_THREAD_COUNT = 16
+_M_ARENA_MAX = -8
 
 Job = Callable[[], None]
 
@@ -72,6 +74,8 @@ async def serve_consensus(config: ConsensusConfig, application_socket: socket.so
 def _run_disk_threads() -> Iterator[Callable[[Job], None]]:
     """Yield a function that starts a job. A `Future` for each job adds 0.1 to 0.2 ms to a commit."""
     jobs: SimpleQueue[Job | None] = SimpleQueue()
+    if set_malloc_option := getattr(ctypes.CDLL(None), "mallopt", None):
+        set_malloc_option(_M_ARENA_MAX, 1)  # Otherwise each thread keeps the memory of its largest read.
 
     def run_jobs() -> None:
         while (job := jobs.get()) is not None:
