@@ -119,6 +119,8 @@ class History:
                     weights = message.weights or weights
                     self._check_weights(run_id, message.spec.weights_version, weights)
                     self._replies[run_id].record_request(client, message)
+                case wire.UploadGrant():
+                    self._coverage["granted parts"] += 1
                 case wire.Departed():
                     self._check_departure_confirmation(run_id, client, message)
                 case wire.ValidationRequest():
@@ -128,6 +130,7 @@ class History:
             nonlocal joined_run_id
             if isinstance(message, wire.Join):
                 joined_run_id = message.run_id
+            self._coverage["cancelled uploads"] += isinstance(message, wire.CancelUploads)
             self._replies[joined_run_id].record_reply(client, message)
 
         endpoint.on_send, endpoint.remote.on_send = record_client_message, check_gateway_message

@@ -28,6 +28,8 @@ class Scenario:
     max_return_fraction: float
     max_client_delay: float
     fault_duration: float
+    is_paced: bool = False
+    """Whether windows with several clients go through a budget of a few rows."""
 
     @property
     def departure_timeout(self):

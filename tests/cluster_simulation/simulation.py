@@ -4,9 +4,12 @@ One election timeout of the consensus simulation is one second of the coordinato
 """
 
 from collections import Counter
+from dataclasses import replace
 from unittest.mock import patch
 
-from gpsl.coordinator import evaluation, run_leader
+from gpsl.client import uploads
+from gpsl.coordinator import evaluation, run_leader, window
+from gpsl.gateway import budget, pacing
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import operator_messages as api
 from gpsl.sampling import draws, schedule
@@ -164,9 +167,11 @@ class Simulation:
                 require(digest in referenced_blobs, f"the final state of {finished_run.run_id} is released")
 
 
-def run_seed(seed, is_tracing=False):
+def run_seed(seed, is_tracing=False, is_paced=False):
     """Raise on a violation. Return the finished `Simulation`."""
-    return run_scenario(seed, draw_scenario(seed), ClusterFaultInjector, is_tracing)
+    return run_scenario(
+        seed, replace(draw_scenario(seed), is_paced=is_paced), ClusterFaultInjector, is_tracing
+    )
 
 
 def run_scenario(seed, scenario, injector_type, is_tracing=False):
@@ -176,6 +181,10 @@ def run_scenario(seed, scenario, injector_type, is_tracing=False):
         patch.object(wire, "MAX_PART_BYTES", 8),
         patch.object(evaluation, "MAX_REPLY_ROWS", 2),
         patch.object(run_leader, "MIN_EVALUATION_INTERVAL_S", 1.0),
+        patch.multiple(window, MIN_PACED_CLIENTS=2, MIN_PACED_BYTES=0),
+        patch.multiple(budget, MIN_LIMIT_BYTES=16, INCREASE_BYTES=1),
+        patch.object(pacing, "PING_INTERVAL_S", 0.03),
+        patch.object(uploads, "MAX_UNPACED_BYTES", 8),
     ):
         simulation = Simulation(seed, scenario, injector_type, is_tracing)
         simulation.run()

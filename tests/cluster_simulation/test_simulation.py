@@ -16,6 +16,7 @@ from tests.deterministic import planted_bugs as consensus_bugs
 from tests.deterministic.checker import LivenessViolation, SafetyViolation
 
 SEED_COUNT = 150
+PACED_SEED_COUNT = 15
 UNREADABLE_SEED_COUNT = 40
 MAX_SEEDS_PER_BUG = 300
 EXPECTED_EVENTS = [
@@ -65,6 +66,11 @@ def test_random_faults_break_no_promise():
             error.add_note(f"replay: python -m tests.cluster_simulation --replay {seed}")
             raise
     assert [event for event in EXPECTED_EVENTS if not coverage[event]] == []
+
+
+def test_random_faults_break_no_promise_with_paced_transfers():
+    coverage = sum((run_seed(seed, is_paced=True).coverage for seed in range(PACED_SEED_COUNT)), Counter())
+    assert coverage["granted parts"] and coverage["cancelled uploads"]
 
 
 @pytest.mark.slow

@@ -13,13 +13,14 @@ import dataclasses
 import hashlib
 import logging
 import math
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Generator, Iterator, Sequence
 from typing import Any, NamedTuple, Protocol
 
 import msgspec
 
 from gpsl.client.sample_errors import describe_kind, iterate_causes
 from gpsl.client.sample_list import SampleListChangedError
+from gpsl.client.uploads import UploadQueue
 from gpsl.errors import SAMPLE_LIST_CHANGED, ConfigurationError, DataError, GpslError
 from gpsl.ledger.chain import LINK_BYTES, ChainError, ChainStore, count_valid_links, read_link
 from gpsl.ledger.commands import Allocation
@@ -94,6 +95,7 @@ class ClientProtocol:
         self.announcement: wire.Announcement | None = None
         """The announcement behind the current or the last session."""
         self.has_left = False
+        self.uploads = UploadQueue()
         self._environment = environment
         self._process_id = process_id
         self._masker = masker
@@ -114,7 +116,7 @@ class ClientProtocol:
     def announce_departure(self) -> None:
         """Leave the run. `has_left` becomes true when the departure has committed."""
         self._is_leaving = True
-        self._work.clear()
+        self._discard_work()
         self._send(wire.Leave("announced"))
 
     def handle_connected(self, replica: int) -> None:
@@ -124,7 +126,7 @@ class ClientProtocol:
         self._announcements.pop(replica, None)
         if replica == self.leader:
             self.leader = None
-            self._work.clear()
+            self._discard_work()
             self._has_failed = bool(
                 self._announcements
             )  # Try another announced leader at the next heartbeat.
@@ -140,6 +142,8 @@ class ClientProtocol:
                 self._announcements[replica] = message
                 if message.term == max(announcement.term for announcement in self._announcements.values()):
                     self._join_leader(replica, message)
+            elif isinstance(message, wire.Ping):
+                self._environment.send(replica, wire.Pong())
             elif isinstance(message, wire.Probe):
                 self._environment.send_heartbeats()
                 if message.unreachable_replica is not None:
@@ -154,9 +158,9 @@ class ClientProtocol:
             self._handle_failure(error)
 
     def _join_leader(self, replica: int, announcement: wire.Announcement) -> None:
+        self._discard_work()
         self.leader, self._attempt = replica, 0
         self._weights, self._weights_digest = _EMPTY_WEIGHTS
-        self._work.clear()
         if self.announcement is None or self.announcement.run_id != announcement.run_id:
             self._worker = None
         self.announcement = announcement
@@ -196,6 +200,9 @@ class ClientProtocol:
                 pass
             case wire.ForwardRequest():
                 self._begin_forward(worker, message)
+            case wire.UploadGrant():
+                if part := self.uploads.take_part(message):
+                    self._send(part)
             case wire.GradientRows():
                 if message.attempt == self._attempt and (job := self._work.get(message.window)):
                     job.gradient_parts.append(message.activation_gradients)
@@ -244,12 +251,13 @@ class ClientProtocol:
             raise ChainError(f"the weights of window {spec.window} do not match their digest")
         if spec.attempt != self._attempt:
             self._attempt = spec.attempt
-            self._work.clear()
+            self._discard_work()
         self._work[spec.window] = job = WindowJob(request, self._link_count)
         self._schedule(
             Priority(spec.window, True),
             worker.run_forward(job) if spec.trains_client else self._finish_job(job, worker.run_forward(job)),
             lambda: self._work.get(spec.window) is job and not job.is_backward,
+            request.is_paced,
         )
 
     def _begin_backward(self, worker: Worker, request: wire.BackwardRequest) -> None:
@@ -266,6 +274,7 @@ class ClientProtocol:
             Priority(request.window, False),
             self._finish_job(job, self._run_masked_backward(worker, job, request, certificates)),
             lambda: self._work.get(request.window) is job,
+            job.request.is_paced,
         )
 
     def _run_masked_backward(
@@ -316,6 +325,7 @@ class ClientProtocol:
         priority: Priority,
         computation: Generator[None, None, wire.ClientMessage],
         is_current: Callable[[], bool],
+        is_paced: bool = False,
     ) -> None:
         announcement = self.announcement
 
@@ -325,7 +335,7 @@ class ClientProtocol:
                     next(computation)
                     yield
             except StopIteration as result:
-                self._send(result.value)
+                self._send_reply(result.value, is_paced)
             except (GpslError, OSError) as error:
                 self._handle_failure(error)
 
@@ -333,7 +343,7 @@ class ClientProtocol:
 
     def _handle_failure(self, error: Exception) -> None:
         self._environment.report_failure(error)
-        self._work.clear()
+        self._discard_work()
         self._has_failed = True
         if isinstance(error, SampleListChangedError):
             self._send(wire.Leave("sample_list_changed"))
@@ -351,12 +361,23 @@ class ClientProtocol:
         if isinstance(error, ChainError):
             self.leader = None
 
+    def _discard_work(self) -> None:
+        self._work.clear()
+        if self.uploads.cancel_uploads():
+            self._send(wire.CancelUploads())
+
+    def _send_reply(self, reply: wire.ClientMessage, is_paced: bool) -> None:
+        messages: Sequence[wire.ClientMessage] = (
+            wire.split_forward_reply(reply) if isinstance(reply, wire.ForwardReply) else [reply]
+        )
+        if is_paced and isinstance(reply, wire.ForwardReply | wire.BackwardReply):
+            messages = self.uploads.add_reply(reply.request_key.window, messages)
+        for message in messages:
+            self._send(message)
+
     def _send(self, message: wire.ClientMessage) -> None:
         if self.leader is not None:
-            for part in (
-                wire.split_forward_reply(message) if isinstance(message, wire.ForwardReply) else [message]
-            ):
-                self._environment.send(self.leader, part)
+            self._environment.send(self.leader, message)
 
 
 class RefusedError(GpslError):

@@ -218,7 +218,8 @@ class ClientRunner:
         """
         limit_bytes = max(MIN_UPLOAD_BACKLOG_BYTES, self._last_upload_bytes // 2)
         link = None if self.protocol.leader is None else self._links.get(self.protocol.leader)
-        if link and link.connection.get_unsent_bytes() > limit_bytes:
+        held_bytes = self.protocol.uploads.count_bytes_before(priority.window)
+        if link and held_bytes + link.connection.get_unsent_bytes() > limit_bytes:
             if not self._deferred_jobs:
                 asyncio.get_running_loop().call_later(BACKLOG_POLL_INTERVAL_S, self._retry_deferred_jobs)
             self._deferred_jobs.append((priority, job))

@@ -292,7 +292,9 @@ class Pipeline:
     def _send_forward(self, window: Window, clients: Iterable[int], needs_rows: bool = True) -> None:
         for gateway, group in self._sessions.group_by_gateway(clients).items():
             assignments = list(map(window.get_assignment, group))
-            batch = local.ForwardBatch(window.spec, window.weights, assignments, window.span, needs_rows)
+            batch = local.ForwardBatch(
+                window.spec, window.weights, assignments, window.span, needs_rows, window.is_paced
+            )
             self._environment.send_to_gateway(gateway, batch)
 
     def _send_backward(self, window: Window, clients: Iterable[int]) -> None:

@@ -141,6 +141,8 @@ class RunLeader:
             case local.Contact():
                 for client in event.clients:
                     timers.record_contact(client)
+                for client in event.queued_clients:
+                    timers.exclude_wait(client, event.interval_s)
             case local.ClientTraffic():
                 self.activity.handle_traffic(event)
             case local.SessionOpened():

@@ -30,6 +30,11 @@ class ClientTimers:
         self._last_contact[client] = self._elapsed_s
         self._waiting_since.pop(client, None)
 
+    def exclude_wait(self, client: int, duration_s: float) -> None:
+        """The leader has held the client's transfers back for `duration_s`."""
+        if client in self._waiting_since:
+            self._waiting_since[client] = min(self._waiting_since[client] + duration_s, self._elapsed_s)
+
     def restart_timers(self) -> None:
         self._last_contact.clear()
         self._waiting_since.clear()

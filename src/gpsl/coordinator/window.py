@@ -13,6 +13,11 @@ from gpsl.sampling.draws import Array
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.sampling.schedule import Selection
 
+MIN_PACED_CLIENTS = 32
+MIN_PACED_BYTES = 2**25
+"""TCP alone shares a link among fewer clients, and fewer bytes pass 1 Gbit/s within an election timeout.
+Such a window is spared the round trip that pacing adds to each upload."""
+
 
 class Phase(enum.Enum):
     FORWARD = enum.auto()
@@ -59,6 +64,8 @@ class Window:
         self.client_count = len(self._row_ranges)
         self.missing_clients = set(self._row_ranges)
         self.summing_gateways: set[int] = set()
+        byte_count = span.shape.region_bytes[0] + self.client_count * max(len(weights), span.shape.sum_bytes)
+        self.is_paced = self.client_count >= MIN_PACED_CLIENTS and byte_count >= MIN_PACED_BYTES
 
     def __contains__(self, client: int) -> bool:
         return client in self._row_ranges

@@ -13,13 +13,14 @@ Rules:
 import dataclasses
 import itertools
 import logging
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from datetime import datetime
 from typing import Protocol
 
 import msgspec
 import numpy as np
 
+from gpsl.gateway.pacing import Flow
 from gpsl.gateway.traffic import ByteCounters, TrafficMeter
 from gpsl.gateway.windows import GatewayWindow, InvalidReplyError, NonFiniteGradientError, OpenRequest
 from gpsl.ledger.chain import LINK_BYTES, ChainError, ChainStore, count_valid_links, read_link
@@ -57,6 +58,8 @@ class Peer:
     certificate: bytes
     expires_at: datetime
     channel: Channel
+    flow: Flow | None = None
+    """None if the peer is on this machine, and so uses no link."""
     client: int | None = None
     """Set once a client is admitted."""
     process_id: int = 0
@@ -95,6 +98,7 @@ class Gateway:
         self._windows: dict[int, GatewayWindow] = {}
         """By the offset of their span."""
         self._connection_ids = itertools.count()
+        self._batch_count = 0
         self._peers: dict[int, Peer] = {}
         self._sessions: dict[int, Peer] = {}
         self._traffic = TrafficMeter()
@@ -113,9 +117,14 @@ class Gateway:
         return wire.get_heartbeat_interval_s(self._roster.departure_timeout_s)
 
     def add_peer(
-        self, identity: Identity, certificate: bytes, expires_at: datetime, channel: Channel
+        self,
+        identity: Identity,
+        certificate: bytes,
+        expires_at: datetime,
+        channel: Channel,
+        flow: Flow | None = None,
     ) -> Peer:
-        peer = Peer(next(self._connection_ids), identity, certificate, expires_at, channel)
+        peer = Peer(next(self._connection_ids), identity, certificate, expires_at, channel, flow)
         self._peers[peer.connection_id] = peer
         return peer
 
@@ -123,13 +132,15 @@ class Gateway:
         if frame_error:
             self._report_problem(peer, frame_error)
         self._peers.pop(peer.connection_id, None)
+        if peer.flow:
+            peer.flow.close()
         if peer.client is not None and self._sessions.get(peer.client) is peer:
             del self._sessions[peer.client]
             self._traffic.end_session(peer.client)
             self._emit(local.SessionClosed(peer.client))
 
     def handle_heartbeat_timer(self) -> None:
-        contacts = []
+        contacts, queued_clients = [], []
         for peer in list(self._peers.values()):
             silent_intervals = peer.silence.update_counter(peer.channel.received_bytes)
             if silent_intervals * self.heartbeat_interval_s > self._roster.departure_timeout_s:
@@ -138,6 +149,8 @@ class Gateway:
                 has_session = self._sessions.get(peer.client) is peer
                 if has_session and not silent_intervals:
                     contacts.append(peer.client)
+                    if peer.flow and peer.flow.is_waiting_for_budget:
+                        queued_clients.append(peer.client)
                 if not peer.is_silent and not peer.channel.get_unsent_bytes():
                     peer.channel.send(
                         *(self._take_chain_updates(peer) if has_session else ()), wire.Heartbeat()
@@ -145,7 +158,7 @@ class Gateway:
             elif peer.identity.role == "operator" and not (peer.has_sent_request or silent_intervals):
                 peer.channel.send(wire.Heartbeat())  # Buffers on the way hide an upload's progress from it.
         if contacts:
-            self._emit(local.Contact(contacts))
+            self._emit(local.Contact(contacts, queued_clients, self.heartbeat_interval_s))
 
     def handle_peer_message(
         self, peer: Peer, message: wire.ClientMessage | operator_messages.FromOperator
@@ -162,24 +175,30 @@ class Gateway:
             if isinstance(message, operator_messages.OperatorRequest):
                 peer.has_sent_request = True
                 self._emit(local.FromOperator(peer.connection_id, peer.identity.name, message))
+        elif isinstance(message, wire.Pong) and peer.flow:
+            peer.flow.handle_pong()
         elif isinstance(message, wire.Join):
             self._open_session(peer, peer.client, message)
         elif isinstance(message, wire.Problem):
             self._report_problem(peer, message.detail, message.is_outage)
         elif self._sessions.get(peer.client) is peer:
-            if isinstance(message, wire.WindowReply):
-                try:
+            try:
+                if peer.flow:
+                    peer.flow.handle_message(message)
+                if isinstance(message, wire.WindowReply):
                     self._handle_reply(peer, peer.client, message)
-                except InvalidReplyError as error:
-                    self._refuse_peer(peer, str(error))
-            elif isinstance(message, wire.ClientEvent):
-                self._emit(local.FromClient(peer.client, message))
+                elif isinstance(message, wire.ClientEvent):
+                    self._emit(local.FromClient(peer.client, message))
+            except InvalidReplyError as error:
+                self._refuse_peer(peer, str(error))
 
     def handle_command(self, command: local.GatewayCommand) -> None:
         match command:
             case local.ForwardBatch():
+                self._batch_count += 1
                 self._send_forward_requests(command)
             case local.BackwardBatch():
+                self._batch_count += 1
                 self._send_backward_requests(command)
             case local.ClientCertificates():
                 self._certificates |= command.certificates
@@ -195,6 +214,8 @@ class Gateway:
                 self._attempt = command
                 for peer in list(self._sessions.values()):
                     peer.outstanding.clear()
+                    if peer.flow:
+                        peer.flow.cancel_downloads()
                     # The second condition bounds the memory behind a client that does not read.
                     if peer.is_silent or peer.channel.get_unsent_bytes() > MAX_OBSOLETE_BACKLOG_BYTES:
                         self._abort_peer(peer)
@@ -220,14 +241,20 @@ class Gateway:
                 self._emit(local.ClientTraffic(self._traffic.take_activities()))
             case local.Leadership():
                 self._traffic = TrafficMeter()
-                self._sessions.clear()
+                self._end_sessions()
                 self._leadership, self._link_count = command, command.link_count
                 self._chain = self._open_chain(command.run_id)
                 for peer in self._peers.values():
                     self._announce_leadership(peer)
             case local.Resignation():
-                self._sessions.clear()
+                self._end_sessions()
                 self._leadership = None
+
+    def _end_sessions(self) -> None:
+        for peer in self._sessions.values():
+            if peer.flow:
+                peer.flow.cancel_transfers()
+        self._sessions.clear()
 
     def _observe_clients(self, command: local.ObserveClients) -> None:
         probes = dict(command.probed_clients)
@@ -312,6 +339,8 @@ class Gateway:
             self._traffic.begin_session(client, peer.channel)
             peer.process_id = join.process_id
             peer.outstanding.clear()
+            if peer.flow:
+                peer.flow.cancel_transfers()
             peer.weights_digest, peer.neighbor_certificates = b"", {}
             peer.link_count = max(join.link_count - 1, 0)  # The client compares its last link too.
             peer.channel.send(*self._take_chain_updates(peer))
@@ -352,15 +381,35 @@ class Gateway:
                 spec.attempt, spec.window, spec.weights_digest, memoryview(bytes(positions))
             )
             slots = np.frombuffer(offsets, INDEX_DTYPE).astype(np.intp)
-            peer.outstanding[spec.window] = OpenRequest(window, client, request_key, slots, batch.needs_rows)
             self._allow_reply(peer, part_bytes + len(slots) * label_bytes + 2 * len(positions))
             allocation = attempt.allocations[client] if client < len(attempt.allocations) else None
             head_allocation = attempt.head_allocations[client] if attempt.head_allocations else None
-            weights = batch.weights[:0] if peer.weights_digest == spec.weights_digest else batch.weights
-            peer.weights_digest = spec.weights_digest
-            request = wire.ForwardRequest(spec, weights, allocation, head_allocation, positions, offsets)
-            # Until they are sent, all requests share one copy of the weights.
-            peer.channel.send_lazily(iter([*self._take_chain_updates(peer), request]), len(weights))
+            is_paced = batch.is_paced and peer.flow is not None
+            request = wire.ForwardRequest(
+                spec, batch.weights, allocation, head_allocation, positions, offsets, is_paced
+            )
+            peer.outstanding[spec.window] = outstanding = OpenRequest(
+                window, client, request_key, slots, batch.needs_rows, is_paced
+            )
+            byte_count = len(batch.weights) * (peer.weights_digest != spec.weights_digest)
+            messages = _build_forward_messages(peer, request)
+            self._send_download(peer, outstanding, messages, byte_count, self._take_chain_updates(peer))
+
+    def _send_download(
+        self,
+        peer: Peer,
+        outstanding: OpenRequest,
+        messages: Iterator[msgspec.Struct],
+        byte_count: int,
+        chain_updates: Sequence[wire.ChainUpdate] = (),
+    ) -> None:
+        """`chain_updates` never wait for the budget, because later ones would overtake them."""
+        if peer.flow and (outstanding.is_paced or peer.flow.has_downloads):
+            if chain_updates:
+                peer.channel.send(*chain_updates)
+            peer.flow.queue_download((self._batch_count, -len(outstanding.offsets)), messages)
+        else:
+            peer.channel.send_lazily(itertools.chain(chain_updates, messages), byte_count)
 
     def _send_backward_requests(self, batch: local.BackwardBatch) -> None:
         for client in batch.clients:
@@ -372,10 +421,9 @@ class Gateway:
                 and not outstanding.backward_batch
             ):
                 outstanding.backward_batch = batch
-                byte_count = (
-                    len(outstanding.offsets) * outstanding.window.shape.layout.activation_gradient.row_bytes
-                )
-                peer.channel.send_lazily(self._build_backward_messages(peer, outstanding, batch), byte_count)
+                row_bytes = outstanding.window.shape.layout.activation_gradient.row_bytes
+                messages = self._build_backward_messages(peer, outstanding, batch)
+                self._send_download(peer, outstanding, messages, len(outstanding.offsets) * row_bytes)
 
     def _build_backward_messages(
         self, peer: Peer, outstanding: OpenRequest, batch: local.BackwardBatch
@@ -459,3 +507,11 @@ class Gateway:
     def _abort_peer(self, peer: Peer) -> None:
         peer.channel.abort()
         self.remove_peer(peer)
+
+
+def _build_forward_messages(peer: Peer, request: wire.ForwardRequest) -> Iterator[msgspec.Struct]:
+    """Until they are sent, all requests share one copy of the weights. A cancelled one delivers none."""
+    if peer.weights_digest == request.spec.weights_digest:
+        request.weights = request.weights[:0]
+    peer.weights_digest = request.spec.weights_digest
+    yield request

@@ -36,6 +36,7 @@ class OpenRequest:
     request_key: wire.RequestKey
     offsets: Array
     needs_rows: bool
+    is_paced: bool = False
     received_rows: int = 0
     backward_batch: BackwardBatch | None = None
 

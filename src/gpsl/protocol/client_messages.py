@@ -17,7 +17,7 @@ from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.release import FIRST_RELEASE, RELEASE
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.settings import RunSettings
-from gpsl.transport.framing import Message
+from gpsl.transport.framing import MAX_FRAME_BYTES, Message
 
 PROTOCOL_VERSION = 2
 MAX_DETAIL_CHARACTERS = 2000
@@ -113,6 +113,23 @@ class BackwardReply(Message):
     """The gradients of the trainable parameters, summed over the window, as masked fixed-point words."""
 
 
+class UploadOffer(Message):
+    """A paced reply is ready. Each of its parts waits for an `UploadGrant`."""
+
+    upload_id: Count
+    window: Count
+    part_count: Annotated[int, Meta(ge=1, lt=2**32)]
+    part_bytes: Annotated[int, Meta(ge=0, le=MAX_FRAME_BYTES)]
+
+
+class CancelUploads(Message):
+    """The remaining parts of all offers so far will not be sent."""
+
+
+class Pong(Message):
+    pass
+
+
 class UnreadableSamples(Message):
     request_key: RequestKey
     rows: list[Count]
@@ -190,6 +207,14 @@ class Probe(Message):
     """The client replaces its connection to this replica, or its attempt to connect."""
 
 
+class Ping(Message):
+    """Measures the round trip. The client answers with a `Pong` at once."""
+
+
+class UploadGrant(Message):
+    upload_id: int
+
+
 class ChainUpdate(Message):
     first_index: int
     links: bytes
@@ -215,6 +240,8 @@ class ForwardRequest(Message):
     """uint32 positions in the client's sample order."""
     offsets: memoryview
     """For each position, the uint32 offset of its slot in the window."""
+    is_paced: bool = False
+    """Whether large replies for this window begin with an `UploadOffer`."""
 
 
 class GradientRows(Message):
@@ -256,7 +283,7 @@ class Departed(Message):
 
 ClientEvent = Inventory | InputOutlier | ValidationReply | Leave | ReturnRequest | Problem
 WindowReply = ActivationRows | ForwardReply | BackwardReply | UnreadableSamples
-ClientMessage = Hello | Heartbeat | Join | WindowReply | ClientEvent
+ClientMessage = Hello | Heartbeat | Join | Pong | UploadOffer | CancelUploads | WindowReply | ClientEvent
 ControlRequest = Heartbeat | InventoryRequest | ValidationRequest | ReturnOffer | Departed
 GatewayMessage = (
     Heartbeat
@@ -264,12 +291,18 @@ GatewayMessage = (
     | Announcement
     | Refusal
     | Probe
+    | Ping
+    | UploadGrant
     | ChainUpdate
     | ForwardRequest
     | GradientRows
     | BackwardRequest
     | ControlRequest
 )
+
+
+def count_payload_bytes(message: msgspec.Struct) -> int:
+    return sum(len(field) for field in msgspec.structs.astuple(message) if isinstance(field, memoryview))
 
 
 def get_part_rows(row_bytes: int) -> int:

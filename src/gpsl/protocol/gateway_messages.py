@@ -53,6 +53,8 @@ class ForwardBatch(Message):
     span: WindowSpan
     needs_rows: bool
     """If False, the rows are in use, and the request only prepares a new session for the backward phase."""
+    is_paced: bool = False
+    """Whether the window's transfers go through `gpsl.gateway.pacing`."""
 
 
 class BackwardBatch(Message):
@@ -127,6 +129,9 @@ class Contact(Message):
     """The clients whose sessions received bytes in the last heartbeat interval."""
 
     clients: list[int]
+    queued_clients: list[int]
+    """Those of them whose transfers wait for the gateway's budget, which is no lack of progress."""
+    interval_s: float
 
 
 class ForwardResult(Message, gc=False):
