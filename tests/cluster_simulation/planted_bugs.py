@@ -52,7 +52,9 @@ def apply_obsolete_gradient(monkeypatch):
     add_gradient, first_gradients = GatewayWindow.add_gradient, {}
 
     def add_first_gradient(self, client, gradient, batch):
-        return add_gradient(self, client, first_gradients.setdefault((batch.window, client), gradient), batch)
+        # Without the exponents, each `RescaleGradients` would expose the bug, with no fault involved.
+        key = batch.window, batch.gradient_format.exponents, client
+        return add_gradient(self, client, first_gradients.setdefault(key, gradient), batch)
 
     initialize = RunLeader.__init__
 
