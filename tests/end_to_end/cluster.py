@@ -227,7 +227,7 @@ class Cluster:
 
     def finish_run(self):
         """Wait for the end of the run, and assert that its audit passes."""
-        status = self.wait_until(lambda status: status.run.phase == "finished")
+        status = self.wait_until(lambda status: status.run.phase in ("finished", "stopped"))
         assert not status.run.error, status.run.error
         checkpoint = self.call_leader(api.ListRuns(), api.RunList).runs[-1].checkpoints[-1]
         state = self.call_leader(api.ReadBlob(checkpoint.state_digest), api.Blob).content

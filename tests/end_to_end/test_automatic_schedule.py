@@ -1,14 +1,19 @@
 """The automatic schedule on real processes: faults change neither it nor the weights."""
 
+import itertools
+
 import pytest
 
+from gpsl.ledger.commands import CommitWindow
 from gpsl.protocol import operator_messages as api
 from gpsl.settings import SYNTHETIC_TASK
-from tests.end_to_end.cluster import SAMPLE_COUNTS, assert_same_result
+from tests.end_to_end.cluster import CLIENT_COUNT, SAMPLE_COUNTS, Cluster, assert_same_result
 from tests.end_to_end.command import Simulation
 
 STEP_COUNT = 100_000
 AUTOMATIC = {"window_steps": None, "pipeline_depth": None}
+RETURNING_TASK = {"sample_counts": [2000] * CLIENT_COUNT, "optimizer": "adamw"}
+"""In a run of 7 epochs, its schedule gains staleness and then returns to exact training."""
 
 
 def run_synthetic_task(directory, faults=(), replica_count=1):
@@ -21,6 +26,31 @@ def run_synthetic_task(directory, faults=(), replica_count=1):
         population={"sample_counts": [STEP_COUNT * count for count in (80, 32, 16)], "dirichlet_alpha": 10},
         network={"round_trip_ms": 20 if faults else 0},
     ).run_to_end()
+
+
+def restart_processes(cluster, target):
+    if target == "clients":
+        cluster.act_on_clients("kill", range(CLIENT_COUNT))
+        cluster.act_on_clients("start", range(CLIENT_COUNT))
+        return
+    leader = cluster.wait_until(lambda status: True).replica_id
+    replicas = [leader] if target == "leader" else range(cluster.processes.replica_count)
+    for replica in replicas:
+        cluster.processes.kill_replica(replica)
+    for replica in replicas:
+        cluster.processes.start_replica(replica)
+
+
+def stop_paused_run(cluster):
+    """Return the `RunResult`, and the new schedules by step."""
+    cluster.wait_for_pause()
+    cluster.call_leader(api.StopRun())
+    result, step, schedules = cluster.finish_run(), 0, {}
+    for commit in result.list_commands(CommitWindow):
+        step += commit.step_count
+        if commit.schedule:
+            schedules[step] = commit.schedule
+    return result, schedules
 
 
 def test_long_run_leaves_exact_training_and_says_why(cluster):
@@ -51,8 +81,7 @@ def test_faults_at_every_change_of_the_schedule_leave_the_weights_identical(tmp_
 @pytest.mark.slow
 def test_kills_during_the_return_to_exact_training_leave_the_state_identical(cluster):
     def start_run(pause_step):
-        task = {"sample_counts": [2000] * len(SAMPLE_COUNTS), "optimizer": "adamw"}
-        return cluster.start_run(task, pause_step=pause_step, epochs=7, **AUTOMATIC).run
+        return cluster.start_run(RETURNING_TASK, pause_step=pause_step, epochs=7, **AUTOMATIC).run
 
     def stop_run():
         cluster.call_leader(api.StopRun())
@@ -69,3 +98,22 @@ def test_kills_during_the_return_to_exact_training_leave_the_state_identical(clu
     checkpoint = stop_run()
     assert start_run(run.committed_steps).schedule == run.schedule
     assert stop_run() == checkpoint
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(900)
+def test_faults_under_load_until_the_return_to_exact_training_leave_the_weights_identical(cluster, tmp_path):
+    run = cluster.start_run(RETURNING_TASK, pause_step=1, epochs=7, **AUTOMATIC).run
+    while "much to learn" not in run.schedule.reason:
+        run = cluster.resume_run(run.committed_steps + 100).run
+    last_step = cluster.resume_run(run.committed_steps + 100).run.committed_steps
+    expected, expected_schedules = stop_paused_run(cluster)
+    assert max(schedule.pipeline_depth for schedule in expected_schedules.values()) > 1
+    with Cluster(tmp_path, replica_count=3, round_trip_ms=20) as disturbed:
+        disturbed.start_run(RETURNING_TASK, pause_step=last_step, is_awaited=False, epochs=7, **AUTOMATIC)
+        for step, target in zip(expected_schedules, itertools.cycle(("leader", "replicas", "clients"))):
+            assert disturbed.run(disturbed.operator.wait_for_step(step)).run.phase == "training"
+            restart_processes(disturbed, target)
+        result, schedules = stop_paused_run(disturbed)
+    assert schedules == expected_schedules
+    assert_same_result(result, expected)
