@@ -27,7 +27,7 @@ def count_processes(workload: Workload, core_count: int) -> ProcessCounts:
     )
     return ProcessCounts(
         max(
-            count_gateways(client_count, core_count // 2, traffic_mbit_s),
+            count_gateways(client_count, core_count if traffic_mbit_s else core_count // 2, traffic_mbit_s),
             1 + 2 * client_count // usable_descriptors,
         ),
         max(
