@@ -93,7 +93,9 @@ class SimulatedFileSystem:
 
     def rename(self, source_path, target_path):
         self._count_operation()
-        self.directories[""][target_path] = self.directories[""].pop(source_path)
+        directory, _, source_name = source_path.rpartition("/")
+        files = self.directories[directory]
+        files[target_path.rpartition("/")[2]] = files.pop(source_name)
 
     def delete(self, path):
         self._count_operation()

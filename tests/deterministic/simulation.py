@@ -10,7 +10,12 @@ from tests.deterministic.faults import FaultInjector
 FAULT_DURATION = 20.0
 
 
-def run_seed(seed, is_tracing=False):
+def run_staging_seed(seed, is_tracing=False):
+    """Most blobs are large enough to be written while they arrive."""
+    return run_seed(seed, is_tracing, stage_bytes=40)
+
+
+def run_seed(seed, is_tracing=False, stage_bytes=Limits.stage_bytes):
     """Raise on a violation. Return the `HistoryChecker`."""
     random = Random(f"settings {seed}")
     limits = Limits(
@@ -23,6 +28,7 @@ def run_seed(seed, is_tracing=False):
         pack_bytes=random.choice([0, 60, 1000, 1000]),
         pack_count=random.choice([2, 8, 64]),
         pack_lifetime=random.choice([0, 2, 8]),
+        stage_bytes=stage_bytes,
     )
     is_active = True
     replica_count = random.choices([1, 3, 5], [1, 24, 15])[0]

@@ -1,13 +1,18 @@
 import pytest
 
 from tests.deterministic import planted_bugs
-from tests.deterministic.simulation import run_seed
+from tests.deterministic.simulation import run_seed, run_staging_seed
 
 
 @pytest.mark.parametrize("first_seed", range(0, 100, 25))
 def test_random_faults_break_neither_safety_nor_liveness(first_seed):
     for seed in range(first_seed, first_seed + 25):
         assert run_seed(seed).committed_entries
+
+
+def test_random_faults_break_nothing_while_blobs_are_staged():
+    for seed in range(8):
+        assert run_staging_seed(seed).committed_entries
 
 
 def test_a_seed_replays_exactly(capsys):

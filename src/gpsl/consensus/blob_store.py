@@ -7,6 +7,7 @@ Small blobs are written together to a pack. Most are released within a few commi
 own files when the pack expires.
 """
 
+import itertools
 import logging
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
@@ -20,6 +21,7 @@ from gpsl.consensus.stored_state import StoredState, apply_references
 from gpsl.storage.blobs import BlobError, delete_blobs, load_blob_from, store_blob, store_packed_blobs
 from gpsl.storage.files import Buffer, FileSystem
 from gpsl.storage.packs import get_pack_path
+from gpsl.storage.staged_blob import StagedBlob
 
 logger = logging.getLogger(__name__)
 
@@ -32,6 +34,8 @@ class BlobStore:
         self._unstable_counts: Counter[bytes] = Counter()
         self._durable_sizes = state.blob_sizes
         self._packs = PackPool(state, limits)
+        self._stage_bytes = limits.stage_bytes
+        self._staged_numbers = itertools.count()
         self.pending_writes: dict[bytes, Sequence[Buffer]] = {}
         self._pending_reads: list[bytes] = []
         self._pending_deletions: set[bytes] = set()
@@ -46,19 +50,37 @@ class BlobStore:
     def get_size(self, digest: bytes) -> int:
         return self._durable_sizes.get(digest) or sum(map(len, self.pending_writes.get(digest, ())))
 
-    def write_blob(self, digest: bytes, chunks: Sequence[Buffer], entry_index: int) -> None:
+    def stage_chunks(self, chunks: Sequence[Buffer], staged: StagedBlob | None) -> StagedBlob:
+        """Start to hash and write the beginning of a blob, or the chunks appended since the last call."""
+        staged = self._start_hash(chunks, staged)
+        self._disk.submit(staged, staged.write_new_chunks)
+        return staged
+
+    def discard_staged_blob(self, staged: StagedBlob | None) -> None:
+        if staged:
+            self._disk.submit(staged, staged.discard_blob)
+
+    def write_blob(
+        self, digest: bytes, chunks: Sequence[Buffer], entry_index: int, staged: StagedBlob | None = None
+    ) -> None:
         """Store a blob, and keep it at least until `entry_index` is committed.
 
         The write of a small blob starts with the next `write_packs`.
         """
         may_have_file = digest in self._garbage or digest in self._pending_deletions
         self._mark_garbage(digest, entry_index)
-        if digest not in self:
-            self.pending_writes[digest] = chunks
-            if may_have_file or not self._packs.add_blob(digest, chunks):
-                job = partial(store_blob, self._file_system, digest, chunks)
-                key = "delete" if digest in self._pending_deletions else digest
-                self._disk.submit(key, job, partial(self._finish_writes, [digest]))
+        if digest in self:
+            self.discard_staged_blob(staged)
+            return
+        self.pending_writes[digest] = chunks
+        if sum(map(len, chunks)) >= self._stage_bytes:
+            job = partial(self._start_hash(chunks, staged).store_blob, digest)
+        elif may_have_file or not self._packs.add_blob(digest, chunks):
+            job = partial(store_blob, self._file_system, digest, chunks)
+        else:
+            return
+        key = "delete" if digest in self._pending_deletions else digest
+        self._disk.submit(key, job, partial(self._finish_writes, [digest]))
 
     def write_packs(self) -> None:
         for pack in self._packs.unwritten_packs:
@@ -125,6 +147,11 @@ class BlobStore:
                 self._unpack_blob(digest)
         for path in map(get_pack_path, pack_numbers):
             self._disk.submit(path, partial(self._file_system.delete, path))
+
+    def _start_hash(self, chunks: Sequence[Buffer], staged: StagedBlob | None) -> StagedBlob:
+        staged = staged or StagedBlob(self._file_system, next(self._staged_numbers), chunks)
+        self._disk.submit((staged, "hash"), staged.hash_new_chunks)
+        return staged
 
     def _unpack_blob(self, digest: bytes) -> None:
         file_system, pack_number = self._file_system, self._packs.locations[digest]

@@ -126,6 +126,8 @@ class Replica:
         if isinstance(message, BlobChunk):
             if self._disk.is_writable():
                 self._receiver.handle_chunk(peer_id, message)
+            else:
+                self._receiver.discard_partial_blob(peer_id)
         elif isinstance(message, BlobRequest):
             self._outboxes[peer_id].handle_blob_request(message)
         elif isinstance(message, BlobUnavailable):

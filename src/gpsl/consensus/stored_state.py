@@ -18,6 +18,7 @@ from gpsl.storage.blobs import BLOB_DIRECTORY, BlobError, find_blob, get_blob_pa
 from gpsl.storage.files import FileSystem, StorageError
 from gpsl.storage.metadata import LogSummary, Vote, load_metadata
 from gpsl.storage.packs import get_pack_path, list_packs
+from gpsl.storage.staged_blob import delete_staged_blobs
 
 logger = logging.getLogger(__name__)
 
@@ -110,6 +111,7 @@ def load_stored_state(file_system: FileSystem, has_peers: bool) -> StoredState |
             log_writer.truncate(entry.index)
             del entries[position:]
             break
+    delete_staged_blobs(file_system)
     file_system.sync(BLOB_DIRECTORY)
 
     vote = load_metadata(file_system, Vote)

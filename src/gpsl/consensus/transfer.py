@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import islice
 
 from gpsl.consensus.environment import Clock, Network
@@ -10,6 +10,7 @@ from gpsl.consensus.interface import Entry
 from gpsl.consensus.log import ReplicatedLog
 from gpsl.consensus.messages import Append, BlobChunk, BlobRequest, BlobUnavailable, LogReply
 from gpsl.storage.files import Buffer
+from gpsl.storage.staged_blob import StagedBlob
 
 MAX_BLOB_REQUESTS = 4
 BLOB_REQUEST_TIMEOUT = 1.0
@@ -22,6 +23,15 @@ class _OutgoingBlob:
     entry_index: int
     is_read_started: bool = False
     chunks: Iterator[BlobChunk] | None = None
+
+
+@dataclass
+class _IncomingBlob:
+    digest: bytes
+    chunks: list[Buffer] = field(default_factory=list)
+    received_bytes: int = 0
+    staged_bytes: int = 0
+    staged: StagedBlob | None = None
 
 
 class Outbox:
@@ -104,7 +114,7 @@ class BlobReceiver:
         self._sources = deque(peer_ids)
         self._source_deadline = 0.0
         self._request_deadlines: dict[bytes, float] = {}
-        self._partial_blobs: dict[int, list[BlobChunk]] = {}
+        self._partial_blobs: dict[int, _IncomingBlob] = {}
         self.lacking_peers: dict[bytes, set[int]] = {}
         """For each missing blob, the peers that have answered that they lack it too."""
 
@@ -114,15 +124,19 @@ class BlobReceiver:
         if chunk.digest in self._request_deadlines:
             self._request_deadlines[chunk.digest] = self._clock.now + BLOB_REQUEST_TIMEOUT
         if chunk.offset == 0:
-            chunks = self._partial_blobs[peer_id] = []
-        else:
-            chunks = self._partial_blobs.get(peer_id, [])
-            if not chunks or (chunks[-1].digest, _get_end(chunks[-1])) != (chunk.digest, chunk.offset):
-                return
-        chunks.append(chunk)
-        if _get_end(chunk) == chunk.total_bytes:
+            self.discard_partial_blob(peer_id)
+            self._partial_blobs[peer_id] = _IncomingBlob(chunk.digest)
+        blob = self._partial_blobs.get(peer_id)
+        if blob is None or (blob.digest, blob.received_bytes) != (chunk.digest, chunk.offset):
+            return
+        blob.chunks.append(chunk.data)
+        blob.received_bytes += len(chunk.data)
+        if blob.received_bytes == chunk.total_bytes:
             del self._partial_blobs[peer_id]
-            self._log.blobs.write_blob(chunk.digest, [part.data for part in chunks], chunk.entry_index)
+            self._log.blobs.write_blob(chunk.digest, blob.chunks, chunk.entry_index, blob.staged)
+        elif blob.received_bytes >= blob.staged_bytes + self._log.limits.stage_bytes:
+            blob.staged = self._log.blobs.stage_chunks(blob.chunks, blob.staged)
+            blob.staged_bytes = blob.received_bytes
 
     def handle_unavailable(self, peer_id: int, message: BlobUnavailable) -> None:
         if self._log.has_position(message.commit_position):
@@ -133,7 +147,8 @@ class BlobReceiver:
                 self._source_deadline = self._clock.now
 
     def discard_partial_blob(self, peer_id: int) -> None:
-        self._partial_blobs.pop(peer_id, None)
+        if blob := self._partial_blobs.pop(peer_id, None):
+            self._log.blobs.discard_staged_blob(blob.staged)
 
     def request_missing_blobs(self) -> None:
         blobs, now = self._log.blobs, self._clock.now
@@ -152,7 +167,3 @@ class BlobReceiver:
                 deadlines[digest] = now + BLOB_REQUEST_TIMEOUT
                 self._network.send_control(self._sources[0], BlobRequest(digest))
         self._request_deadlines = deadlines
-
-
-def _get_end(chunk: BlobChunk) -> int:
-    return chunk.offset + len(chunk.data)

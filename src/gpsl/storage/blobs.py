@@ -75,7 +75,7 @@ def load_blob(file_system: FileSystem, digest: bytes) -> bytes:
 
 
 def store_blob(file_system: FileSystem, digest: bytes, chunks: Sequence[Buffer]) -> None:
-    """Write a blob durably.
+    """Write a small blob durably. `StagedBlob` is faster for a large one.
 
     There is no temporary file, because a rename costs a second file system journal commit. Every reader
     verifies the digest, so a file torn by a crash is equivalent to a missing one.
@@ -104,7 +104,11 @@ def _verify_chunks(digest: bytes, chunks: Sequence[Buffer]) -> None:
     content_hash = hashlib.sha256()
     for chunk in chunks:
         content_hash.update(chunk)
-    if content_hash.digest() != digest:
+    check_digest(digest, content_hash.digest())
+
+
+def check_digest(digest: bytes, content_digest: bytes) -> None:
+    if content_digest != digest:
         raise BlobError(f"blob {digest.hex()} was submitted with content of another SHA-256 digest")
 
 

@@ -13,6 +13,8 @@ from gpsl.errors import GpslError
 Buffer = bytes | memoryview
 
 SYNC_THREAD_COUNT = 16
+WRITEBACK_BYTES = 4 * 2**20
+"""The disk starts on each part of this size while the next one is copied, instead of on all at the sync."""
 
 
 class StorageError(GpslError):
@@ -79,13 +81,18 @@ class LocalFileSystem:
 
     def _write_chunks(self, path: str, offset: int, chunks: Sequence[Buffer], flags: int) -> None:
         descriptor = os.open(self._prefix + path, os.O_WRONLY | os.O_CREAT | flags, 0o666)
+        dirty_offset = offset
         try:
             for chunk in chunks:
                 remainder = memoryview(chunk).cast("B")
                 while remainder:
-                    written_bytes = os.pwrite(descriptor, remainder, offset)
+                    written_bytes = os.pwrite(descriptor, remainder[:WRITEBACK_BYTES], offset)
                     offset += written_bytes
                     remainder = remainder[written_bytes:]
+                    if (dirty_bytes := offset - dirty_offset) >= WRITEBACK_BYTES:
+                        # Linux starts to write dirty pages, without waiting, and keeps them cached.
+                        os.posix_fadvise(descriptor, dirty_offset, dirty_bytes, os.POSIX_FADV_DONTNEED)
+                        dirty_offset = offset
         finally:
             os.close(descriptor)
 

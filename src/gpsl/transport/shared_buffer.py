@@ -12,12 +12,15 @@ import mmap
 import os
 import socket
 import sys
-from collections.abc import Iterable
+from collections.abc import Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import IO, Any, NamedTuple, Self
 
 import msgspec
 
 MAX_INLINE_BYTES = 2**20
+
+_hash_thread, _copy_thread = ThreadPoolExecutor(1, "blob-hash"), ThreadPoolExecutor(1, "blob-copy")
 
 Content = Any
 """The type of a message field that holds `bytes`, a `memoryview` or a `SharedBuffer`."""
@@ -60,17 +63,27 @@ class BlobBuilder:
         self._hash = hashlib.sha256()
         self._inline_parts: list[bytes | memoryview] = []
         self._file: IO[bytes] | None = None
+        self._jobs: list[Future[None]] = []
 
     def add_part(self, part: bytes | memoryview) -> None:
-        self._hash.update(part)
-        self.byte_count += len(part)
-        self._inline_parts.append(part)
-        if self.byte_count > MAX_INLINE_BYTES:
-            self._file = self._file or os.fdopen(os.memfd_create("gpsl-blob", os.MFD_ALLOW_SEALING), "wb")
-            self._file.writelines(self._inline_parts)
-            self._inline_parts.clear()
+        self.add_parts([part])
+
+    def add_parts(self, parts: Sequence[bytes | memoryview]) -> None:
+        """Large `parts` are hashed on one thread and copied on another, while the caller continues."""
+        part_bytes = sum(map(len, parts))
+        self.byte_count += part_bytes
+        if self._jobs or part_bytes > MAX_INLINE_BYTES:
+            self._jobs += (
+                _hash_thread.submit(self._hash_parts, parts),
+                _copy_thread.submit(self._store_parts, parts, self.byte_count),
+            )
+        else:
+            self._hash_parts(parts)
+            self._store_parts(parts, self.byte_count)
 
     def finish_blob(self) -> Blob:
+        for job in self._jobs:
+            job.result()
         if self._file is None:
             return Blob(self._hash.digest(), b"".join(self._inline_parts))
         with self._file:
@@ -78,11 +91,21 @@ class BlobBuilder:
             fcntl.fcntl(self._file, fcntl.F_ADD_SEALS, fcntl.F_SEAL_WRITE | fcntl.F_SEAL_SHRINK)
             return Blob(self._hash.digest(), SharedBuffer(os.dup(self._file.fileno())))
 
+    def _hash_parts(self, parts: Sequence[bytes | memoryview]) -> None:
+        for part in parts:
+            self._hash.update(part)
 
-def build_blob(parts: Iterable[bytes | memoryview]) -> Blob:
+    def _store_parts(self, parts: Sequence[bytes | memoryview], total_bytes: int) -> None:
+        self._inline_parts += parts
+        if total_bytes > MAX_INLINE_BYTES:
+            self._file = self._file or os.fdopen(os.memfd_create("gpsl-blob", os.MFD_ALLOW_SEALING), "wb")
+            self._file.writelines(self._inline_parts)
+            self._inline_parts.clear()
+
+
+def build_blob(parts: Sequence[bytes | memoryview]) -> Blob:
     builder = BlobBuilder()
-    for part in parts:
-        builder.add_part(part)
+    builder.add_parts(parts)
     return builder.finish_blob()
 
 
