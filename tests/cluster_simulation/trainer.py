@@ -121,6 +121,7 @@ class HashTrainer:
             )
         state = model.encode_values(self._client_weight, server_weight)
         schedule = model.choose_schedule(self._training.seed, self._client_weight, server_weight)
+        self._send(messages.StatePrefix(request.attempt, window, state, 4))
         self._send(messages.WindowFinished(request.attempt, window, 0.0, *build_blobs(state), schedule))
 
     def _finish_evaluation(self, request):

@@ -8,6 +8,7 @@ from gpsl.consensus.interface import (
     ConsensusStatus,
     LeadershipConfirmed,
     Propose,
+    ReplicatePrefix,
     ReportHealth,
     Subscribe,
 )
@@ -28,10 +29,14 @@ class ManualApplication:
         if isinstance(output, Committed):
             self.payloads += [entry.payload for entry in output.entries if entry.payload]
 
-    def propose(self, payload, contents=(), released_blobs=()):
+    def propose(self, payload, contents=(), released_blobs=(), prefix_id=b""):
         blobs = [(hashlib.sha256(content).digest(), memoryview(content)) for content in contents]
-        self.process.send_message(Propose(self.process.status.term, payload, blobs, list(released_blobs)))
+        term = self.process.status.term
+        self.process.send_message(Propose(term, payload, blobs, list(released_blobs), prefix_id))
         return [digest for digest, _ in blobs]
+
+    def replicate_prefix(self, prefix_id, prefix):
+        self.process.send_message(ReplicatePrefix(self.process.status.term, prefix_id, prefix, len(prefix)))
 
 
 class BlobWorkload(ManualApplication):
@@ -119,3 +124,20 @@ class SupervisedWorkload(BlobWorkload):
         if self._leader_term is not None:
             self.process.send_message(ConfirmLeadership(len(self._read_indices)))
             self._read_indices.append(len(self.process.node.cluster.checker.committed_entries))
+
+
+class PrefixWorkload(SupervisedWorkload):
+    """Also replicates a prefix after each proposal. Most are extended and completed; some are abandoned."""
+
+    _prefix_id = _prefix = b""
+
+    def propose(self, payload, contents=(), released_blobs=()):
+        random, prefix_id = self.process.random, b""
+        if contents and self._prefix and random.random() < 0.8:
+            contents, prefix_id = [*contents[:-1], self._prefix + b"." + contents[-1]], self._prefix_id
+        digests = super().propose(payload, contents, released_blobs, prefix_id)
+        if prefix_id or not self._prefix_id or random.random() < 0.5:
+            self._prefix_id, self._prefix = random.randbytes(8), b""
+        self._prefix += random.randbytes(30)
+        self.replicate_prefix(self._prefix_id, self._prefix)
+        return digests

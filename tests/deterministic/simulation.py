@@ -3,7 +3,7 @@
 from random import Random
 
 from gpsl.consensus.environment import Limits
-from tests.deterministic.applications import SupervisedWorkload
+from tests.deterministic.applications import PrefixWorkload, SupervisedWorkload
 from tests.deterministic.cluster import Cluster
 from tests.deterministic.faults import FaultInjector
 
@@ -11,11 +11,11 @@ FAULT_DURATION = 20.0
 
 
 def run_staging_seed(seed, is_tracing=False):
-    """Most blobs are large enough to be written while they arrive."""
-    return run_seed(seed, is_tracing, stage_bytes=40)
+    """Most blobs are large enough to be written while they arrive, and many have a prefix."""
+    return run_seed(seed, is_tracing, stage_bytes=40, workload_type=PrefixWorkload)
 
 
-def run_seed(seed, is_tracing=False, stage_bytes=Limits.stage_bytes):
+def run_seed(seed, is_tracing=False, stage_bytes=Limits.stage_bytes, workload_type=SupervisedWorkload):
     """Raise on a violation. Return the `HistoryChecker`."""
     random = Random(f"settings {seed}")
     limits = Limits(
@@ -35,9 +35,7 @@ def run_seed(seed, is_tracing=False, stage_bytes=Limits.stage_bytes):
 
     def build_workload(process):
         # A leader may still step down over earlier corruption. The next one then reuses its indices.
-        return SupervisedWorkload(
-            process, lambda: is_active or process.replica.log.last_index < cluster.max_index
-        )
+        return workload_type(process, lambda: is_active or process.replica.log.last_index < cluster.max_index)
 
     cluster = Cluster(seed, replica_count, build_workload, limits, is_tracing)
     faults = FaultInjector(cluster)

@@ -71,7 +71,10 @@ class SplitRun:
 
     def build_trainer(self, device):
         def collect_reply(reply):
-            self.replies.append(reply() if callable(reply) else reply)
+            if isinstance(reply, messages.StatePrefix):
+                self.prefix = reply
+            else:
+                self.replies.append(reply() if callable(reply) else reply)
 
         return Trainer(device, collect_reply, ARENA, lambda _: self.state)
 
@@ -114,6 +117,11 @@ class SplitRun:
         )
         self.versions.append(memoryview(reply.weights.content))
         self.state = memoryview(reply.state.content)
+        prefix_bytes = self.prefix.byte_count
+        assert (self.prefix.attempt, self.prefix.window) == (reply.attempt, reply.window)
+        assert (
+            prefix_bytes < len(self.state) and self.prefix.content[:prefix_bytes] == self.state[:prefix_bytes]
+        )
         self.completed_steps += len(batches)
 
     def train_windows(self, lengths=(1,) * STEP_COUNT, before_window=lambda run: None):

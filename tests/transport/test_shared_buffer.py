@@ -9,8 +9,9 @@ from pathlib import Path
 
 import pytest
 
+from gpsl.transport import shared_buffer
 from gpsl.transport.framing import Message
-from gpsl.transport.shared_buffer import MAX_INLINE_BYTES, Blob, BufferChannel, build_blob
+from gpsl.transport.shared_buffer import MAX_INLINE_BYTES, Blob, BlobBuilder, BufferChannel, build_blob
 
 
 class Blobs(Message):
@@ -42,6 +43,17 @@ def test_large_values_travel_beside_the_frame_and_are_freed_with_their_last_refe
     del blobs
     while count_blob_descriptors() > initial_count:
         time.sleep(0.01)
+
+
+def test_growing_prefixes_are_readable_before_the_blob_is_finished(monkeypatch):
+    monkeypatch.setattr(shared_buffer, "PREFIX_STEP_BYTES", MAX_INLINE_BYTES)
+    parts, prefixes, builder = [b"header", os.urandom(2 * MAX_INLINE_BYTES + 5)], [], BlobBuilder()
+    builder.add_parts(parts, lambda *prefix: prefixes.append(prefix))
+    builder.add_part(b"suffix")
+    blob, expected = builder.finish_blob(), b"".join([*parts, b"suffix"])
+    assert (blob.digest, bytes(blob.content)) == (hashlib.sha256(expected).digest(), expected)
+    lengths = [6 + MAX_INLINE_BYTES, 6 + 2 * MAX_INLINE_BYTES, len(expected) - 6]
+    assert [content[:length] for content, length in prefixes] == [expected[:length] for length in lengths]
 
 
 def test_buffer_in_one_garbage_cycle_with_its_view_is_freed_without_an_error(monkeypatch):

@@ -43,7 +43,7 @@ class Limits:
     pack_count: int = 256
     pack_lifetime: int = 8
     """Garbage collections after which a pack's blobs move to their own files, and the pack is deleted."""
-    stage_bytes: int = 4 * 2**20
+    stage_bytes: int = 2**20
     """A blob of at least this size is hashed and written while it arrives, in batches of this size."""
     scrub_interval: float = 25.0
     """Election timeouts between the verifications of consecutive batches of old log records."""

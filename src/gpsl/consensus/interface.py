@@ -38,6 +38,21 @@ class Propose(Message):
     added_blobs: list[tuple[bytes, Content]]
     """Pairs of digest and content."""
     released_blobs: list[bytes]
+    prefix_id: bytes = b""
+    """If the latest `ReplicatePrefix` had this id, the last blob begins with that prefix and is longer."""
+
+
+class ReplicatePrefix(Message):
+    """Start to replicate the first bytes of a blob, whose `Propose` then has less to wait for.
+
+    It replaces the previous prefix, or extends it if that had the same id. It may be ignored.
+    """
+
+    term: int
+    prefix_id: bytes
+    content: Content
+    byte_count: int
+    """The length of the prefix, after which `content` may continue."""
 
 
 class ReportHealth(Message):
@@ -125,6 +140,7 @@ class FromPeer(Message):
 ApplicationMessage = (
     Subscribe
     | Propose
+    | ReplicatePrefix
     | ReportHealth
     | TransferLeadership
     | ConfirmLeadership

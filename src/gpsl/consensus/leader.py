@@ -8,7 +8,7 @@ from typing import NamedTuple
 from gpsl.consensus.environment import Clock, Network, PeriodicTimer
 from gpsl.consensus.interface import Entry
 from gpsl.consensus.log import ReplicatedLog
-from gpsl.consensus.messages import Append, AppendRejection, AppendReply, Heartbeat
+from gpsl.consensus.messages import Append, AppendRejection, AppendReply, BlobChunk, Heartbeat
 from gpsl.consensus.transfer import Outbox
 from gpsl.storage.files import Buffer
 
@@ -72,6 +72,7 @@ class Progress:
         self._skip_blobs_index = self._log.commit_index
         self._in_flight: deque[tuple[int, int]] = deque()
         self._in_flight_bytes = 0
+        self._prefix_id = self._pushed_digest = b""
         self._outbox.items.clear()
         self._queue_append([])
 
@@ -97,6 +98,15 @@ class Progress:
         if is_behind and self._is_disk_writable and not self._outbox.items:
             self._queue_append([])
 
+    def send_prefixed_chunk(self, chunk: BlobChunk) -> None:
+        """A follower that is behind when a prefix begins gets the whole blob with its entry instead."""
+        if chunk.offset == 0:
+            is_behind = self._is_probing or self._sent_index < self._log.last_index or self._outbox.items
+            self._prefix_id = b"" if is_behind or not self._is_disk_writable else chunk.prefix_id
+        if chunk.prefix_id == self._prefix_id:
+            self._outbox.push_chunk(chunk)
+            self._pushed_digest = chunk.digest
+
     def send_entries(self) -> None:
         log = self._log
         if self._is_probing or not self._is_disk_writable:
@@ -107,7 +117,10 @@ class Progress:
             pushed_entries = (entry for entry in entries if entry.index > self._skip_blobs_index)
             if any(blob not in log.blobs for entry in pushed_entries for blob in entry.added_blobs):
                 self._skip_blobs_index = log.commit_index
-            entries, byte_count = self._outbox.push_blobs(entries, self._skip_blobs_index)
+            entries, byte_count = self._outbox.push_blobs(
+                entries, self._skip_blobs_index, self._pushed_digest
+            )
+            self._pushed_digest = b""
             self._queue_append(entries)
             self._in_flight.append((self._sent_index, byte_count))
             self._in_flight_bytes += byte_count

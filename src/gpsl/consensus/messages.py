@@ -134,6 +134,8 @@ class BlobChunk(Message):
     total_bytes: int
     offset: int
     data: memoryview
+    prefix_id: bytes = b""
+    """Set if the blob's prefix is sent before its digest is known. Its chunks have an empty `digest`."""
 
 
 class ApplicationPayload(Message):

@@ -21,6 +21,7 @@ from gpsl.consensus.interface import (
     LeadershipConfirmed,
     OverrideRecovery,
     Propose,
+    ReplicatePrefix,
     ReportHealth,
     SendToPeer,
     Subscribe,
@@ -28,6 +29,7 @@ from gpsl.consensus.interface import (
     VerifyBlob,
     VerifyEntry,
 )
+from gpsl.consensus.leader import Leader
 from gpsl.consensus.log import ReplicatedLog
 from gpsl.consensus.messages import (
     ApplicationPayload,
@@ -155,7 +157,12 @@ class Replica:
             case Propose() if (size := len(message.payload)) > MAX_PAYLOAD_BYTES:
                 raise GpslError(f"a log entry of {size} bytes exceeds the limit of {MAX_PAYLOAD_BYTES} bytes")
             case Propose() if leader is not None and message.term == leader.term and leader.transfer is None:
+                self._complete_prefix(leader, message)
                 leader.append_entry(message.payload, message.added_blobs, message.released_blobs)
+            case ReplicatePrefix() if leader is not None and message.term == leader.term:
+                offset = self._receiver.get_received_bytes(self.raft.replica_id, message.prefix_id)
+                data = memoryview(message.content)[offset : message.byte_count]
+                self._replicate_chunk(leader, BlobChunk(b"", 0, 0, offset, data, message.prefix_id))
             case TransferLeadership() if leader is not None and message.term == leader.term:
                 leader.begin_transfer(message.successor_id, message.reason)
             case ConfirmLeadership() if leader is not None:
@@ -210,6 +217,19 @@ class Replica:
         return ConsensusStatus(
             "candidate" if raft.is_candidate() else "follower", raft.term, raft.leader_id, problem
         )
+
+    def _complete_prefix(self, leader: Leader, proposal: Propose) -> None:
+        if offset := self._receiver.get_received_bytes(self.raft.replica_id, proposal.prefix_id):
+            digest, content = proposal.added_blobs[-1]
+            index, data = self.log.last_index + 1, memoryview(content)[offset:]
+            self._replicate_chunk(
+                leader, BlobChunk(digest, index, len(content), offset, data, proposal.prefix_id)
+            )
+
+    def _replicate_chunk(self, leader: Leader, chunk: BlobChunk) -> None:
+        self._receiver.add_chunk(self.raft.replica_id, chunk)
+        for progress in leader.followers.values():
+            progress.send_prefixed_chunk(chunk)
 
     def _update_health(self) -> None:
         silence_problem = self._watchdog.describe_problem()
@@ -274,6 +294,7 @@ class Replica:
         log.blobs.collect_garbage(log.checkpoint_index, retention_index, log.limits.retained_garbage_bytes)
         log.blobs.expire_packs(log.checkpoint_index)
         log.write_checkpoint()
+        self._receiver.discard_prefixes(self.raft.leader_id)
         self._discard_incomplete_entries()
         self._request_repair()
 

@@ -5,6 +5,8 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import islice
 
+import msgspec
+
 from gpsl.consensus.environment import Clock, Network
 from gpsl.consensus.interface import Entry
 from gpsl.consensus.log import ReplicatedLog
@@ -27,7 +29,9 @@ class _OutgoingBlob:
 
 @dataclass
 class _IncomingBlob:
-    digest: bytes
+    key: bytes
+    """Its prefix id, or else its digest."""
+    has_prefix: bool
     chunks: list[Buffer] = field(default_factory=list)
     received_bytes: int = 0
     staged_bytes: int = 0
@@ -43,7 +47,9 @@ class Outbox:
         self._log = log
         self.items: deque[_OutgoingBlob | Append | LogReply] = deque()
 
-    def push_blobs(self, entries: list[Entry], skip_through_index: int) -> tuple[list[Entry], int]:
+    def push_blobs(
+        self, entries: list[Entry], skip_through_index: int, pushed_digest: bytes = b""
+    ) -> tuple[list[Entry], int]:
         """Queue the blobs of a prefix of `entries` of bounded size. Return that prefix and its size."""
         byte_count = 0
         for position, entry in enumerate(entries):
@@ -52,9 +58,15 @@ class Outbox:
             byte_count += len(entry.payload) + ENTRY_OVERHEAD_BYTES
             if entry.index > skip_through_index:
                 for digest in entry.added_blobs:
-                    self.items.append(_OutgoingBlob(digest, entry.index))
+                    if digest != pushed_digest:
+                        self.items.append(_OutgoingBlob(digest, entry.index))
                     byte_count += self._log.blobs.get_size(digest)
         return entries, byte_count
+
+    def push_chunk(self, chunk: BlobChunk) -> None:
+        """Queue a part of a blob, of any size."""
+        chunks = _split_chunk(chunk, self._log.limits.chunk_bytes)
+        self.items.append(_OutgoingBlob(chunk.digest, chunk.entry_index, True, chunks))
 
     def handle_blob_request(self, request: BlobRequest) -> None:
         if request.digest not in self._log.blobs:
@@ -98,10 +110,16 @@ def _split_blob(
     total_bytes = sum(map(len, buffers))
     offset = 0
     for buffer in buffers:
-        for start in range(0, max(len(buffer), 1), chunk_bytes):
-            data = memoryview(buffer)[start : start + chunk_bytes]
-            yield BlobChunk(digest, index, total_bytes, offset, data)
-            offset += len(data)
+        yield from _split_chunk(
+            BlobChunk(digest, index, total_bytes, offset, memoryview(buffer)), chunk_bytes
+        )
+        offset += len(buffer)
+
+
+def _split_chunk(chunk: BlobChunk, chunk_bytes: int) -> Iterator[BlobChunk]:
+    for start in range(0, max(len(chunk.data), 1), chunk_bytes):
+        data = chunk.data[start : start + chunk_bytes]
+        yield msgspec.structs.replace(chunk, offset=chunk.offset + start, data=data)
 
 
 class BlobReceiver:
@@ -123,15 +141,24 @@ class BlobReceiver:
             self._source_deadline = self._clock.now + BLOB_REQUEST_TIMEOUT
         if chunk.digest in self._request_deadlines:
             self._request_deadlines[chunk.digest] = self._clock.now + BLOB_REQUEST_TIMEOUT
+        self.add_chunk(peer_id, chunk)
+
+    def get_received_bytes(self, peer_id: int, key: bytes) -> int:
+        blob = self._partial_blobs.get(peer_id)
+        return blob.received_bytes if blob and blob.key == key else 0
+
+    def add_chunk(self, peer_id: int, chunk: BlobChunk) -> None:
+        """A leader assembles its own copy of a prefix under its own id."""
+        key = chunk.prefix_id or chunk.digest
         if chunk.offset == 0:
             self.discard_partial_blob(peer_id)
-            self._partial_blobs[peer_id] = _IncomingBlob(chunk.digest)
-        blob = self._partial_blobs.get(peer_id)
-        if blob is None or (blob.digest, blob.received_bytes) != (chunk.digest, chunk.offset):
+            self._partial_blobs[peer_id] = _IncomingBlob(key, bool(chunk.prefix_id))
+        elif chunk.offset != self.get_received_bytes(peer_id, key):
             return
+        blob = self._partial_blobs[peer_id]
         blob.chunks.append(chunk.data)
         blob.received_bytes += len(chunk.data)
-        if blob.received_bytes == chunk.total_bytes:
+        if chunk.digest and blob.received_bytes == chunk.total_bytes:
             del self._partial_blobs[peer_id]
             self._log.blobs.write_blob(chunk.digest, blob.chunks, chunk.entry_index, blob.staged)
         elif blob.received_bytes >= blob.staged_bytes + self._log.limits.stage_bytes:
@@ -149,6 +176,12 @@ class BlobReceiver:
     def discard_partial_blob(self, peer_id: int) -> None:
         if blob := self._partial_blobs.pop(peer_id, None):
             self._log.blobs.discard_staged_blob(blob.staged)
+
+    def discard_prefixes(self, leader_id: int | None) -> None:
+        """Only the leader can still complete its prefix."""
+        for peer_id, blob in list(self._partial_blobs.items()):
+            if blob.has_prefix and peer_id != leader_id:
+                self.discard_partial_blob(peer_id)
 
     def request_missing_blobs(self) -> None:
         blobs, now = self._log.blobs, self._clock.now

@@ -4,11 +4,11 @@ import itertools
 from collections import deque
 from collections.abc import Callable, Sequence
 
-from gpsl.consensus.interface import Propose
+from gpsl.consensus.interface import Propose, ReplicatePrefix
 from gpsl.coordinator.environment import Environment
 from gpsl.ledger.commands import Command, encode_record
 from gpsl.ledger.state import ClusterState
-from gpsl.transport.shared_buffer import Blob
+from gpsl.transport.shared_buffer import Blob, Content
 
 
 class Proposer:
@@ -28,13 +28,18 @@ class Proposer:
         """Whether the proposed state equals the committed one."""
         return not self._pending
 
-    def propose(self, command: Command, blobs: Sequence[Blob] = (), operator: str = "") -> None:
+    def propose(
+        self, command: Command, blobs: Sequence[Blob] = (), operator: str = "", prefix_id: bytes = b""
+    ) -> None:
         payload = encode_record(command, self._environment.get_time(), operator)
         effects = self.proposed.apply_command(command, payload)
         self._pending.append([])
         self._environment.send_to_consensus(
-            Propose(self.term, payload, list(blobs), list(effects.released_blobs))
+            Propose(self.term, payload, list(blobs), list(effects.released_blobs), prefix_id)
         )
+
+    def replicate_prefix(self, prefix_id: bytes, content: Content, byte_count: int) -> None:
+        self._environment.send_to_consensus(ReplicatePrefix(self.term, prefix_id, content, byte_count))
 
     def call_when_committed(self, callback: Callable[[], None]) -> None:
         """Call `callback` once everything proposed so far has committed; never, if the term ends first."""

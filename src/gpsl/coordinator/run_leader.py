@@ -161,8 +161,11 @@ class RunLeader:
         match reply:
             case trainer.WindowTrained() if pipeline and reply.attempt == pipeline.attempt:
                 pipeline.handle_window_trained(reply)
+            case trainer.StatePrefix() if pipeline and reply.attempt == pipeline.attempt:
+                self._proposer.replicate_prefix(_build_prefix_id(reply), reply.content, reply.byte_count)
             case trainer.WindowFinished() if pipeline and reply.attempt == pipeline.attempt:
-                self._proposer.propose(pipeline.finish_window(reply), [reply.weights, reply.state])
+                commit, blobs = pipeline.finish_window(reply), [reply.weights, reply.state]
+                self._proposer.propose(commit, blobs, prefix_id=_build_prefix_id(reply))
                 pipeline.retain_weights(self._run.weights_digests)  # No later window needs others.
             case trainer.GradientOutOfRange() if pipeline and reply.attempt == pipeline.attempt:
                 self.discard_speculation()
@@ -301,3 +304,7 @@ class RunLeader:
             case wire.ValidationReply():
                 if self.evaluation and (problem := self.evaluation.handle_client_reply(client, event)):
                     self.membership.report_problem(client, problem)
+
+
+def _build_prefix_id(reply: trainer.StatePrefix | trainer.WindowFinished) -> bytes:
+    return b"%d/%d" % (reply.attempt, reply.window)

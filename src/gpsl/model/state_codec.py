@@ -30,12 +30,16 @@ class Snapshot:
     def add_tree(self, name: str, tree: Any) -> None:
         self._trees[name] = encode_tree(tree)
 
-    def list_parts(self) -> list[bytes]:
-        """Return the consecutive parts of the encoded state, without copying the trees."""
-        parts = [bytes([_FIXARRAY | 2, STATE_FORMAT_VERSION, _FIXMAP | len(self._trees)])]
-        for name, tree in self._trees.items():
-            parts += [msgspec.msgpack.encode(name), tree]
-        return parts
+    def list_parts(self, later_tree_count: int = 0) -> list[bytes]:
+        """Return the consecutive parts of the encoded state, without copying the trees.
+
+        With `later_tree_count`, the `list_tree_parts` of a snapshot with that many trees must follow.
+        """
+        header = [_FIXARRAY | 2, STATE_FORMAT_VERSION, _FIXMAP | len(self._trees) + later_tree_count]
+        return [bytes(header), *self.list_tree_parts()]
+
+    def list_tree_parts(self) -> list[bytes]:
+        return [part for name, tree in self._trees.items() for part in (msgspec.msgpack.encode(name), tree)]
 
     def encode_state(self) -> bytes:
         return b"".join(self.list_parts())

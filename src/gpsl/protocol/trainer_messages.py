@@ -8,7 +8,7 @@ from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.protocol.window_buffer import WindowSpan
 from gpsl.settings import PipelineSettings, RateChange, RunSettings, WindowSchedule
 from gpsl.transport.framing import Message
-from gpsl.transport.shared_buffer import Blob
+from gpsl.transport.shared_buffer import Blob, Content
 
 MAX_STATE_BYTES = 4 * 2**30
 
@@ -124,6 +124,15 @@ class WindowTrained(Message):
     window: int
 
 
+class StatePrefix(Message):
+    """The first `byte_count` bytes of the window's state, which are known before its backward phase ends."""
+
+    attempt: int
+    window: int
+    content: Content
+    byte_count: int
+
+
 class WindowFinished(Message):
     attempt: int
     window: int
@@ -200,6 +209,7 @@ TrainerReply = (
     Prepared
     | Initialized
     | WindowTrained
+    | StatePrefix
     | WindowFinished
     | GradientOutOfRange
     | AttemptEnded

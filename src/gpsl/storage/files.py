@@ -13,7 +13,7 @@ from gpsl.errors import GpslError
 Buffer = bytes | memoryview
 
 SYNC_THREAD_COUNT = 16
-WRITEBACK_BYTES = 4 * 2**20
+WRITEBACK_BYTES = 2**20
 """The disk starts on each part of this size while the next one is copied, instead of on all at the sync."""
 
 

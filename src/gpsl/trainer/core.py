@@ -29,7 +29,7 @@ from gpsl.trainer.server_step import ServerTrainer
 from gpsl.trainer.sgemm import set_thread_count
 from gpsl.trainer.task_check import TaskCheck
 from gpsl.transport.arena import Bytes, SharedMemory
-from gpsl.transport.shared_buffer import Blob, build_blob
+from gpsl.transport.shared_buffer import Blob, BlobBuilder, Content, PrefixCallback, build_blob
 
 _STATE_COPIES_PER_PARAMETER = 2
 """Adam's two moments. Used only to estimate the state's size before the first step creates them."""
@@ -38,11 +38,11 @@ _UPDATE_COPIES_PER_CLIENT_PARAMETER = 4
 
 
 DeferredReply = Callable[[], messages.TrainerReply]
-"""Hashes and copies a state, which another thread can do while training continues."""
+"""Waits for the hash and the copy of a state, which another thread can do while training continues."""
 
 
 class _TrainedWindow(NamedTuple):
-    snapshot: Snapshot
+    state: BlobBuilder
     position: WindowPosition
     mean_loss: float
     trains_client: bool
@@ -57,6 +57,7 @@ class Trainer:
         arena: SharedMemory,
         read_blob: Callable[[bytes], bytes],
     ) -> None:
+        """`send` is called from other threads too."""
         self._arena = arena
         self._read_blob = read_blob
         self._device = device
@@ -173,7 +174,7 @@ class Trainer:
         model.server.save_state(snapshot)
         self._reset_client_updater(request.total_steps)
         schedule = self._client_updater.get_schedule(0)
-        build_blobs = self._complete_snapshot(snapshot)
+        build_blobs = self._complete_state(_begin_state(snapshot))
         self._send(lambda: messages.Initialized(request.attempt, *build_blobs(), schedule))
 
     def _restore_state(self, request: messages.Restore) -> None:
@@ -225,8 +226,18 @@ class Trainer:
         )
         if request.weights is not None and not position.is_exact:
             self._model.save_paired_weights(snapshot, request.weights, request.weights_version)
+
+        def send_prefix(content: Content, byte_count: int) -> None:
+            self._send(messages.StatePrefix(request.attempt, request.window, content, byte_count))
+
+        # The replicas keep one prefix, so only the next window to commit sends its own.
+        is_next = request.trains_client and not self._trained
         self._trained[request.window] = _TrainedWindow(
-            snapshot, position, statistics.fmean(losses), request.trains_client, buffer.gradient_sums
+            _begin_state(snapshot, send_prefix if is_next else None),
+            position,
+            statistics.fmean(losses),
+            request.trains_client,
+            buffer.gradient_sums,
         )
         if not request.trains_client:
             self._send(reply)
@@ -243,16 +254,25 @@ class Trainer:
             gradients = split_gradients(gradient, self._model.client.parameters)
         schedule = updater.apply_window(position, gradients, trained.mean_loss)
         self._model.client.update_average(position.step_count)
-        build_blobs, mean_loss = self._complete_snapshot(trained.snapshot), trained.mean_loss
+        build_blobs, mean_loss = self._complete_state(trained.state), trained.mean_loss
         self._send(
             lambda: messages.WindowFinished(
                 request.attempt, request.window, mean_loss, *build_blobs(), schedule
             )
         )
 
-    def _complete_snapshot(self, snapshot: Snapshot) -> Callable[[], tuple[Blob, Blob]]:
+    def _complete_state(self, state: BlobBuilder) -> Callable[[], tuple[Blob, Blob]]:
         """Add the client half. Return a function that builds the blobs of its weights and of the state."""
+        snapshot = Snapshot()
         self._model.client.save_state(snapshot)
         snapshot.add_tree("client_update", self._client_updater.save_state())
         weights = self._model.encode_client_weights()
-        return lambda: (build_blob([weights]), build_blob(snapshot.list_parts()))
+        state.add_parts(snapshot.list_tree_parts())
+        return lambda: (build_blob([weights]), state.finish_blob())
+
+
+def _begin_state(snapshot: Snapshot, on_prefix: PrefixCallback | None = None) -> BlobBuilder:
+    """Hash and copy the server half during the backward phase. `_complete_state` adds two trees."""
+    state = BlobBuilder()
+    state.add_parts(snapshot.list_parts(later_tree_count=2), on_prefix)
+    return state

@@ -241,7 +241,11 @@ class SplitModel:
 
 
 def _are_finite(values: list[Any]) -> bool:
-    """A float64 sum is finite exactly if its terms are, and takes one operation."""
-    tensors = (value.detach() for value in values if isinstance(value, torch.Tensor))
-    sums = (t.sum(dtype=torch.complex128 if t.is_complex() else torch.float64) for t in tensors)
-    return all(cmath.isfinite(total.item()) for total in sums)
+    """A sum is finite only if its terms are, and is the fastest test. It may overflow although they are."""
+    with torch.no_grad():
+        tensors = (value for value in values if isinstance(value, torch.Tensor))
+        return all(
+            cmath.isfinite((tensor.sum() if tensor.ndim else tensor).item())
+            or tensor.to_dense().isfinite().all()
+            for tensor in tensors
+        )

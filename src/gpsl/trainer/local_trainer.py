@@ -71,7 +71,8 @@ class LocalTrainer:
         while self._trainer.has_work:
             self._trainer.run_next_step()
         self.busy_s += time.perf_counter() - started_at
-        reply = self._replies[-1] if self._replies else None
+        replies = [reply for reply in self._replies if not isinstance(reply, messages.StatePrefix)]
+        reply = replies[-1] if replies else None
         if isinstance(reply, messages.TrainerFailed):
             raise TaskError(reply.detail)
         return reply() if callable(reply) else reply

@@ -12,18 +12,21 @@ import mmap
 import os
 import socket
 import sys
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import IO, Any, NamedTuple, Self
 
 import msgspec
 
 MAX_INLINE_BYTES = 2**20
+PREFIX_STEP_BYTES = 8 * 2**20
 
 _hash_thread, _copy_thread = ThreadPoolExecutor(1, "blob-hash"), ThreadPoolExecutor(1, "blob-copy")
 
 Content = Any
 """The type of a message field that holds `bytes`, a `memoryview` or a `SharedBuffer`."""
+PrefixCallback = Callable[[Content, int], None]
+"""Takes a growing value's content so far, and a count of its leading bytes that are final."""
 
 
 class Blob(NamedTuple):
@@ -68,18 +71,18 @@ class BlobBuilder:
     def add_part(self, part: bytes | memoryview) -> None:
         self.add_parts([part])
 
-    def add_parts(self, parts: Sequence[bytes | memoryview]) -> None:
+    def add_parts(self, parts: Sequence[bytes | memoryview], on_prefix: PrefixCallback | None = None) -> None:
         """Large `parts` are hashed on one thread and copied on another, while the caller continues."""
         part_bytes = sum(map(len, parts))
         self.byte_count += part_bytes
         if self._jobs or part_bytes > MAX_INLINE_BYTES:
             self._jobs += (
                 _hash_thread.submit(self._hash_parts, parts),
-                _copy_thread.submit(self._store_parts, parts, self.byte_count),
+                _copy_thread.submit(self._store_parts, parts, self.byte_count, on_prefix),
             )
         else:
+            self._store_parts(parts, self.byte_count, on_prefix)
             self._hash_parts(parts)
-            self._store_parts(parts, self.byte_count)
 
     def finish_blob(self) -> Blob:
         for job in self._jobs:
@@ -95,12 +98,24 @@ class BlobBuilder:
         for part in parts:
             self._hash.update(part)
 
-    def _store_parts(self, parts: Sequence[bytes | memoryview], total_bytes: int) -> None:
+    def _store_parts(
+        self, parts: Sequence[bytes | memoryview], total_bytes: int, on_prefix: PrefixCallback | None
+    ) -> None:
         self._inline_parts += parts
-        if total_bytes > MAX_INLINE_BYTES:
-            self._file = self._file or os.fdopen(os.memfd_create("gpsl-blob", os.MFD_ALLOW_SEALING), "wb")
-            self._file.writelines(self._inline_parts)
-            self._inline_parts.clear()
+        if total_bytes <= MAX_INLINE_BYTES:
+            if on_prefix:
+                on_prefix(b"".join(self._inline_parts), total_bytes)
+            return
+        file = self._file = self._file or os.fdopen(os.memfd_create("gpsl-blob", os.MFD_ALLOW_SEALING), "wb")
+        for part in self._inline_parts:
+            for start in range(0, len(part), PREFIX_STEP_BYTES):
+                written_bytes = file.write(memoryview(part)[start : start + PREFIX_STEP_BYTES])
+                if on_prefix and (written_bytes == PREFIX_STEP_BYTES or file.tell() == total_bytes):
+                    file.flush()
+                    # A mapping of the writable descriptor would prevent the seal.
+                    descriptor = os.open(f"/proc/self/fd/{file.fileno()}", os.O_RDONLY)
+                    on_prefix(SharedBuffer(descriptor), file.tell())
+        self._inline_parts.clear()
 
 
 def build_blob(parts: Sequence[bytes | memoryview]) -> Blob:
