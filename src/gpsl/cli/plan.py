@@ -1,6 +1,7 @@
 """`gpsl plan`."""
 
 import math
+import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -40,6 +41,9 @@ def run_plan(
         float | None, typer.Option(min=0, help="Replaces the measured server-side step.")
     ] = None,
     iterations: Annotated[int, typer.Option(min=0, help="Of each reconstruction. 0 skips them.")] = 100,
+    pilot: Annotated[
+        bool, typer.Option(help="Run a few windows of the workload, to predict `gpsl simulate` too.")
+    ] = True,
     as_json: JsonOption = False,
 ) -> None:
     """Predict a run's time, bottleneck, traffic and memory, and what each cut reveals."""
@@ -54,7 +58,8 @@ def run_plan(
         workload = load_workload(path, overrides or [], directories)
     step_s = None if step_ms is None else step_ms / 1000
     paths = list(map(str, directories or []))
-    request = PlanRequest(workload, paths, device, leader_mbit_s, step_s, iterations)
+    runs_pilot = pilot and not population and step_s is None and sys.platform == "linux"
+    request = PlanRequest(workload, paths, device, leader_mbit_s, step_s, iterations, runs_pilot)
     with WorkerPool() as pool:
         plan = pool.submit_call(build_plan, request).result()
     if as_json:
@@ -103,7 +108,7 @@ def _format_plan(plan: "Plan") -> list[str]:
 
     costs, clients = plan.costs, sorted(plan.clients, key=lambda client: client.sample_count)
     summary = [
-        ["Run:", f"{plan.total_steps:,} steps in {format_duration(plan.train_s)}"],
+        ["Run:", f"{plan.total_steps:,} steps in {format_duration(plan.train_s)} on separate machines"],
         ["Epoch:", format_duration(plan.epoch_s)],
         ["Schedule:", plan.schedule],
         ["Exact training:", format_duration(plan.exact_train_s)],
@@ -112,6 +117,8 @@ def _format_plan(plan: "Plan") -> list[str]:
         ["Client:", f"{(costs.client_forward_s + costs.client_backward_s) * 1000:,.3f} ms a sample"],
         ["Leader's memory:", f"{format_bytes(plan.in_flight_bytes)} in flight, beside its processes"],
     ]
+    if plan.simulation_s is not None:
+        summary.append(["gpsl simulate:", f"{format_duration(plan.simulation_s)} on this machine"])
     bounds = [[name, format_duration(seconds)] for name, seconds in plan.lower_bounds_s.items()]
     groups = {
         "smallest": clients[:1],

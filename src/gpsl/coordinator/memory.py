@@ -38,7 +38,7 @@ def estimate_in_flight_bytes(
     participant's connection also holds the weights or a weight gradient in transit.
     """
     slot_count = window_steps * batch_size
-    participant_count = _estimate_participant_count(slot_count, sample_counts)
+    participant_count = estimate_participant_count(slot_count, sample_counts)
     gradient_bytes = 2 * sizes.client_gradient_bytes
     window_bytes = (
         slot_count * sizes.sample_bytes
@@ -69,7 +69,7 @@ def describe_memory_excess(
         return None
     if depth > 1:
         reductions.append("training.pipeline_depth")
-    participant_count = _estimate_participant_count(window_steps * batch_size, sample_counts)
+    participant_count = estimate_participant_count(window_steps * batch_size, sample_counts)
     return (
         f"window_steps = {window_steps} and pipeline_depth = {depth} need {required_bytes:,} bytes in "
         f"flight, above training.max_in_flight_bytes = {training.max_in_flight_bytes:,}. Each window holds "
@@ -80,7 +80,7 @@ def describe_memory_excess(
     )
 
 
-def _estimate_participant_count(slot_count: int, sample_counts: np.ndarray) -> int:
+def estimate_participant_count(slot_count: int, sample_counts: np.ndarray) -> int:
     """Return an upper bound on the expected number of clients with a slot among `slot_count` slots."""
     counts = sample_counts[sample_counts > 0].astype(np.float64)
     pool_size = counts.sum()

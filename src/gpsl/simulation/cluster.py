@@ -4,9 +4,10 @@ import asyncio
 import contextlib
 import heapq
 import logging
+import os
 import signal
 import socket
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
@@ -22,6 +23,7 @@ from gpsl.processes import (
     Child,
     adopt_orphans,
     count_usable_cores,
+    read_cpu_time,
     reap_process_group,
     signal_process_group,
     start_child,
@@ -103,7 +105,7 @@ class LocalCluster:
         self._host_by_client = _assign_hosts(population, self.host_count)
 
     def close(self) -> None:
-        children = [*self._replicas.values(), *(host.child for host in self._hosts)]
+        children = self._list_children()
         for child in children:
             signal_process_group(child, signal.SIGKILL)
         for child in children:
@@ -164,6 +166,22 @@ class LocalCluster:
             reap_process_group(child)
             child.socket.close()
 
+    @property
+    def has_exited_replica(self) -> bool:
+        return any(child.process.poll() is not None for child in self._replicas.values())
+
+    def read_cpu_times(self) -> defaultdict[str, float]:
+        """Return the CPU seconds so far by kind of process, such as `host`. It needs Linux's /proc."""
+        sessions = {child.process.pid for child in self._list_children()}
+        times_s: defaultdict[str, float] = defaultdict(float)
+        for directory in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError, ValueError):  # It has exited, or is the Task's own child.
+                if os.getsid(process_id := int(directory.name)) in sessions:
+                    arguments = (directory / "cmdline").read_text().split("\0")
+                    name = arguments[arguments.index(start_child.__module__) + 1]
+                    times_s[name.partition("-")[0]] += read_cpu_time(process_id)
+        return times_s
+
     def restart_exited_replicas(self) -> None:
         """Do what a service manager would, but give up on a replica that keeps failing."""
         for replica, child in list(self._replicas.items()):
@@ -195,6 +213,9 @@ class LocalCluster:
                 for host, group in groups.items()
             )
         )
+
+    def _list_children(self) -> list[Child]:
+        return [*self._replicas.values(), *(host.child for host in self._hosts)]
 
     def _provision_bundles(self, absent_clients: set[int]) -> None:
         provision_cluster(

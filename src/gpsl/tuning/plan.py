@@ -1,5 +1,7 @@
 """`gpsl plan`: a run's expected time, traffic and memory, from a few measured steps of its Task."""
 
+from pathlib import Path
+
 import msgspec
 import numpy as np
 import torch
@@ -8,19 +10,31 @@ from gpsl.coordinator.memory import estimate_in_flight_bytes
 from gpsl.coordinator.tuning import choose_pipeline_settings
 from gpsl.model.loading import build_client_model, build_server_model, convert_task_errors
 from gpsl.settings import PipelineSettings, WindowSchedule
+from gpsl.simulation.cluster import LaunchOptions
 from gpsl.simulation.population import build_population
 from gpsl.simulation.workload import Workload
 from gpsl.trainer.schedule_controller import ScheduleController, is_round_complete
 from gpsl.tuning.costs import CostRequest, measure_costs, open_dataset
 from gpsl.tuning.cuts import Cut, list_cuts
-from gpsl.tuning.timing import Costs, WindowPlan, count_total_steps, estimate_timing, plan_windows
+from gpsl.tuning.pilot import measure_machine
+from gpsl.tuning.timing import (
+    Costs,
+    SharedMachine,
+    WindowPlan,
+    count_total_steps,
+    estimate_timing,
+    plan_windows,
+)
 
 RECONSTRUCTION_SAMPLE_COUNT = 16
+MAX_PILOT_WINDOW_BYTES = 2**31
+MAX_PILOT_WINDOW_S = 4.0
 WAITING = "round trips and stalls"
 
 
 class PlanRequest(CostRequest, frozen=True):
     reconstruction_iterations: int
+    runs_pilot: bool
 
 
 class ClientTraffic(msgspec.Struct, frozen=True):
@@ -38,6 +52,9 @@ class Plan(msgspec.Struct, frozen=True):
     epoch_s: float
     exact_train_s: float
     """At 1 x 1, which is the slowest that an automatic schedule can be."""
+    simulation_s: float | None
+    """For `gpsl simulate` on this machine, whose cores all processes share. None without a pilot run."""
+    machine: SharedMachine | None
     lower_bounds_s: dict[str, float]
     """The run's time if nothing else cost any, in descending order. The first is the bottleneck."""
     in_flight_bytes: int
@@ -75,6 +92,16 @@ def describe_schedule(pipeline: PipelineSettings, windows: list[WindowPlan]) -> 
     return f"{text}; {forward_only_steps:,} steps without a backward phase" if forward_only_steps else text
 
 
+def _run_pilot(request: PlanRequest, windows: list[WindowPlan], costs: Costs) -> SharedMachine:
+    step_bytes = request.workload.training.batch_size * costs.activation_bytes
+    limit = min(
+        MAX_PILOT_WINDOW_BYTES / step_bytes, MAX_PILOT_WINDOW_S / (costs.step_s or MAX_PILOT_WINDOW_S)
+    )
+    window_steps = min(max(window.step_count for window in windows), max(2, int(limit)))
+    options = LaunchOptions(list(map(Path, request.data_directories)) or None, request.device)
+    return measure_machine(request.workload, options, window_steps)
+
+
 def build_plan(request: PlanRequest) -> Plan:
     workload, training = request.workload, request.workload.training
     sample_counts = build_population(workload.population, training.seed).sample_counts
@@ -85,6 +112,7 @@ def build_plan(request: PlanRequest) -> Plan:
     windows = list_fastest_windows(workload, pipeline, trains_client=costs.weight_gradient_bytes > 0)
     timing = estimate_timing(workload, windows, costs)
     bounds_s = timing.busy_s | {WAITING: estimate_timing(workload, windows, Costs()).train_s}
+    machine = _run_pilot(request, windows, costs) if request.runs_pilot else None
 
     cpu = torch.device("cpu")
     rows = np.linspace(0, loader.row_count - 1, min(loader.row_count, RECONSTRUCTION_SAMPLE_COUNT), dtype=int)
@@ -101,6 +129,8 @@ def build_plan(request: PlanRequest) -> Plan:
         timing.train_s,
         timing.train_s * workload.population.pool_size / (total_steps * training.batch_size),
         estimate_timing(workload, [WindowPlan(1, 0)] * total_steps, costs).train_s,
+        estimate_timing(workload, windows, costs, machine).train_s if machine else None,
+        machine,
         dict(sorted(bounds_s.items(), key=lambda item: -item[1])),
         max(
             estimate_in_flight_bytes(

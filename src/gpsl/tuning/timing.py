@@ -58,6 +58,28 @@ class Costs:
     state_bytes: int = 0
 
 
+class CpuCost(NamedTuple):
+    fixed_s: float
+    sample_s: float
+
+    def get_total_s(self, fixed_count: int, sample_count: int) -> float:
+        return fixed_count * self.fixed_s + sample_count * self.sample_s
+
+
+@dataclass(frozen=True, kw_only=True)
+class SharedMachine:
+    """The machine of a simulation. Its cores, and single-threaded processes, replace the leader's link."""
+
+    core_count: int
+    host_count: int
+    gateway_count: int
+    hosts: CpuCost
+    gateways: CpuCost
+    """These two have a fixed cost for each participant of a window, and the other two for each window."""
+    trainer: CpuCost
+    replication: CpuCost
+
+
 @dataclass(frozen=True)
 class Timing:
     train_s: float
@@ -102,12 +124,17 @@ def plan_windows(
         index += 1
 
 
-def estimate_timing(workload: Workload, windows: Iterable[WindowPlan], costs: Costs) -> Timing:
+def estimate_timing(
+    workload: Workload, windows: Iterable[WindowPlan], costs: Costs, machine: SharedMachine | None = None
+) -> Timing:
+    """Without `machine`, each client and each replica has a machine of its own."""
     simulated_windows: list[tuple[WindowPlan, float]] = []
     for plan, series in itertools.groupby(windows, lambda plan: plan._replace(weights_version=0)):
         window_count = sum(1 for _ in series)
         simulated_count = min(window_count, max(MAX_REPEATED_WINDOWS, 16 * plan.delay_windows))
         simulated_windows += [(plan, window_count / simulated_count)] * simulated_count
+    if machine:
+        return _SharedMachineSimulation(workload, simulated_windows, costs, machine).run_windows()
     return _Simulation(workload, simulated_windows, costs).run_windows()
 
 
@@ -147,13 +174,15 @@ class _Clients:
         work_s: Any,
         reply_bytes: Any,
         weight: float,
+        scheduled_s: Floats | float = 0.0,
     ) -> float:
-        """Return when the last reply arrives."""
+        """Return when the last reply arrives. A shared processor would end the work at `scheduled_s`."""
         self.download_bytes[clients] += weight * request_bytes
         self.upload_bytes[clients] += weight * reply_bytes
         delays_s, s_per_byte = self._delays_s[clients], self._s_per_byte[clients]
         times_s = self.downlinks.serve_work(sent_s, request_bytes * s_per_byte, weight, clients) + delays_s
         times_s = self.processors.serve_work(self._skip_stalls(times_s, clients), work_s, weight, clients)
+        times_s = np.maximum(times_s, scheduled_s + delays_s)
         times_s = self._skip_stalls(np.maximum(times_s, self.uplinks.free_at_s[clients]), clients)
         times_s = self.uplinks.serve_work(times_s, reply_bytes * s_per_byte, weight, clients)
         return float((times_s + delays_s).max())
@@ -222,7 +251,7 @@ class _Simulation:
             weight_bytes = costs.weight_bytes * (self._held_versions[clients] != version)
             self._held_versions[clients] = version
             replied_s = self._exchange_messages(
-                time_s, window, weight_bytes, quotas * costs.client_forward_s, quotas * costs.activation_bytes
+                time_s, window, weight_bytes, costs.client_forward_s, quotas * costs.activation_bytes
             )
             self._last_activations_s = max(self._last_activations_s, replied_s)
             heapq.heappush(self._events, (self._last_activations_s, window, self._train_window))
@@ -240,7 +269,7 @@ class _Simulation:
                 time_s,
                 window,
                 quotas * costs.activation_gradient_bytes,
-                quotas * costs.client_backward_s,
+                costs.client_backward_s,
                 np.full(len(quotas), costs.weight_gradient_bytes),
             )
         del self._participants[window]
@@ -259,10 +288,10 @@ class _Simulation:
         self._request_windows(time_s)
 
     def _exchange_messages(
-        self, time_s: float, window: int, request_bytes: Indices, work_s: Floats, reply_bytes: Indices
+        self, time_s: float, window: int, request_bytes: Indices, sample_s: float, reply_bytes: Indices
     ) -> float:
         """Return when every participant has replied. The leader's and the clients' transfers overlap."""
-        costs, weight, (clients, _) = self._costs, self._windows[window][1], self._participants[window]
+        costs, weight, (clients, quotas) = self._costs, self._windows[window][1], self._participants[window]
         overhead_s = len(clients) * costs.request_s
         start_s = max(time_s, float(self._egress.free_at_s[0]))
         return float(
@@ -273,6 +302,65 @@ class _Simulation:
                 self._ingress.serve_work(
                     start_s, overhead_s + reply_bytes.sum() * costs.leader_s_per_byte, weight
                 ),
-                self._clients.answer_requests(start_s, clients, request_bytes, work_s, reply_bytes, weight),
+                self._clients.answer_requests(
+                    start_s, clients, request_bytes, quotas * sample_s, reply_bytes, weight
+                ),
             )
+        )
+
+
+class _SharedMachineSimulation(_Simulation):
+    """All work also queues for the cores. The trainer takes its share of them without waiting."""
+
+    def __init__(
+        self,
+        workload: Workload,
+        windows: list[tuple[WindowPlan, float]],
+        costs: Costs,
+        machine: SharedMachine,
+    ) -> None:
+        super().__init__(workload, windows, costs)
+        self._machine = machine
+        self._cores, self._hosts, self._gateways = (_Resource() for _ in range(3))
+
+    def _use_cores(self, time_s: float, window: int, cpu_s: float) -> float:
+        return float(
+            self._cores.serve_work(time_s, cpu_s / self._machine.core_count, self._windows[window][1])
+        )
+
+    def _train_window(self, time_s: float, window: int) -> None:
+        super()._train_window(time_s, window)
+        sample_count = self._windows[window][0].step_count * self._batch_size
+        self._use_cores(time_s, window, self._machine.trainer.get_total_s(1, sample_count))
+
+    def _replicate_state(self, time_s: float, window: int) -> None:
+        plan, weight = self._windows[window]
+        cpu_s = self._machine.replication.get_total_s(1, plan.step_count * self._batch_size)
+        self._use_cores(time_s, window, cpu_s)
+        durable_s = self._disk.serve_work(time_s, self._costs.commit_s, weight)
+        heapq.heappush(self._events, (durable_s, window, self._commit_window))
+
+    def _exchange_messages(
+        self, time_s: float, window: int, request_bytes: Indices, sample_s: float, reply_bytes: Indices
+    ) -> float:
+        machine, weight, (clients, quotas) = (
+            self._machine,
+            self._windows[window][1],
+            self._participants[window],
+        )
+        count, sample_count = len(clients), int(quotas.sum())
+        share = sample_s / (self._costs.client_forward_s + self._costs.client_backward_s)
+        host_s = share * machine.hosts.get_total_s(count, sample_count)
+        gateway_s = machine.gateways.get_total_s(count, sample_count) / 2
+        stages = (
+            (self._hosts, host_s / min(count, machine.host_count)),
+            (self._gateways, gateway_s / min(count, machine.gateway_count)),
+            (self._cores, (host_s + gateway_s) / machine.core_count),
+        )
+        end_s, duration_s = max(
+            (stage.serve_work(time_s, work_s, weight), work_s) for stage, work_s in stages
+        )
+        scheduled_s = end_s - duration_s * np.arange(count) / count
+        return self._clients.answer_requests(
+            time_s, clients, request_bytes, quotas * sample_s, reply_bytes, weight, scheduled_s
         )
