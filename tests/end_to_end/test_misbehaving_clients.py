@@ -65,6 +65,10 @@ INVALID_REPLIES = {
     "short_activations": (replace_field("activations", lambda data: data[4:]), "activations have the wrong"),
     "long_labels": (replace_field("labels", lambda data: bytes(data) * 2), "labels have the wrong shape"),
     "empty_gradient": (replace_field("gradient", lambda data: b""), "gradients have the wrong shape"),
+    "corrupt_gradient": (
+        replace_field("gradient", lambda data: bytes([data[0] ^ 1]) + bytes(data[1:])),
+        "gradients fail their checksum",
+    ),
     "other_weights": (
         replace_field(
             "request_key", lambda request_key: msgspec.structs.replace(request_key, weights_digest=bytes(32))

@@ -6,6 +6,7 @@ import pytest
 from gpsl.client.engine import ClientEngine
 from gpsl.ledger import commands
 from gpsl.protocol import client_messages as wire
+from gpsl.protocol.masking import GradientMasker
 from gpsl.sampling import iterate_batches
 from gpsl.transport.framing import encode_frames
 from tests.end_to_end.cluster import BATCH_SIZE
@@ -25,10 +26,15 @@ def can_recover_input(data, dtype, features):
 
 def test_input_of_a_single_sample_is_not_recoverable_from_the_reply(cluster, monkeypatch):
     gradients, replies, run_backward = [], [], ClientEngine.run_backward
+    unmasked_words, add_masks = [], GradientMasker.add_masks
 
     def record_gradient(*arguments):
         gradients.append(run_backward(*arguments))
         return gradients[-1]
+
+    def record_words(masker, words, *arguments):
+        unmasked_words.append(words.copy())
+        add_masks(masker, words, *arguments)
 
     def record_reply(_, reply):
         if isinstance(reply, wire.BackwardReply):
@@ -36,11 +42,13 @@ def test_input_of_a_single_sample_is_not_recoverable_from_the_reply(cluster, mon
         return encode_frames(reply)
 
     monkeypatch.setattr(ClientEngine, "run_backward", record_gradient)
+    monkeypatch.setattr(GradientMasker, "add_masks", record_words)
     with replace_client(cluster) as dialer:
         dialer.fault = record_reply
         cluster.train({"sample_counts": SAMPLE_COUNTS}, window_steps=1, pipeline_depth=1)
     (features,) = ClientDataset(CLIENT, 1, None, False, ()).features.numpy()
     assert can_recover_input(gradients[0].numpy(), np.float32, features)
+    assert can_recover_input(unmasked_words[-1], np.int64, features)
     assert replies
     for reply in replies:
         assert not any(can_recover_input(reply, dtype, features) for dtype in (np.float32, np.int64))

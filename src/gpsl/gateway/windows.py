@@ -13,6 +13,7 @@ import numpy as np
 
 from gpsl.ledger.layout import RowType, is_finite
 from gpsl.protocol import client_messages as wire
+from gpsl.protocol.fixed_point import has_zero_sum
 from gpsl.protocol.gateway_messages import BackwardBatch
 from gpsl.protocol.window_buffer import WindowBuffer, WindowSpan
 from gpsl.sampling.draws import Array
@@ -92,6 +93,8 @@ class GatewayWindow:
             return False
         _check_size("weight gradients", gradient, self.shape.sum_bytes)
         words = np.frombuffer(gradient, batch.gradient_format.word_dtype)
+        if not has_zero_sum(words):
+            raise InvalidReplyError("its weight gradients fail their checksum; test that host's memory")
         total = self._buffer.gradient_sums[batch.sum_index].view(words.dtype)
         if self._added_clients:
             total += words

@@ -1,11 +1,12 @@
 """Weight gradients as fixed-point words, whose modular sum is exact and independent of the order.
 
-An encoded gradient has three parts, and so has the sum of a window's gradients:
+An encoded gradient has four parts, and so has the sum of a window's gradients:
 - The values. Each tensor has its own unit, a power of two. A value may wrap around: only the sum must fit.
 - Each tensor's largest magnitude, in a form that cannot overflow. Their sum bounds the sum of the values,
   so it shows whether that has overflowed or is too coarse, and which unit is right.
   One more word counts the clients whose passes did not use the tensor.
-- A checksum, which makes all words add up to zero. It shows that the masks have cancelled.
+- A checksum, which makes the words up to it add up to zero. It shows that the masks have cancelled.
+- A word that makes all words add up to zero again after masking, so that one client's can be checked alone.
 
 See journal/secure-aggregation.md.
 """
@@ -70,7 +71,7 @@ class GradientFormat(msgspec.Struct, frozen=True, array_like=True, cache_hash=Tr
 
     @property
     def encoded_bytes(self) -> int:
-        return (sum(self.tensor_sizes) + len(self.tensor_sizes) * (_BIN_COUNT + 1) + 1) * self.word_bytes
+        return (sum(self.tensor_sizes) + len(self.tensor_sizes) * (_BIN_COUNT + 1) + 2) * self.word_bytes
 
     @property
     def units(self) -> list[float]:
@@ -98,7 +99,7 @@ def encode_gradient(gradient: memoryview, gradient_format: GradientFormat) -> Ar
     words = np.zeros(gradient_format.encoded_bytes // gradient_format.word_bytes, gradient_format.word_dtype)
     tensors = _get_slices(gradient_format.tensor_sizes)
     magnitudes = np.maximum.reduceat(np.abs(values), [tensor.start for tensor in tensors]).tolist()
-    scaled, bins = values.astype(np.float64), words[len(values) : -1].reshape(-1, _BIN_COUNT + 1)
+    scaled, bins = values.astype(np.float64), words[len(values) : -2].reshape(-1, _BIN_COUNT + 1)
     for index, (magnitude, unit) in enumerate(zip(magnitudes, gradient_format.units, strict=True)):
         if not math.isfinite(magnitude):
             raise DataError(
@@ -117,8 +118,12 @@ def encode_gradient(gradient: memoryview, gradient_format: GradientFormat) -> Ar
             bin_index = (math.frexp(magnitude)[1] - _MIN_FLOAT32_EXPONENT) // _BIN_BITS
             bins[index, bin_index] = math.ceil(magnitude / _BIN_UNITS[bin_index])
     words[: len(values)].view(f"<i{words.itemsize}")[:] = np.rint(scaled, out=scaled)
-    words[-1] = -int(words.sum()) % int(modulus)
+    words[-2] = -int(words.sum()) % int(modulus)
     return words
+
+
+def has_zero_sum(words: Array) -> bool:
+    return not words.sum(dtype=words.dtype)
 
 
 def add_partial_sums(sums: npt.NDArray[np.uint8], gradient_format: GradientFormat) -> memoryview:
@@ -131,11 +136,15 @@ def add_partial_sums(sums: npt.NDArray[np.uint8], gradient_format: GradientForma
 def decode_mean_gradient(total: memoryview, gradient_format: GradientFormat) -> Array:
     """Return the float32 mean over the window's steps, from the sum of its clients' words."""
     words, word_bits = np.frombuffer(total, gradient_format.word_dtype), 8 * gradient_format.word_bytes
-    if words.sum(dtype=words.dtype):
-        raise GpslError("the masked weight gradients do not add up: a client has sent a corrupt one")
+    if not has_zero_sum(words[:-1]):
+        raise GpslError(
+            "the masked weight gradients do not add up, but each passed its own check. `gpsl run resume` "
+            "repeats the window with new masks. If this recurs, restart the leader; if it still does, a "
+            "client masks wrongly, so test the clients' hardware"
+        )
     value_count, word_range = sum(gradient_format.tensor_sizes), _RANGES[gradient_format.word_bytes]
     units = gradient_format.units
-    bins = words[value_count:-1].reshape(-1, _BIN_COUNT + 1)
+    bins = words[value_count:-2].reshape(-1, _BIN_COUNT + 1)
     bounds = (bins[:, :-1] * _BIN_UNITS).sum(axis=1) / units
     is_in_range = (bounds >= 2.0**word_range.min_bits) & (bounds < 2.0 ** (word_bits - 1) - _MAX_CLIENT_COUNT)
     if not (is_in_range | (bounds == 0)).all():

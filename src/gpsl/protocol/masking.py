@@ -48,6 +48,7 @@ class GradientMasker:
                     cipher.encrypt(nonce, _ZEROS[: chunk.nbytes], None), words.dtype, len(chunk)
                 )
                 (np.add if is_added else np.subtract)(chunk, mask, out=chunk)
+        words[-1:] -= words.sum(dtype=words.dtype)  # It follows from the masked words, so it reveals nothing.
 
     def _get_cipher(self, certificate: bytes) -> tuple[AESGCM, bool]:
         if certificate not in self._ciphers:
