@@ -252,6 +252,18 @@ def test_non_finite_input_drops_only_its_sample(cluster, variant, value):
     assert result.list_indices(0, 1) == [index for index in range(SAMPLE_COUNTS[1]) if index != 7]
 
 
+def test_scaled_labels_hold_their_window_until_they_are_fixed(cluster, overrides):
+    overrides.write_content({"label_scales": {"4": 1e6}})
+    cluster.start_run({"overrides_path": str(overrides.path), "label_scales": {}})
+    status = cluster.wait_for_block()
+    assert "of '4' exceed max_input_ratio" in status.leader.blocked_reason
+    assert list(status.leader.client_problems) == ["4"]
+    assert "its labels reach" in status.leader.client_problems["4"]
+    overrides.write_content({})
+    cluster.act_on_clients("start", [4])
+    assert list_dropped_counts(cluster.finish_run()) == [0]
+
+
 @pytest.mark.parametrize("request_type", [api.DropClients, api.AcceptInputs])
 def test_scaled_inputs_hold_their_window_until_the_operator_decides(cluster, request_type):
     cluster.start_run({"input_scales": {"4": 1e6}}, epochs=2)

@@ -285,6 +285,12 @@ class ConfigurableTask(gpsl.Task):
         dataset.features *= config.get("input_scales", {}).get(client.client_id, 1)
         if path := config.get("storage_path"):
             dataset.read_storage_error = lambda: json.loads(Path(path).read_text()).get(client.client_id)
+        if "label_scales" in config:
+            labels = dataset.features[:, :CLASSES].softmax(1) * config["label_scales"].get(
+                client.client_id, 1
+            )
+            labels[0, 0] = 1000 if index == 2 else 1  # One rare label far above the others is valid.
+            return torch.utils.data.TensorDataset(dataset.features, labels)
         return dataset
 
     def get_sample_ids(self, dataset):

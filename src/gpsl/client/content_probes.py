@@ -5,6 +5,7 @@ scale do not affect it, and it tells nothing useful about the sample.
 """
 
 import functools
+import statistics
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -26,21 +27,27 @@ class ContentProbes(NamedTuple):
     values: bytes
     input_magnitude: float
     """The largest absolute value of the probed inputs."""
+    label_magnitude: float
+    """The median of the samples' largest floating-point labels, which a rare value cannot raise."""
 
 
 def probe_content(loader: SampleLoader, samples: SampleList) -> ContentProbes:
     indices = np.linspace(0, samples.sample_count - 1, min(samples.sample_count, PROBE_COUNT), dtype=int)
     rows, values, magnitude = samples.get_rows(indices), [], 0.0
+    label_magnitudes = []
     with loader.prefetch_rows(rows):
         for row in rows:
             try:
-                inputs, _ = check_finite(loader.load_rows(np.array([row]), "probe"))
+                inputs, labels = check_finite(loader.load_rows(np.array([row]), "probe"))
             except Exception:  # Training reports the sample when it reaches it.
                 values.append(UNREADABLE)
             else:
                 values.append(_project_inputs(inputs))
                 magnitude = max(magnitude, measure_magnitude(inputs))
-    return ContentProbes(np.array(values, np.int8).tobytes(), magnitude)
+                if labels.is_floating_point():  # An integer may be the index of any class.
+                    label_magnitudes.append(measure_magnitude(labels))
+    label_magnitude = statistics.median_low(label_magnitudes or [0.0])
+    return ContentProbes(np.array(values, np.int8).tobytes(), magnitude, label_magnitude)
 
 
 def is_other_content(first: bytes, second: bytes) -> bool:

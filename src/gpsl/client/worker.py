@@ -46,6 +46,7 @@ class _EpochData:
     """The list of the dataset as it was loaded."""
     content_probes: bytes = b""
     """Those of `current_list`, once an inventory has reported them."""
+    label_magnitude: float = 0.0
     allocation: Allocation | None = None
     committed_list: SampleList = dataclasses.field(init=False)
     order: Array = dataclasses.field(init=False)
@@ -120,7 +121,7 @@ class ClientWorker:
             raise DataError(f"its dataset is empty, but had {previous_allocation.sample_count} samples")
         self._inventory_id = request.request_id
         samples.save(self._lists_directory)
-        data.content_probes, input_magnitude = probe_content(data.loader, samples)
+        data.content_probes, input_magnitude, data.label_magnitude = probe_content(data.loader, samples)
         failed_heads = list(self._unreadable_heads.get((request.epoch, samples.digest), ()))
         failed_rows = samples.get_rows(np.array(failed_heads, int)).tolist()
         unreadable = {
@@ -141,6 +142,7 @@ class ClientWorker:
             find_head_ranks(samples.sample_count, seed, request.epoch, self._client_index, tail, unreadable),
             data.content_probes,
             input_magnitude,
+            data.label_magnitude,
         )
 
     def check_allocation(self, allocation: Allocation) -> None:
@@ -273,10 +275,10 @@ class ClientWorker:
         rows = samples.get_rows(np.arange(allocation.sample_count))
         if len(rows) >= MIN_ROWS_FOR_OUTAGE and (rows == MISSING_ROW).all():
             raise DataError(f"its dataset has none of the {len(rows)} samples of epoch {allocation.epoch}")
-        if allocation.content_probes not in (b"", data.content_probes) and is_other_content(
-            allocation.content_probes, probe_content(data.loader, samples).values
-        ):
-            raise SampleListChangedError("the samples are not those that were committed for this epoch")
+        if allocation.content_probes not in (b"", data.content_probes):
+            content_probes, _, data.label_magnitude = probe_content(data.loader, samples)
+            if is_other_content(allocation.content_probes, content_probes):
+                raise SampleListChangedError("the samples are not those that were committed for this epoch")
         return samples
 
     def _split_request(self, request: wire.ForwardRequest) -> list[_Chunk]:
@@ -326,6 +328,9 @@ class ClientWorker:
         limit = chunk.data.allocation and chunk.data.allocation.max_input_magnitude
         if limit and magnitude > limit:
             raise _InputOutlierError(magnitude, limit)
+        limit = chunk.data.allocation and chunk.data.allocation.max_label_magnitude
+        if limit and chunk.data.label_magnitude > limit:
+            raise _InputOutlierError(chunk.data.label_magnitude, limit, "labels")
         return inputs, labels
 
     def _report_unreadable(

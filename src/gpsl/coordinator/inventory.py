@@ -2,6 +2,7 @@
 
 import statistics
 from collections import Counter
+from collections.abc import Iterable
 
 import numpy as np
 
@@ -119,7 +120,8 @@ class InventoryRound:
         )
         head_counts = np.bincount(head, minlength=roster_size).tolist()
         allocations: list[Allocation | None] = [None] * roster_size
-        input_limit = self._compute_input_limit()
+        input_limit = self._compute_limit(entry.input_magnitude for entry in self.inventories.values())
+        label_limit = self._compute_limit(entry.label_magnitude for entry in self.inventories.values())
         for client, inventory in self.inventories.items():
             allocations[client] = Allocation(
                 self._epoch,
@@ -128,13 +130,13 @@ class InventoryRound:
                 head_counts[client],
                 inventory.excluded,
                 inventory.content_probes,
-                None if client in self._run.accepted_input_clients else input_limit,
+                *(() if client in self._run.accepted_input_clients else (input_limit, label_limit)),
             )
         return OpenEpoch(self._epoch, allocations, head.tobytes())
 
-    def _compute_input_limit(self) -> float | None:
+    def _compute_limit(self, client_magnitudes: Iterable[float]) -> float | None:
         """Each client counts once, so that even the largest one cannot raise the limit."""
-        magnitudes = [entry.input_magnitude for entry in self.inventories.values() if entry.input_magnitude]
+        magnitudes = list(filter(None, client_magnitudes))
         ratio = self._run.settings.cluster.max_input_ratio
         return ratio * statistics.median_low(magnitudes) if magnitudes else None
 

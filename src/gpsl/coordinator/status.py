@@ -185,8 +185,9 @@ def _describe_outliers(names: list[str]) -> str:
     if not names:
         return ""
     return (
-        f"the inputs of {', '.join(map(repr, names[:MAX_LISTED_CLIENTS]))} exceed max_input_ratio; training "
-        "waits until they are fixed, or for `gpsl clients drop NAME` or `gpsl clients accept-inputs NAME`"
+        f"the labels or the inputs of {', '.join(map(repr, names[:MAX_LISTED_CLIENTS]))} exceed "
+        "max_input_ratio; training waits until they are fixed, or for `gpsl clients drop NAME` or "
+        "`gpsl clients accept-inputs NAME`"
     )
 
 

@@ -46,6 +46,8 @@ class Allocation(msgspec.Struct, frozen=True, array_like=True):
     """Identifies the data behind the list; see `gpsl.client.content_probes`."""
     max_input_magnitude: float | None = None
     """The client holds back a window with a larger input value."""
+    max_label_magnitude: float | None = None
+    """It holds back every window while `ContentProbes.label_magnitude` is larger."""
 
 
 def get_sample_counts(allocations: list[Allocation | None]) -> dict[int, int]:
@@ -185,7 +187,7 @@ class AcceptLoss(_Command, frozen=True, tag="AcceptLoss"):
 
 
 class AcceptInputs(_Command, frozen=True, tag="AcceptInputs"):
-    """Lifts `Allocation.max_input_magnitude` for the rest of the run."""
+    """Lifts the limits on the inputs and labels in `Allocation` for the rest of the run."""
 
     clients: list[int]
 

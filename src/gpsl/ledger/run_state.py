@@ -298,7 +298,9 @@ class RunState(msgspec.Struct):
         for allocations in (epoch.allocations for epoch in (self.epoch, self.opening) if epoch):
             for client in clients:
                 if client < len(allocations) and (allocation := allocations[client]):
-                    allocations[client] = msgspec.structs.replace(allocation, max_input_magnitude=None)
+                    allocations[client] = msgspec.structs.replace(
+                        allocation, max_input_magnitude=None, max_label_magnitude=None
+                    )
 
     def _change_membership(self, command: commands.Command) -> None:
         self.opening = None

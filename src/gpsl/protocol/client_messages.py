@@ -89,6 +89,7 @@ class Inventory(Message):
     content_probes: Annotated[bytes, Meta(max_length=64)] = b""
     input_magnitude: Annotated[float, Meta(ge=0, le=1e300)] = 0.0
     """The largest absolute input value of the probed samples."""
+    label_magnitude: Annotated[float, Meta(ge=0, le=1e300)] = 0.0
 
 
 class ActivationRows(Message):
@@ -140,12 +141,13 @@ class UnreadableSamples(Message):
 
 
 class InputOutlier(Message):
-    """Sent instead of a reply whose inputs exceed `Allocation.max_input_magnitude`."""
+    """Sent instead of a reply whose inputs or labels exceed their limit in the `Allocation`."""
 
     attempt: int
     window: int
     magnitude: float
     limit: float
+    quantity: Literal["inputs", "labels"] = "inputs"
 
 
 class ValidationReply(Message):
