@@ -56,3 +56,23 @@ def test_blocked_upload_counts_as_unsent_and_stays_out_of_the_transport(cause):
         transport.write.assert_not_called()
 
     asyncio.run(send_message())
+
+
+def test_host_limits_its_concurrent_handshakes_with_each_replica(monkeypatch):
+    async def count_handshakes():
+        network, replicas = HostNetwork(), []
+
+        async def hang_in_handshake(self, replica, *_):
+            replicas.append(replica)
+            await asyncio.Event().wait()
+
+        monkeypatch.setattr(links.Dialer, "open_connection", hang_in_handshake)
+        link = SimulatedLink(LinkProfile(0.0, None), network)
+        dials = [link.open_connection(replica, None, None, None) for replica in [0] * 200 + [1]]
+        tasks = asyncio.gather(*dials)
+        for _ in range(5):
+            await asyncio.sleep(0)
+        tasks.cancel()
+        return replicas.count(0), replicas.count(1)
+
+    assert asyncio.run(count_handshakes()) == (links.MAX_HANDSHAKES, 1)

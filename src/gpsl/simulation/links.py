@@ -3,7 +3,7 @@
 import asyncio
 import ssl
 import time
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
@@ -21,6 +21,8 @@ SEND_BUFFER_BYTES = 4 * 2**20
 """Linux's default limit of a TCP send buffer, which holds the bytes in transit."""
 TIMER_RESOLUTION_S = 0.001
 FROZEN_POLL_INTERVAL_S = 0.02
+MAX_HANDSHAKES = 64
+"""Of one host with one replica. Thousands at once share one core, so all would time out and start again."""
 
 
 @dataclass
@@ -30,6 +32,10 @@ class HostNetwork:
     partitioned_replicas: set[int] = field(default_factory=set)
     trace_origin: float | None = None
     """Stalls begin, in steady state, with the first forward request, however long start-up took."""
+    handshake_limits: defaultdict[int, asyncio.Semaphore] = field(
+        default_factory=lambda: defaultdict(lambda: asyncio.Semaphore(MAX_HANDSHAKES))
+    )
+    """By replica, so that one that hangs delays no connection to another."""
 
 
 class SimulatedLink(Dialer):
@@ -81,7 +87,8 @@ class SimulatedLink(Dialer):
         )  # TCP and TLS.
         while self.is_frozen(replica):
             await asyncio.sleep(FROZEN_POLL_INTERVAL_S)
-        await super().open_connection(replica, address, context, connection)
+        async with self._network.handshake_limits[replica]:
+            await super().open_connection(replica, address, context, connection)
 
     def _get_transfer_s(self, byte_count: int) -> float:
         return byte_count / self._profile.bytes_per_s if self._profile.bytes_per_s else 0.0
