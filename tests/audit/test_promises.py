@@ -153,6 +153,7 @@ def test_several_processes_give_the_same_result(tmp_path, monkeypatch):
     expected = run.audit(tmp_path)
     assert (expected.status, expected.unverified_clients) == ("failed", ["clinic-3", "clinic-99"])
     monkeypatch.setattr(client_evidence, "MIN_PARALLEL_ROWS", 0)
+    monkeypatch.setattr(client_evidence, "ROWS_PER_JOB", 50)
     monkeypatch.setattr(client_evidence, "count_usable_cores", lambda: 2)
     assert run.audit(tmp_path) == expected
 
@@ -407,3 +408,8 @@ def test_stopped_run_is_not_called_finished(tmp_path, tmp_path_factory):
     assert "10 steps, finished" in format_audit(run.audit(tmp_path))
     run.append(commands.StopRun())
     assert "10 steps, stopped" in format_audit(run.audit(tmp_path_factory.mktemp("stopped")))
+
+
+def test_large_clients_are_read_in_separate_jobs():
+    row_counts = [0, 100_000, 100_000, 3_000_000, 3_000_000, 10, 0]
+    assert client_evidence.divide_clients(row_counts) == [range(4), range(4, 5), range(5, 7)]

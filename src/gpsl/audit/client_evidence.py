@@ -1,5 +1,6 @@
 """Reads and checks each client's records. A large run has tens of millions, so processes share the work."""
 
+import itertools
 import multiprocessing
 from collections import deque
 from collections.abc import Iterator
@@ -9,6 +10,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
+from numpy.typing import ArrayLike
 
 from gpsl.audit.chain_check import ChainCheck
 from gpsl.audit.history import History
@@ -18,7 +21,7 @@ from gpsl.client.records import SampleRecord, read_sample_records
 from gpsl.errors import GpslError
 from gpsl.processes import count_usable_cores
 
-CLIENTS_PER_JOB = 16
+ROWS_PER_JOB = 250_000
 MAX_PROCESSES = 8
 MIN_PARALLEL_ROWS = 2_000_000
 
@@ -51,8 +54,8 @@ class EvidenceReader:
         context = multiprocessing.get_context("fork")
         with ProcessPoolExecutor(process_count, context, _start_worker, (self,)) as executor:
             jobs: deque[Future[list[ClientEvidence]]] = deque()
-            for start in clients[::CLIENTS_PER_JOB]:
-                jobs.append(executor.submit(_read_clients, clients[start : start + CLIENTS_PER_JOB]))
+            for job_clients in divide_clients(sum(epoch.used for epoch in self.history.epochs)):
+                jobs.append(executor.submit(_read_clients, job_clients))
                 if len(jobs) > 2 * process_count:
                     yield from jobs.popleft().result()
             for job in jobs:
@@ -77,6 +80,13 @@ class EvidenceReader:
                 )
             records += file_records
         return records
+
+
+def divide_clients(row_counts: ArrayLike) -> list[range]:
+    """Return consecutive ranges of clients. Without its last client, each has less than ROWS_PER_JOB rows."""
+    job_indices = (np.cumsum(row_counts) - row_counts) // ROWS_PER_JOB
+    bounds = [*np.unique(job_indices, return_index=True)[1].tolist(), len(job_indices)]
+    return [range(start, stop) for start, stop in itertools.pairwise(bounds)]
 
 
 _worker_reader: EvidenceReader
