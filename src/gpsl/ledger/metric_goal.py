@@ -19,7 +19,10 @@ class MetricGoal(NamedTuple):
             return cls(name, direction == "min")
         if text in ("loss", "accuracy") or text.startswith("auroc_"):
             return cls(text, text == "loss")
-        raise ConfigurationError(f"metric {text!r} needs a direction; write '{text}:min' or '{text}:max'")
+        raise ConfigurationError(
+            f"metric {text!r} is not loss, accuracy or auroc_*, so it needs a direction; "
+            f"write '{text}:min' or '{text}:max'"
+        )
 
     def get_score(self, evaluation: RecordEvaluation) -> float | None:
         """Return a value for which higher is better, or None if `evaluation` has no finite one."""
