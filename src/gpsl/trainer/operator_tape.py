@@ -36,6 +36,16 @@ _REPLAYABLE_NAMES = frozenset(
 )
 """With pointwise operators and views: those whose shapes and gradient formulas do not depend on values."""
 _NAME_SUFFIXES = ("_", "_forward", "_backward", "_backward_data")
+_PYTHON_FUNCTIONS = {
+    aten.addmm.out: torch.addmm,
+    aten.bmm.out: torch.bmm,
+    aten.clamp_min.out: torch.clamp_min,
+    aten.mm.out: torch.mm,
+    aten.sum.IntList_out: torch.sum,
+    aten._log_softmax.out: torch._log_softmax,
+    aten._log_softmax_backward_data.out: torch._log_softmax_backward_data,
+}
+"""These take the operator's own arguments, and reach its kernel in half the time."""
 
 
 class _TensorRef:
@@ -163,9 +173,12 @@ def _bind_call(
         operator, args = aten.clamp_min.default, (*args, 0)
     if operator is aten.clone.default:
         return [functools.partial(results[0].copy_, args[0])]
+    if operator is aten.ones_like.default:  # Every backward pass begins with it.
+        return [functools.partial(results[0].fill_, 1)]
     if all(result is not None for result in results) and (found := _find_out_variant(operator)):
         variant, names = found
-        return [functools.partial(variant._op, *args, **kwargs, **dict(zip(names, results, strict=True)))]
+        function: Any = _PYTHON_FUNCTIONS.get(variant, variant._op)
+        return [functools.partial(function, *args, **kwargs, **dict(zip(names, results, strict=True)))]
 
     def call_and_copy() -> None:
         values = operator._op(*args, **kwargs)
