@@ -51,6 +51,10 @@ Pixels are not shifted down to BitsStored, only cleared above HighBit. The scali
 HighBit is wrong keeps its precision. pydicom's lookup table functions index in the pixels' or the entries' type, which
 overflows for signed and 8-bit tables, so tables are applied with `numpy.take`.
 
+Swapped Rows and Columns stay undetected in uncompressed and RLE frames. The first is a valid file with the same bytes, and only
+the correlation between rows could hint at the swap. An RLE run should end with its row, but the decoders accept runs that do not, and
+with runs of 128 bytes such a file looks swapped whenever Rows is a multiple of 128. Neither guess was built.
+
 ## Every image in a child
 
 Only large or compressed files went to a child, so `ImageFile.LOAD_TRUNCATED_IMAGES` in a Task applied to small files

@@ -49,3 +49,8 @@ Weight gradients are masked, and activations were a poor signal: tanh or a norma
 honest size changes as the weights train. Inputs depend on neither the weights nor the label mix, so the limit is fixed
 when the epoch opens, and the client checks it in the pass that already looks for NaN. The ratio of 100 also catches
 pixels left at 0 to 255.
+
+Floating-point labels can be compared too, but not value by value: a heavy-tailed target, or -9999 for a missing one, would hold a valid
+run. The median of the 8 probed samples ignores those. Its price is that labels that are mostly zero are not compared. Integer labels and
+int64 inputs cannot be told from valid ones, because only the Task knows whether they are measurements or ids. An index beyond an
+embedding or the classes raises an error.

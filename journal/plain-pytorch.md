@@ -58,7 +58,29 @@ audit and other weights:
 | A clamping hook on a client-side parameter | 0.065 | Refused. A linear hook, such as a mask, is exact. |
 | An L2 penalty on the client half in `compute_loss` | 0.35 | Refused |
 | An auxiliary loss in an attribute of the client half | 0.50 | Refused, if it is a scalar. Stored feature maps are common and harmless. |
-| A list of past losses that first matters at step 11 | 0.62 | Not detected: the check has 4 steps, and a list that only logs must stay allowed. |
+| A list of past losses that first matters at step 11 | 0.62 | Restored; see below. |
 
 The hook check scales one parameter's gradient. Comparing whole backward passes would mistake the rounding noise of a bias before a
 normalization layer for a difference.
+
+## State in Python attributes
+
+No check of a fixed length sees a list that first matters at step 11, so the rule had to hold in every window.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse every attribute that changes | It refuses a list that only logs. |
+| Save every attribute | A Task that holds a data set or a teacher would copy it in each window. |
+| Detect changes by a tensor's `_version` | It misses `parameter.data.mul_()`, the usual update of a teacher, and NumPy arrays. |
+| Save plain data that differs from its initial value, and refuse the changes that cannot be saved | Chosen. |
+
+- An initial value above 64 KiB has only a checksum. Without a copy, a discarded window's change could not be undone, so an in-place
+  change is refused. The checksums cover 4 MiB for each window on average, so with more constants the refusal comes some windows late.
+- A restore first resets every attribute to its initial value, so it ends in the same state in an old process as in a new one. It writes
+  into an initial container, which the Task and a layer may share.
+- Refusing every object that a step assigns would refuse a VAE's `self.posterior = Normal(...)` and a lazily created loss module. So the
+  objects that the run's first window assigns are allowed, provided that each first window after a restore assigns them again.
+- A library's object is not searched: restoring a log writer's process id or descriptors would break it.
+
+Globals, class attributes and closures stay outside, since the check's second Task instance and the evaluator share them. Saving the
+synthetic task's state took 0.36 ms, against 0.50 ms before (the fastest of 300 calls, on a loaded machine).

@@ -5,6 +5,19 @@
 One sample's gradient of a first `Linear` layer is the outer product of its output gradient and its input. Dividing
 a row by the bias gradient gives the input; `tests/end_to_end/test_secure_aggregation.py` does so.
 
+The same division ran on everything that the leader's gateways received in real runs: 3 replicas, 32 clients with 20
+Fashion-MNIST images each, `Linear(784, 32)` and ReLU on the client, 10 steps of 64 at 1 x 1. Of the 282 replies, 76 covered one
+sample. The division takes the row with the largest bias gradient, and is compared with each of the client's images.
+
+| Code | Images recovered within 1e-7 | Best correlation: median, maximum |
+| --- | --- | --- |
+| Release 0.1.0 (263f9ca) | 81 | 0.93, 1.00 |
+| With masks | 0 | 0.05, 0.11 |
+| The same fixed-point words without masks, as a control | 81 | 0.93, 1.00 |
+
+More than 76 are exact because a ReLU can be inactive for all samples but one. The repository's test has the last two rows, and the
+float32 gradient that 0.1.0 sent.
+
 ## Masks
 
 Every participant must answer, so pairwise masks need no secret sharing. All pairs would cost 899 key streams for
@@ -34,6 +47,18 @@ Details that matter:
   travels as a count instead.
 - 32-bit words leave 12 bits in the worst case. That is below float32, so exact training has 64. Activations in
   bfloat16 have only 8 bits, so such runs keep their upload size.
+
+## Naming a corrupt reply
+
+The checksum in the sum paused the run without a name.
+
+| Option | Verdict |
+| --- | --- |
+| Repeat the window with subsets of the clients | The leader would learn partial sums, down to one gradient. |
+| Masks whose words sum to zero, so that the old checksum holds for each reply | The sum would then pass even if the masks did not cancel. |
+| One more word, which makes the masked reply sum to zero | Chosen. The leader could compute it from the other words, so it reveals nothing. |
+
+An error while the masks are added, or in a gateway's sum, still has no name. The message says what to do.
 
 ## Cost
 
