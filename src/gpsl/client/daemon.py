@@ -12,6 +12,7 @@ import torch
 from gpsl.client.records import read_client_names
 from gpsl.client.runner import ClientConfig, ClientRunner, ComputeResources, Dialer
 from gpsl.errors import ConfigurationError, GpslError
+from gpsl.heap import retain_freed_memory
 from gpsl.protocol import client_messages as wire
 from gpsl.release import RELEASE
 from gpsl.storage.files import create_directory, lock_directory
@@ -49,6 +50,7 @@ class _LoggingRunner(ClientRunner):
 
 async def serve_client(config: ClientConfig, device: torch.device, expires_at: datetime) -> None:
     """Serve until SIGTERM or SIGINT. The client stays a member of the run."""
+    retain_freed_memory()
     stopped = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, stopped.set)

@@ -9,6 +9,7 @@ import msgspec
 
 from gpsl.client.runner import ClientConfig, ClientRunner, ComputeResources
 from gpsl.errors import TaskError
+from gpsl.heap import retain_freed_memory
 from gpsl.model.loading import select_device
 from gpsl.model.task import ClientContext
 from gpsl.simulation import host_messages as messages
@@ -22,6 +23,7 @@ from gpsl.transport.tls import Credentials
 
 async def serve_host(config: messages.HostConfig, launcher_socket: socket.socket) -> None:
     """Serve until the launcher closes the socket."""
+    retain_freed_memory()
     host = _Host(config)
     await attach_local_socket(launcher_socket, host.launcher)
     gc.freeze()

@@ -14,9 +14,9 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from gpsl.heap import retain_freed_memory
 from gpsl.protocol import trainer_messages as messages
 from gpsl.storage.blobs import read_blob
-from gpsl.trainer.heap import retain_freed_memory
 from gpsl.trainer.progress import ProgressTracker
 from gpsl.trainer.sgemm import load_native_sgemm
 from gpsl.transport.arena import Arena

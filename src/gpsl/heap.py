@@ -1,4 +1,4 @@
-"""Keeps a step's tensors in memory that the previous step has used. See journal/data-plane.md."""
+"""Keeps a pass's tensors in memory that the previous pass has used. See journal/data-plane.md."""
 
 import ctypes
 
