@@ -29,7 +29,7 @@ PREPARED = trainer.Prepared(b"run", FINGERPRINT, 4, 4, 8, False, gradient_sizes=
 class Leader:
     """A `Pipeline` and its environment. Every window is one step, with one sample of each client."""
 
-    gateway_count = 0
+    gateway_count = 1
 
     def __init__(self, depth, weights_bytes=4):
         self.now, self.trainer_requests, self.weights = 0.0, [], bytes(weights_bytes)
@@ -55,6 +55,9 @@ class Leader:
     def send_to_trainer(self, request):
         self.trainer_requests.append(request)
 
+    def send_to_gateway(self, gateway, command):
+        self.last_gateway_command = command
+
     def advance_pipeline(self, elapsed_s=0.0):
         """Return the indices of the open windows."""
         self.now += elapsed_s
@@ -76,7 +79,9 @@ class Leader:
         reply = trainer.WindowFinished(
             1, window, 0.0, Blob(DIGEST, self.weights), Blob(DIGEST, b""), schedule
         )
-        return self.pipeline.finish_window(reply)
+        commit = self.pipeline.finish_window(reply)
+        self.spans.handle_barrier_passed(self.last_gateway_command.barrier_id)
+        return commit
 
 
 @pytest.mark.parametrize("depth", [1, 4])

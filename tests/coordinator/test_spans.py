@@ -188,3 +188,19 @@ def test_only_an_idle_arena_returns_its_memory():
     for _ in range(5):
         spans.handle_tick()
     assert freed_ranges == [(FREED_BYTES_PER_TICK, FREED_BYTES_PER_TICK), (0, FREED_BYTES_PER_TICK)]
+
+
+def test_arena_does_not_grow_while_a_finished_span_awaits_its_barrier():
+    spans = Spans(Leader(depth=1))
+    assert [spans.allocate_span(1, 4096, 2**20) for _ in range(2)] == [0, 4096]
+    spans.release_span(1, 0)
+    assert spans.allocate_span(1, 4096, 2**20) is None
+    spans.handle_barrier_passed(0)
+    assert [spans.allocate_span(1, 4096, 2**20) for _ in range(2)] == [0, 8192]
+
+
+def test_page_tables_count_toward_the_memory_limit():
+    spans = Spans(Leader(depth=1))
+    spans.allocate_span(1, 2**30, 2**31)
+    assert spans.allocate_span(1, 2**30, 2**31) is None
+    assert spans.allocate_span(1, 2**30, 2**31 + 2**26) == 2**30

@@ -32,7 +32,8 @@ def test_synchronous_settings_use_current_weights_at_every_step():
 
 def test_estimate_counts_every_term():
     sizes = TensorSizes(sample_bytes=1, client_weight_bytes=100, client_gradient_bytes=10_000, state_bytes=7)
-    window_bytes = 4 * 8 + 100 + 2 * 20_000 + 7
+    span_bytes = 4 * 8 + 2 * 20_000
+    window_bytes = span_bytes + 4 * span_bytes // 512 + 100 + 7  # Three gateways and the trainer map it.
     assert estimate_in_flight_bytes(4, 3, 8, np.array([5, 0, 9]), sizes) == 3 * window_bytes + 2 * 20_000
 
 

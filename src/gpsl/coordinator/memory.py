@@ -10,6 +10,7 @@ from gpsl.protocol.trainer_messages import MAX_STATE_BYTES, Prepared
 from gpsl.settings import TrainingSettings
 
 MAX_GATEWAYS = 16
+MAPPED_BYTES_PER_PAGE_TABLE_BYTE = 512
 
 
 class TensorSizes(msgspec.Struct, frozen=True):
@@ -28,6 +29,11 @@ def derive_tensor_sizes(layout: Layout, prepared: Prepared) -> TensorSizes:
     return TensorSizes(row_bytes, prepared.weights_bytes, prepared.gradient_bytes, prepared.state_bytes)
 
 
+def add_page_tables(arena_bytes: int, gateway_count: int) -> int:
+    """The trainer and each gateway come to map every page of the arena."""
+    return arena_bytes + (gateway_count + 1) * arena_bytes // MAPPED_BYTES_PER_PAGE_TABLE_BYTE
+
+
 def estimate_in_flight_bytes(
     window_steps: int, pipeline_depth: int, batch_size: int, sample_counts: np.ndarray, sizes: TensorSizes
 ) -> int:
@@ -40,11 +46,11 @@ def estimate_in_flight_bytes(
     slot_count = window_steps * batch_size
     participant_count = estimate_participant_count(slot_count, sample_counts)
     gradient_bytes = 2 * sizes.client_gradient_bytes
+    span_bytes = slot_count * sizes.sample_bytes + min(participant_count, MAX_GATEWAYS) * gradient_bytes
     window_bytes = (
-        slot_count * sizes.sample_bytes
+        add_page_tables(span_bytes, min(len(sample_counts), MAX_GATEWAYS))
         + sizes.state_bytes
         + sizes.client_weight_bytes
-        + min(participant_count, MAX_GATEWAYS) * gradient_bytes
     )
     return pipeline_depth * window_bytes + participant_count * gradient_bytes
 

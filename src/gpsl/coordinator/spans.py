@@ -5,6 +5,7 @@ Rules:
 - It is reused only after every gateway has passed a barrier that names it, and the trainer has finished its
   window or confirmed the end of its attempt. Each process handles its messages in order, so none can touch
   the span afterwards, however slow it is.
+- The arena does not grow while the span of a finished window is about to become free.
 """
 
 import dataclasses
@@ -13,6 +14,7 @@ import itertools
 from collections.abc import Callable, Sequence
 
 from gpsl.coordinator.environment import Environment, broadcast_command
+from gpsl.coordinator.memory import add_page_tables
 from gpsl.protocol.gateway_messages import Barrier
 from gpsl.protocol.trainer_messages import EndAttempt
 
@@ -33,23 +35,27 @@ class Spans:
         self._is_idle = True
         self._byte_counts: dict[int, int] = {}
         """By offset, of every span that a process may still touch."""
+        self._finished_offsets: set[int] = set()
         self._offsets_by_attempt: dict[int, list[int]] = {}
         self._ended_attempts: dict[int, list[int]] = {}
         self._barriers: dict[int, _PendingBarrier] = {}
         self._barrier_ids = itertools.count()
 
     def allocate_span(self, attempt: int, byte_count: int, limit_bytes: int) -> int | None:
-        """Return the lowest free offset, or None if the span is not alone and exceeds `limit_bytes`."""
+        """Return the lowest free offset, or None to wait. A span that is alone may exceed `limit_bytes`."""
         offset = 0
         for start, used_bytes in sorted(self._byte_counts.items()):
             if offset + byte_count <= start:
                 break
             offset = start + used_bytes
-        if self._byte_counts and offset + byte_count > limit_bytes:
+        end = offset + byte_count
+        if self._byte_counts and add_page_tables(end, self._environment.gateway_count) > limit_bytes:
+            return None
+        if self._finished_offsets and end > self.touched_bytes:
             return None
         self._byte_counts[offset] = byte_count
         self._offsets_by_attempt.setdefault(attempt, []).append(offset)
-        self.touched_bytes, self._is_idle = max(self.touched_bytes, offset + byte_count), False
+        self.touched_bytes, self._is_idle = max(self.touched_bytes, end), False
         return offset
 
     def release_span(self, attempt: int, offset: int) -> None:
@@ -58,6 +64,7 @@ class Spans:
         offsets.remove(offset)
         if not offsets:
             del self._offsets_by_attempt[attempt]
+        self._finished_offsets.add(offset)
         self._release_offsets([offset])
 
     def end_other_attempts(self, current_attempt: int | None) -> None:
@@ -83,6 +90,7 @@ class Spans:
     def handle_worker_restart(self) -> None:
         """Every process that used a span has been killed and reaped."""
         self._byte_counts, self._offsets_by_attempt, self._ended_attempts, self._barriers = {}, {}, {}, {}
+        self._finished_offsets.clear()
 
     def handle_tick(self) -> None:
         """Return a part of the arena's memory to the kernel, if it was unused since the last tick."""
@@ -98,3 +106,4 @@ class Spans:
     def _free_spans(self, offsets: list[int]) -> None:
         for offset in offsets:
             del self._byte_counts[offset]
+            self._finished_offsets.discard(offset)
