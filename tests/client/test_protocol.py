@@ -1,6 +1,7 @@
 """A client refuses a leader that contradicts its chain or its configuration."""
 
 import asyncio
+import errno
 import hashlib
 from unittest.mock import Mock
 
@@ -77,6 +78,21 @@ def test_leader_that_extends_the_chain_is_served(first_index, build_request):
     assert client.sent_messages == [wire.Join(1, RUN_ID, bytes(32), SEEN_LINK_COUNT, chain_hash)]
     assert client.worker.chain.content == build_chain(5).content
     assert len(client.jobs) == 1 and not client.failures
+
+
+def test_full_disk_at_the_chain_is_an_outage_that_the_next_session_ends(monkeypatch):
+    client = Client()
+    client.reconnect = lambda _: client.receive_message(client.protocol.announcement)
+    with monkeypatch.context() as patch:
+        patch.setattr(client.worker.chain, "write_links", Mock(side_effect=OSError(errno.ENOSPC, "full")))
+        client.receive_message(build_chain_update(SEEN_LINK_COUNT))
+        client.receive_message(build_forward_request(4, get_weights(4)))
+    _, problem = client.sent_messages
+    assert problem.is_outage and not client.jobs
+    client.protocol.handle_heartbeat_timer()
+    client.receive_message(build_chain_update(SEEN_LINK_COUNT))
+    client.receive_message(build_forward_request(4, get_weights(4)))
+    assert len(client.jobs) == len(client.failures) == 1
 
 
 def test_leader_with_a_shorter_chain_is_not_joined():

@@ -156,6 +156,8 @@ class ClientProtocol:
                 self._handle_request(self._worker, message)
         except (GpslError, OSError) as error:
             self._handle_failure(error)
+            if isinstance(message, wire.ChainUpdate):
+                self.leader = None  # The session's later requests need the links that are now missing.
 
     def _join_leader(self, replica: int, announcement: wire.Announcement) -> None:
         self._discard_work()
