@@ -137,8 +137,11 @@ def test_corrupt_file_of_the_leader_costs_time_only(expected, replicated, patter
     cluster.poll_until(lambda: (cluster.directory.get_replica_state(leader) / "snapshot").exists())
     if is_restarted:
         processes.kill_replica(leader)
+    # A pack may hold the blobs of several windows, and only the last window's state is still read.
+    fractions = [eighth / 8 for eighth in range(1, 8)] if "blobs" in pattern else [0.5]
     for path in list_replica_files(cluster, leader, pattern):
-        corrupt_file(path)
+        for fraction in fractions:
+            corrupt_file(path, fraction)
     if is_restarted:
         processes.start_replica(leader)
         wait_for_catch_up(cluster, 40)
