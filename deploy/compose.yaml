@@ -26,7 +26,7 @@ services:
       - |
         test -d bundles && exit
         rm -rf data
-        python -m generate_clinics data --clinics /etc/gpsl/clinics.csv --image-count 256 --image-size 64
+        python -m generate_clinics data --clinics /etc/gpsl/clinics.csv --image-size 64
         gpsl init /etc/gpsl/cluster.toml --clients /etc/gpsl/clinics.csv
 
   replica-0:
