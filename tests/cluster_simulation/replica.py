@@ -10,7 +10,7 @@ from gpsl.consensus.log_segments import scan_log
 from gpsl.coordinator.core import TICK_INTERVAL_S, Coordinator
 from gpsl.errors import GpslError
 from gpsl.gateway.core import Gateway
-from gpsl.gateway.pacing import Flow, Pacer
+from gpsl.gateway.pacing import Pacer
 from gpsl.ledger.state import ClusterState
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import gateway_messages as local
@@ -80,8 +80,8 @@ class GatewayProcess:
         self.process, max_delays = replica.start_subprocess(f"gateway-{index}"), [0.002, 0.02, 0.08]
         self.commands = Stream(cluster, self.process, cluster.random.choice(max_delays))
         self.events = Stream(cluster, replica.process.coordinator, cluster.random.choice(max_delays))
-        self.gateway = Gateway(self._emit_event, replica.open_chain, replica.arena)
-        self._pacer = Pacer(replica.get_time, self.process.schedule) if replica.is_paced else None
+        pacer = Pacer(replica.get_time, self.process.schedule) if replica.is_paced else None
+        self.gateway = Gateway(self._emit_event, replica.open_chain, replica.arena, pacer)
         self._replica = replica
         self._index = index
         self._timer_interval = None
@@ -93,10 +93,8 @@ class GatewayProcess:
         self._update_timer()
 
     def accept_connection(self, identity, endpoint):
-        if flow := self._pacer and Flow(self._pacer, endpoint):
-            endpoint.on_resume = flow.handle_writable
         peer = self.gateway.add_peer(
-            identity, encode_certificate(identity), datetime(2100, 1, 1, tzinfo=UTC), endpoint, flow
+            identity, encode_certificate(identity), datetime(2100, 1, 1, tzinfo=UTC), endpoint, is_remote=True
         )
         endpoint.on_message = lambda message: self.gateway.handle_peer_message(peer, collect_weights(message))
         endpoint.on_close = lambda: self.gateway.remove_peer(peer)

@@ -8,7 +8,7 @@ from dataclasses import replace
 from unittest.mock import patch
 
 from gpsl.client import uploads
-from gpsl.coordinator import evaluation, run_leader, window
+from gpsl.coordinator import evaluation, run_leader
 from gpsl.gateway import budget, pacing
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import operator_messages as api
@@ -181,9 +181,9 @@ def run_scenario(seed, scenario, injector_type, is_tracing=False):
         patch.object(wire, "MAX_PART_BYTES", 8),
         patch.object(evaluation, "MAX_REPLY_ROWS", 2),
         patch.object(run_leader, "MIN_EVALUATION_INTERVAL_S", 1.0),
-        patch.multiple(window, MIN_PACED_CLIENTS=2, MIN_PACED_BYTES=0),
-        patch.multiple(budget, MIN_LIMIT_BYTES=16, INCREASE_BYTES=1),
-        patch.object(pacing, "PING_INTERVAL_S", 0.03),
+        patch.multiple(wire, MIN_PACED_CLIENTS=2, MIN_PACED_BYTES=0),
+        patch.multiple(budget, MIN_LIMIT_BYTES=16, INITIAL_LIMIT_BYTES=16, INCREASE_BYTES=1),
+        patch.object(pacing, "TICK_INTERVAL_S", 0.05),
         patch.object(uploads, "MAX_UNPACED_BYTES", 8),
     ):
         simulation = Simulation(seed, scenario, injector_type, is_tracing)

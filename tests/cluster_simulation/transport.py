@@ -53,7 +53,7 @@ class Endpoint:
     def __init__(self, outgoing, decoder):
         self.outgoing = outgoing
         self.remote = None
-        self.on_send = self.on_message = self.on_close = self.on_resume = lambda *_: None
+        self.on_send = self.on_message = self.on_close = lambda *_: None
         self.received_bytes = self.written_bytes = 0
         self.is_open = True
         self.is_discarding = False
@@ -84,11 +84,6 @@ class Endpoint:
                 self.on_send(message)
             if not self.is_discarding:
                 self.outgoing.send(self.remote.receive, copy_message(message, self.remote._decoder))
-        if may_block:
-            self.on_resume()
-
-    def can_send(self):
-        return self.is_open and not self._backlog
 
     def receive(self, message):
         if self.is_open:

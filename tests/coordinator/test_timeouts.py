@@ -21,3 +21,14 @@ def test_long_pause_of_the_leader_restarts_the_timers():
     run_ticks(timers, 0, 29)
     assert not run_ticks(timers, 40, 69)
     assert run_ticks(timers, 69, 72)
+
+
+def test_wait_for_the_leaders_budget_suspends_the_progress_timer():
+    timers = ClientTimers(0.0)
+    for second in range(1, 602):
+        timers.advance_time(second, [0, 1], 300.0)
+        timers.record_contact(0)
+        timers.record_contact(1)
+        timers.exclude_wait(0, 1.0)
+        timers.exclude_wait(1, 0.5)
+    assert list(timers.find_timeouts([0, 1], 299.0)) == [1]

@@ -218,7 +218,12 @@ class ClientProtocol:
                 )
             case wire.ValidationRequest():
                 self._check_weights(worker, message.weights_version, hashlib.sha256(message.weights).digest())
-                self._schedule(_VALIDATION_PRIORITY, self._run_validation(worker, message), lambda: True)
+                self._schedule(
+                    _VALIDATION_PRIORITY,
+                    self._run_validation(worker, message),
+                    lambda: True,
+                    message.is_paced,
+                )
 
     def _extend_chain(self, chain: ChainStore, update: wire.ChainUpdate) -> None:
         links = update.links
@@ -253,7 +258,7 @@ class ClientProtocol:
             raise ChainError(f"the weights of window {spec.window} do not match their digest")
         if spec.attempt != self._attempt:
             self._attempt = spec.attempt
-            self._discard_work()
+            self._discard_work(keeps_validation=True)
         self._work[spec.window] = job = WindowJob(request, self._link_count)
         self._schedule(
             Priority(spec.window, True),
@@ -363,18 +368,16 @@ class ClientProtocol:
         if isinstance(error, ChainError):
             self.leader = None
 
-    def _discard_work(self) -> None:
+    def _discard_work(self, keeps_validation: bool = False) -> None:
         self._work.clear()
-        if self.uploads.cancel_uploads():
-            self._send(wire.CancelUploads())
+        for message in self.uploads.cancel_uploads(keeps_validation):
+            self._send(message)
 
     def _send_reply(self, reply: wire.ClientMessage, is_paced: bool) -> None:
         messages: Sequence[wire.ClientMessage] = (
             wire.split_forward_reply(reply) if isinstance(reply, wire.ForwardReply) else [reply]
         )
-        if is_paced and isinstance(reply, wire.ForwardReply | wire.BackwardReply):
-            messages = self.uploads.add_reply(reply.request_key.window, messages)
-        for message in messages:
+        for message in self.uploads.add_reply(messages) if is_paced else messages:
             self._send(message)
 
     def _send(self, message: wire.ClientMessage) -> None:

@@ -1,6 +1,7 @@
 """Holds the parts of a client's large replies until the gateway grants them (`gpsl.gateway.pacing`)."""
 
 import itertools
+import math
 from collections import deque
 from collections.abc import Sequence
 
@@ -16,11 +17,13 @@ class UploadQueue:
         self._uploads: dict[int, tuple[int, int, deque[wire.ClientMessage]]] = {}
         """Each one's window, bytes per part, and remaining parts."""
 
-    def add_reply(self, window: int, parts: Sequence[wire.ClientMessage]) -> Sequence[wire.ClientMessage]:
+    def add_reply(self, parts: Sequence[wire.ClientMessage]) -> Sequence[wire.ClientMessage]:
         """Return the messages to send now."""
         byte_count = sum(map(wire.count_payload_bytes, parts))
-        if byte_count <= MAX_UNPACED_BYTES:
+        if byte_count <= MAX_UNPACED_BYTES or not isinstance(reply := parts[0], wire.PacedReply):
             return parts
+        # An evaluation goes first, because it would time out behind a full pipeline.
+        window = 0 if isinstance(reply, wire.ValidationReply) else reply.request_key.window
         offer = wire.UploadOffer(next(self._upload_ids), window, len(parts), byte_count // len(parts))
         self._uploads[offer.upload_id] = window, offer.part_bytes, deque(parts)
         return [offer]
@@ -34,11 +37,16 @@ class UploadQueue:
             del self._uploads[grant.upload_id]
         return parts.popleft()
 
-    def cancel_uploads(self) -> bool:
-        """Return whether there were any."""
+    def cancel_uploads(self, keeps_validation: bool) -> Sequence[wire.ClientMessage]:
+        """Return the messages to send now."""
         uploads, self._uploads = self._uploads, {}
-        return bool(uploads)
+        messages: list[wire.ClientMessage] = [wire.CancelUploads()] if uploads else []
+        for _, _, parts in uploads.values():
+            if keeps_validation and isinstance(parts[0], wire.ValidationReply):
+                messages += self.add_reply(parts)
+        return messages
 
     def count_bytes_before(self, window: float) -> int:
-        """Return the held bytes of the windows before `window`."""
-        return sum(size * len(parts) for index, size, parts in self._uploads.values() if index < window)
+        """Return the held bytes that go before those of `window`, which is infinite for validation."""
+        uploads = self._uploads.values()
+        return sum(size * len(parts) for index, size, parts in uploads if index < window < math.inf)

@@ -12,7 +12,7 @@ from gpsl.ledger.commands import RecordEvaluation
 from gpsl.ledger.layout import is_finite
 from gpsl.ledger.run_state import Checkpoint, RunState
 from gpsl.protocol import trainer_messages as trainer
-from gpsl.protocol.client_messages import ValidationReply, ValidationRequest
+from gpsl.protocol.client_messages import ValidationReply, ValidationRequest, needs_pacing
 
 MAX_REPLY_BYTES = 16 * 2**20
 MAX_REPLY_ROWS = 4096
@@ -58,14 +58,16 @@ class Evaluation:
 
     def request_rows(self, client: int) -> None:
         if self._weights is not None and client in self._next_rows and client not in self._clients_at_trainer:
+            client_count, reply_bytes = len(self._next_rows), self._max_rows * self._row_bytes
             request = ValidationRequest(
                 self.evaluation_id,
                 self._weights_version,
                 self._weights,
                 self._next_rows[client],
                 self._max_rows,
+                needs_pacing(client_count, client_count * max(reply_bytes, len(self._weights))),
             )
-            self._sessions.send_request(client, request, self._max_rows * self._row_bytes)
+            self._sessions.send_request(client, request, reply_bytes)
 
     def handle_client_reply(self, client: int, reply: ValidationReply) -> str:
         """Return what is wrong with `reply`, or an empty string."""

@@ -6,17 +6,12 @@ import msgspec
 import numpy as np
 
 from gpsl.ledger.run_state import digest_samples
-from gpsl.protocol.client_messages import WindowSpec
+from gpsl.protocol.client_messages import WindowSpec, needs_pacing
 from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.protocol.window_buffer import WindowSpan
 from gpsl.sampling.draws import Array
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.sampling.schedule import Selection
-
-MIN_PACED_CLIENTS = 32
-MIN_PACED_BYTES = 2**25
-"""TCP alone shares a link among fewer clients, and fewer bytes pass 1 Gbit/s within an election timeout.
-Such a window is spared the round trip that pacing adds to each upload."""
 
 
 class Phase(enum.Enum):
@@ -65,7 +60,7 @@ class Window:
         self.missing_clients = set(self._row_ranges)
         self.summing_gateways: set[int] = set()
         byte_count = span.shape.region_bytes[0] + self.client_count * max(len(weights), span.shape.sum_bytes)
-        self.is_paced = self.client_count >= MIN_PACED_CLIENTS and byte_count >= MIN_PACED_BYTES
+        self.is_paced = needs_pacing(self.client_count, byte_count)
 
     def __contains__(self, client: int) -> bool:
         return client in self._row_ranges

@@ -1,91 +1,106 @@
-"""How many bytes a gateway may put on the leader's link in one round trip. See journal/pacing.md.
+"""How many bytes a gateway may have in transit in each direction of the leader's link. See journal/pacing.md.
 
 Rules:
-- Bytes count against the limit from their release until a later ping has returned, from any client. They have
-  then passed the queues that all clients share, so a slow or stalled client holds no part of the budget.
-- Each direction has the whole limit.
-- The limit follows the pings' queueing delay, as in LEDBAT and FAST TCP. Its additive increase gives the
-  gateways of a replica equal shares.
-- The minimum round trip expires, since routes and other traffic change. All gateways drain the queues at the
-  start of each period, as BBR does, so that the new minimum does not include their own delay.
+- The limit follows two signals, as in TCP Vegas: the queueing delay of pings, which heartbeats suffer too,
+  and the parts' latency over what their connections need alone, which also shows losses and fair queueing.
+- Its increase is concave, so the gateways of a replica converge to shares that follow their traffic.
+- A limit that suits slow clients is a burst for fast ones. So an unused limit is regained by a slow start,
+  and nothing is released while the pings are overdue.
+- Minimum latencies expire, since routes and other traffic change. All gateways drain the queues at the start
+  of each period, as BBR does, so that the new minimum round trip does not include their own delay.
 """
 
-import dataclasses
 import math
 import statistics
+from collections import deque
 
-MIN_LIMIT_BYTES = 2**19
-INCREASE_BYTES = 2**17
+MIN_LIMIT_BYTES = 2**18
+INITIAL_LIMIT_BYTES = 2**20
+INCREASE_BYTES = 2**12
+"""Each update adds the geometric mean of this and the limit."""
 MAX_INCREASE_FRACTION = 0.15
-"""Small, because the bytes of slow clients reach the shared queues long after their release."""
+DECREASE_GAIN = 0.3
 MAX_DECREASE_FRACTION = 0.5
-TARGET_DELAY_S = 0.04
 UPDATE_INTERVAL_S = 0.1
-PERIOD_S = 30.0
+TARGET_LATENCY_RATIO = 3.0
+"""Above what TCP's slow start, and a connection's own earlier parts, add to its base latency."""
+TARGET_DELAY_S = 0.04
+MAX_DELAY_S = 0.1
+DELAY_SAMPLE_COUNT = 12
+DELAY_QUANTILE = 0.7
+"""Half of the pings go to the fastest connections, so this is about the median of the others."""
+DRAIN_PERIOD_S = 30.0
 DRAIN_S = 0.2
-DRAIN_LIMIT_DIVISOR = 4
+DRAIN_LIMIT_FRACTION = 0.25
 
 
-class RoundTrips:
-    """One connection's last round trip, and the minimum of the last two periods that had one."""
+class RecentMinimum:
+    """The minimum of the last two periods that had a sample."""
 
-    def __init__(self) -> None:
-        self.last_s = 0.0
-        self.min_s = self._period_min_s = math.inf
+    def __init__(self, period_s: float) -> None:
+        self._value = self._period_value = math.inf
+        self._period_s = period_s
         self._period = -1.0
 
-    def add_sample(self, now: float, round_trip_s: float) -> None:
-        if now // PERIOD_S != self._period:
-            self._period, self.min_s, self._period_min_s = now // PERIOD_S, self._period_min_s, math.inf
-        self.last_s = round_trip_s
-        self.min_s, self._period_min_s = min(self.min_s, round_trip_s), min(self._period_min_s, round_trip_s)
+    def get_value(self, default: float) -> float:
+        return self._value if self._value < math.inf else default
+
+    def add_sample(self, now: float, value: float) -> None:
+        if (period := now // self._period_s) != self._period:
+            self._period, self._value, self._period_value = period, self._period_value, math.inf
+        self._value, self._period_value = min(self._value, value), min(self._period_value, value)
 
 
-@dataclasses.dataclass(slots=True)
-class Direction:
-    released_bytes: int = 0
-    passed_bytes: int = 0
-
-
-class LinkBudget:
+class Budget:
     def __init__(self) -> None:
-        self.limit_bytes = 2 * MIN_LIMIT_BYTES
-        self.downlink, self.uplink = self._directions = Direction(), Direction()
+        self.limit_bytes = float(INITIAL_LIMIT_BYTES)
+        self.weight = 1.0
+        """This gateway's traffic over the mean of all gateways."""
+        self._slow_start_bytes = self.limit_bytes
+        self._delays_s = deque([0.0], maxlen=DELAY_SAMPLE_COUNT)
+        self._pings: deque[tuple[float, float]] = deque()
+        """The send time and the due time of each one after the last that has returned."""
+        self._latencies: list[tuple[float, float]] = []
         self._was_exhausted = False
         self._update_time = 0.0
-        self._samples: list[tuple[float, float]] = []
 
-    @property
-    def is_in_use(self) -> bool:
-        return any(direction.released_bytes > direction.passed_bytes for direction in self._directions)
-
-    def check_available(self, now: float, direction: Direction) -> bool:
+    def check_available(self, now: float, used_bytes: int) -> bool:
         """Return whether a waiting part may be released. The limit grows only after a refusal."""
-        used_bytes = direction.released_bytes - direction.passed_bytes
-        if now % PERIOD_S < DRAIN_S:
-            return used_bytes < self.limit_bytes // DRAIN_LIMIT_DIVISOR
+        if self._pings and now > self._pings[0][1] + MAX_DELAY_S:
+            return False
+        if now % DRAIN_PERIOD_S < DRAIN_S:
+            return used_bytes < self.limit_bytes * DRAIN_LIMIT_FRACTION
         self._was_exhausted |= used_bytes >= self.limit_bytes
-        return used_bytes < self.limit_bytes
+        return used_bytes < min(self.limit_bytes, self._slow_start_bytes)
 
-    def get_positions(self) -> list[int]:
-        """Return the bytes that a ping sent now follows. A part above the limit takes several round trips."""
-        return [min(d.released_bytes, d.passed_bytes + self.limit_bytes) for d in self._directions]
+    def restart_from(self, used_bytes: int) -> None:
+        """Nothing is waiting."""
+        self._slow_start_bytes = min(self._slow_start_bytes, 2 * used_bytes + INITIAL_LIMIT_BYTES)
 
-    def record_pong(self, positions: list[int]) -> None:
-        for direction, position in zip(self._directions, positions, strict=True):
-            direction.passed_bytes = max(direction.passed_bytes, position)
+    def add_ping(self, now: float, min_round_trip_s: float) -> None:
+        self._pings.append((now, now + min_round_trip_s))
 
-    def add_sample(self, now: float, round_trips: RoundTrips) -> None:
-        round_trip_s = round_trips.last_s
-        self._samples.append((round_trip_s - round_trips.min_s, round_trip_s))
-        if now >= self._update_time + UPDATE_INTERVAL_S and now - round_trip_s >= self._update_time:
-            self._update_limit(*statistics.median_low(self._samples))
-            self._update_time, self._samples, self._was_exhausted = now, [], False
+    def add_pong(self, sent_at: float, delay_s: float) -> None:
+        self._delays_s.append(delay_s)
+        while self._pings and self._pings[0][0] <= sent_at:
+            self._pings.popleft()
 
-    def _update_limit(self, delay_s: float, round_trip_s: float) -> None:
-        if delay_s > TARGET_DELAY_S:
-            factor = 1 - min((delay_s - TARGET_DELAY_S) / round_trip_s, MAX_DECREASE_FRACTION)
-        else:
-            factor = 1 + self._was_exhausted * MAX_INCREASE_FRACTION * (1 - delay_s / TARGET_DELAY_S)
-        limit_bytes = int(self.limit_bytes * factor) + self._was_exhausted * INCREASE_BYTES
-        self.limit_bytes = max(limit_bytes, MIN_LIMIT_BYTES)
+    def add_delivery(self, byte_count: int, latency_s: float, latency_ratio: float) -> None:
+        self._slow_start_bytes += byte_count
+        self._latencies.append((max(latency_ratio, 1.0), max(latency_s, TARGET_DELAY_S)))
+
+    def handle_tick(self, now: float) -> None:
+        if now >= self._update_time + UPDATE_INTERVAL_S:
+            self._update_limit(*statistics.median_low(self._latencies or [(1.0, UPDATE_INTERVAL_S)]))
+            self._update_time, self._latencies, self._was_exhausted = now, [], False
+
+    def _update_limit(self, latency_ratio: float, latency_s: float) -> None:
+        delay_s = sorted(self._delays_s)[int(DELAY_QUANTILE * len(self._delays_s))]
+        # By Little's law, the latency on a full link is proportional to the limit.
+        excess = max(1 - TARGET_LATENCY_RATIO / latency_ratio, (delay_s - TARGET_DELAY_S) / latency_s)
+        change = -DECREASE_GAIN * max(excess, 0.0)
+        if self._was_exhausted:
+            headroom = min((TARGET_LATENCY_RATIO - latency_ratio) / 2, 1 - delay_s / TARGET_DELAY_S)
+            change += MAX_INCREASE_FRACTION * max(headroom, 0.0)
+            change += math.sqrt(INCREASE_BYTES * self.weight / self.limit_bytes)
+        self.limit_bytes = max(self.limit_bytes * (1 + max(change, -MAX_DECREASE_FRACTION)), MIN_LIMIT_BYTES)

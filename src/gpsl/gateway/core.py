@@ -13,14 +13,14 @@ Rules:
 import dataclasses
 import itertools
 import logging
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from datetime import datetime
 from typing import Protocol
 
 import msgspec
 import numpy as np
 
-from gpsl.gateway.pacing import Flow
+from gpsl.gateway.pacing import Flow, Pacer
 from gpsl.gateway.traffic import ByteCounters, TrafficMeter
 from gpsl.gateway.windows import GatewayWindow, InvalidReplyError, NonFiniteGradientError, OpenRequest
 from gpsl.ledger.chain import LINK_BYTES, ChainError, ChainStore, count_valid_links, read_link
@@ -83,6 +83,10 @@ class Peer:
         """Sending to such a peer would keep it from noticing a one-way failure and reconnecting."""
         return self.silence.get_duration(self.channel.received_bytes) >= wire.SILENT_HEARTBEAT_LIMIT
 
+    def get_download_flow(self, is_paced: bool) -> Flow | None:
+        """A request that is not paced still follows the earlier ones."""
+        return self.flow if self.flow and (is_paced or self.flow.has_downloads) else None
+
 
 class Gateway:
     def __init__(
@@ -90,11 +94,13 @@ class Gateway:
         emit: Callable[[local.GatewayEvent], None],
         open_chain: Callable[[bytes], ChainStore],
         arena: SharedMemory,
+        pacer: Pacer | None = None,
     ) -> None:
         self.replica_addresses: list[tuple[str, int]] = []
         self._emit = emit
         self._open_chain = open_chain
         self._arena = arena
+        self._pacer = pacer
         self._windows: dict[int, GatewayWindow] = {}
         """By the offset of their span."""
         self._connection_ids = itertools.count()
@@ -122,8 +128,9 @@ class Gateway:
         certificate: bytes,
         expires_at: datetime,
         channel: Channel,
-        flow: Flow | None = None,
+        is_remote: bool = False,
     ) -> Peer:
+        flow = Flow(self._pacer, channel) if self._pacer and is_remote else None
         peer = Peer(next(self._connection_ids), identity, certificate, expires_at, channel, flow)
         self._peers[peer.connection_id] = peer
         return peer
@@ -214,8 +221,6 @@ class Gateway:
                 self._attempt = command
                 for peer in list(self._sessions.values()):
                     peer.outstanding.clear()
-                    if peer.flow:
-                        peer.flow.cancel_downloads()
                     # The second condition bounds the memory behind a client that does not read.
                     if peer.is_silent or peer.channel.get_unsent_bytes() > MAX_OBSOLETE_BACKLOG_BYTES:
                         self._abort_peer(peer)
@@ -223,8 +228,7 @@ class Gateway:
                 if (session := self._sessions.get(command.client)) and session.is_silent:
                     self._abort_peer(session)
                 elif session:
-                    self._allow_reply(session, command.reply_bytes)
-                    session.channel.send(*self._take_chain_updates(session), command.request)
+                    self._send_control_request(session, command)
             case local.CloseSession():
                 if (session := self._sessions.get(command.client)) and command.is_refused:
                     self._refuse_peer(session, wire.SECOND_PROCESS_DETAIL, is_reported=False)
@@ -364,11 +368,24 @@ class Gateway:
             peer.link_count += link_count
         return updates
 
+    def _send_control_request(self, peer: Peer, command: local.SendToClient) -> None:
+        self._allow_reply(peer, command.reply_bytes)
+        if isinstance(request := command.request, wire.ValidationRequest) and request.is_paced:
+            if peer.flow:
+                peer.channel.send(*self._take_chain_updates(peer))
+                peer.flow.queue_download((self._batch_count, 0), iter([request]))
+                return
+            request.is_paced = False
+        peer.channel.send(*self._take_chain_updates(peer), request)
+
     def _send_forward_requests(self, batch: local.ForwardBatch) -> None:
         attempt, spec = self._attempt, batch.spec
         assert spec.weights_version < self._link_count, "weights are released only after their commit"
         if (window := self._windows.get(batch.span.offset)) is None:
             window = self._windows[batch.span.offset] = GatewayWindow(self._arena, batch.span)
+            if self._pacer and batch.is_paced and (gateway_count := window.shape.sum_count):
+                row_count = sum(len(offsets) for _, _, offsets in batch.assignments) // INDEX_DTYPE.itemsize
+                self._pacer.budget.weight = gateway_count * row_count / window.shape.row_count
         activation_bytes, label_bytes = (
             window.shape.layout.activation.row_bytes,
             window.shape.layout.label.row_bytes,
@@ -391,25 +408,13 @@ class Gateway:
             peer.outstanding[spec.window] = outstanding = OpenRequest(
                 window, client, request_key, slots, batch.needs_rows, is_paced
             )
-            byte_count = len(batch.weights) * (peer.weights_digest != spec.weights_digest)
-            messages = _build_forward_messages(peer, request)
-            self._send_download(peer, outstanding, messages, byte_count, self._take_chain_updates(peer))
-
-    def _send_download(
-        self,
-        peer: Peer,
-        outstanding: OpenRequest,
-        messages: Iterator[msgspec.Struct],
-        byte_count: int,
-        chain_updates: Sequence[wire.ChainUpdate] = (),
-    ) -> None:
-        """`chain_updates` never wait for the budget, because later ones would overtake them."""
-        if peer.flow and (outstanding.is_paced or peer.flow.has_downloads):
-            if chain_updates:
-                peer.channel.send(*chain_updates)
-            peer.flow.queue_download((self._batch_count, -len(outstanding.offsets)), messages)
-        else:
-            peer.channel.send_lazily(itertools.chain(chain_updates, messages), byte_count)
+            messages = _build_forward_messages(peer, outstanding, request)
+            if flow := peer.get_download_flow(is_paced):
+                peer.channel.send(*self._take_chain_updates(peer))  # Later ones would overtake them.
+                flow.queue_download((self._batch_count, -len(slots)), messages)
+            else:
+                messages = iter([*self._take_chain_updates(peer), *messages])
+                peer.channel.send_lazily(messages, len(request.weights))
 
     def _send_backward_requests(self, batch: local.BackwardBatch) -> None:
         for client in batch.clients:
@@ -423,7 +428,10 @@ class Gateway:
                 outstanding.backward_batch = batch
                 row_bytes = outstanding.window.shape.layout.activation_gradient.row_bytes
                 messages = self._build_backward_messages(peer, outstanding, batch)
-                self._send_download(peer, outstanding, messages, len(outstanding.offsets) * row_bytes)
+                if flow := peer.get_download_flow(outstanding.is_paced):
+                    flow.queue_download((self._batch_count, -len(outstanding.offsets)), messages)
+                else:
+                    peer.channel.send_lazily(messages, len(outstanding.offsets) * row_bytes)
 
     def _build_backward_messages(
         self, peer: Peer, outstanding: OpenRequest, batch: local.BackwardBatch
@@ -509,8 +517,12 @@ class Gateway:
         self.remove_peer(peer)
 
 
-def _build_forward_messages(peer: Peer, request: wire.ForwardRequest) -> Iterator[msgspec.Struct]:
-    """Until they are sent, all requests share one copy of the weights. A cancelled one delivers none."""
+def _build_forward_messages(
+    peer: Peer, outstanding: OpenRequest, request: wire.ForwardRequest
+) -> Iterator[msgspec.Struct]:
+    """Until they are sent, all requests share one copy of the weights."""
+    if request.is_paced and peer.outstanding.get(request.spec.window) is not outstanding:
+        return
     if peer.weights_digest == request.spec.weights_digest:
         request.weights = request.weights[:0]
     peer.weights_digest = request.spec.weights_digest

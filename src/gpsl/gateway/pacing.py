@@ -1,17 +1,18 @@
-"""Schedules the large transfers of all connections of a gateway within its `LinkBudget`, without I/O.
+"""Schedules the large transfers of all connections of a gateway within its `Budget`, without I/O.
 
 Hundreds of TCP connections that send at once overflow the queues of the leader's link, which also carries the
 consensus heartbeats, and every window then takes as long as all together.
 
 Rules:
 - Downloads go in the order of their batches, and uploads oldest window first. Among equals the largest goes
-  first, because its client's own link needs the longest.
-- A connection that cannot take another part is skipped. The downloads of one connection stay in order.
+  first, because its client's own link needs the longest. The downloads of one connection stay in order.
+- A `Ping` follows each part of a download, and its `Pong` acknowledges it.
 - A client offers its upload, and sends each part after its grant.
-- Pings go to the idle connections that last answered fastest, so that they measure the shared queues only.
+- A connection has only the parts in transit that its own link needs. Those of a stalled one are not charged.
+- Further pings measure the shared queues on idle connections: on the one that last answered fastest, whose
+  minimum stays exact, and on all in turn, since a queue may be shared by only some of them.
 """
 
-import dataclasses
 import heapq
 import itertools
 from collections import deque
@@ -20,41 +21,57 @@ from typing import NamedTuple, Protocol
 
 import msgspec
 
-from gpsl.gateway.budget import Direction, LinkBudget, RoundTrips
+from gpsl.gateway.budget import DRAIN_PERIOD_S, TARGET_LATENCY_RATIO, Budget, RecentMinimum
 from gpsl.gateway.windows import InvalidReplyError
 from gpsl.protocol import client_messages as wire
 
-PING_INTERVAL_S = 0.01
-PINGS_PER_INTERVAL = 2
+TICK_INTERVAL_S = 0.02
 MAX_OFFERS = 2**12
-MIN_GRANTED_PARTS = 2
-MAX_GRANTED_BYTES = 2**25
-MAX_GRANT_DELAY_S = 0.25
-"""A client may hold grants for twice the bytes that it has shown to deliver in a round trip and this time."""
+MIN_PARTS_IN_TRANSIT = 2
+GROWTH_LATENCY_RATIO = 1.25
+STALL_LATENCY_RATIO = 6.0
+SCHEDULING_DELAY_S = 0.02
+MIN_SAMPLE_BYTES = 2**16
+SAMPLE_PERIOD_S = 300.0
+DEFAULT_S_PER_BYTE = 8e-7
+"""10 Mbit/s."""
 
 Priority = tuple[int, int]
 
 
 class Channel(Protocol):
     def send(self, *messages: msgspec.Struct) -> None: ...
-    def can_send(self) -> bool: ...
 
 
-class _Grant(NamedTuple):
-    time: float
-    byte_count: int
-    delivered_bytes: int
-    """The connection's count at `time`."""
+class _Direction:
+    """The flows that wait for the budget. An entry is obsolete if its flow's priority has changed."""
 
+    def __init__(
+        self, get_priority: Callable[["Flow"], Priority | None], release_part: Callable[["Flow", float], None]
+    ) -> None:
+        self.used_bytes = 0
+        self._get_priority = get_priority
+        self._release_part = release_part
+        self._entries: list[tuple[Priority, int, Flow]] = []
+        self._entry_numbers = itertools.count()
 
-@dataclasses.dataclass(slots=True)
-class _ReadyQueue:
-    """The flows that may have a part for one direction. An entry is obsolete if its priority has changed."""
+    def add_flow(self, flow: "Flow") -> None:
+        if (priority := self._get_priority(flow)) is not None:
+            heapq.heappush(self._entries, (priority, next(self._entry_numbers), flow))
 
-    direction: Direction
-    get_priority: Callable[["Flow"], Priority | None]
-    release_part: Callable[["Flow"], int]
-    entries: list[tuple[Priority, int, "Flow"]] = dataclasses.field(default_factory=list)
+    def release_parts(self, now: float, budget: Budget) -> bool:
+        """Return whether a part is still waiting for the budget."""
+        while self._entries:
+            priority, _, flow = self._entries[0]
+            if self._get_priority(flow) != priority:
+                heapq.heappop(self._entries)
+            elif budget.check_available(now, self.used_bytes):
+                self._release_part(flow, now)
+                if self._get_priority(flow) != priority:
+                    self.add_flow(flow)
+            else:
+                return True
+        return False
 
 
 class Pacer:
@@ -62,19 +79,13 @@ class Pacer:
         self, get_time: Callable[[], float], call_later: Callable[[float, Callable[[], None]], object]
     ) -> None:
         self.get_time = get_time
-        self.budget = LinkBudget()
+        self.budget = Budget()
         self.flows: dict[Flow, None] = {}
-        """The open ones that have had a transfer."""
-        self.downloads = _ReadyQueue(self.budget.downlink, Flow.get_download_priority, Flow.send_part)
-        self.uploads = _ReadyQueue(self.budget.uplink, Flow.get_upload_priority, Flow.grant_part)
+        """The open ones that have had a transfer, in the order of their next pings."""
+        self.downlink = _Direction(Flow.get_download_priority, Flow.send_part)
+        self.uplink = _Direction(Flow.get_upload_priority, Flow.grant_part)
         self._call_later = call_later
-        self._entry_numbers = itertools.count()
-        self._is_release_scheduled = self._is_ping_scheduled = False
-
-    def add_ready_flow(self, queue: _ReadyQueue, flow: "Flow") -> None:
-        if (priority := queue.get_priority(flow)) is not None:
-            heapq.heappush(queue.entries, (priority, next(self._entry_numbers), flow))
-            self.schedule_release()
+        self._is_release_scheduled = self._is_tick_scheduled = False
 
     def schedule_release(self) -> None:
         """Deferred, so that all transfers of a batch compete."""
@@ -83,159 +94,212 @@ class Pacer:
             self._call_later(0.0, self._release_parts)
 
     def _release_parts(self) -> None:
-        now = self.get_time()
-        for queue in (self.uploads, self.downloads):
-            while queue.entries:
-                priority, _, flow = queue.entries[0]
-                if queue.get_priority(flow) != priority:
-                    heapq.heappop(queue.entries)
-                elif self.budget.check_available(now, queue.direction):
-                    queue.direction.released_bytes += queue.release_part(flow)
-                    if queue.get_priority(flow) != priority:
-                        self.add_ready_flow(queue, flow)
-                else:
-                    break
-        self._is_release_scheduled = False
-        if not self._is_ping_scheduled:
-            self._send_pings()
+        self._is_release_scheduled, now = False, self.get_time()
+        is_waiting = self.uplink.release_parts(now, self.budget)
+        is_waiting |= self.downlink.release_parts(now, self.budget)
+        used_bytes = max(self.uplink.used_bytes, self.downlink.used_bytes)
+        if not is_waiting:
+            self.budget.restart_from(used_bytes)
+        if (is_waiting or used_bytes) and not self._is_tick_scheduled:
+            self._is_tick_scheduled = True
+            self._call_later(TICK_INTERVAL_S, self._handle_tick)
 
-    def _send_pings(self) -> None:
-        self._is_ping_scheduled = self.budget.is_in_use and bool(self.flows)
-        if self._is_ping_scheduled:
-            self._call_later(PING_INTERVAL_S, self._send_pings)
-            flows = (flow for flow in self.flows if not flow.is_ping_pending)
-            for flow in heapq.nsmallest(PINGS_PER_INTERVAL, flows, key=Flow.get_ping_rank):
-                flow.send_ping()
+    def _handle_tick(self) -> None:
+        self._is_tick_scheduled, now, idle_flows = False, self.get_time(), []
+        self.budget.handle_tick(now)
+        for flow in self.flows:
+            if flow.is_busy:
+                flow.check_stall(now)
+            elif not flow.is_ping_pending:
+                idle_flows.append(flow)
+        if idle_flows:
+            next_flow, fastest_flow = idle_flows[0], min(idle_flows, key=lambda flow: flow.last_round_trip_s)
+            self.flows[next_flow] = self.flows.pop(next_flow)
+            for flow in dict.fromkeys((next_flow, fastest_flow)):
+                flow.send_ping(now)
+        self.schedule_release()
+
+
+class _Part(NamedTuple):
+    released_at: float
+    byte_count: int
+    reverse_s: float
+    """What its grant or its pong may wait behind a part in the other direction."""
+
+
+class _Lane:
+    """The parts that one connection has in transit in one direction. They arrive in order."""
+
+    def __init__(self, direction: _Direction) -> None:
+        self.direction = direction
+        self.parts: deque[_Part] = deque()
+        self._s_per_byte = RecentMinimum(SAMPLE_PERIOD_S)
+        self._uncharged_count = 0
+
+    def get_transfer_time(self, byte_count: int) -> float:
+        return byte_count * self._s_per_byte.get_value(DEFAULT_S_PER_BYTE)
+
+    def add_part(self, part: _Part) -> None:
+        self.parts.append(part)
+        self.direction.used_bytes += part.byte_count
+
+    def remove_part(self, now: float) -> _Part:
+        self.uncharge_parts(1)
+        self._uncharged_count -= 1
+        part = self.parts.popleft()
+        if part.byte_count >= MIN_SAMPLE_BYTES:
+            self._s_per_byte.add_sample(now, (now - part.released_at) / part.byte_count)
+        return part
+
+    def clear_parts(self) -> None:
+        self.uncharge_parts(len(self.parts))
+        self.parts.clear()
+        self._uncharged_count = 0
+
+    def uncharge_parts(self, count: int) -> None:
+        """End the charge of the first `count` parts."""
+        for index in range(self._uncharged_count, count):
+            self.direction.used_bytes -= self.parts[index].byte_count
+        self._uncharged_count = max(self._uncharged_count, count)
 
 
 class Flow:
     """The paced transfers of one connection."""
 
     def __init__(self, pacer: Pacer, channel: Channel) -> None:
-        self._pacer = pacer
+        self.pacer = pacer
+        self.last_round_trip_s = 0.0
         self._channel = channel
         self._downloads: deque[tuple[Priority, Iterator[msgspec.Struct]]] = deque()
         self._offers: list[tuple[Priority, wire.UploadOffer]] = []
-        self._grants: deque[_Grant] = deque()
-        self._granted_bytes = self._max_granted_bytes = self._delivered_bytes = 0
-        self._ping: tuple[float, list[int]] | None = None
-        self._round_trips = RoundTrips()
+        self._ping_time: float | None = None
+        """That of a ping without a part. It precedes all parts in transit."""
+        self._round_trip = RecentMinimum(DRAIN_PERIOD_S)
+        self._down, self._up = _Lane(pacer.downlink), _Lane(pacer.uplink)
+        self._max_part_count = float(MIN_PARTS_IN_TRANSIT)
+        """One for both lanes. Each one's parts delay the other's, so one with fewer would fall behind."""
 
     @property
     def has_downloads(self) -> bool:
         return bool(self._downloads)
 
     @property
+    def is_busy(self) -> bool:
+        return bool(self._down.parts or self._up.parts)
+
+    @property
     def is_ping_pending(self) -> bool:
-        return self._ping is not None
+        return self._ping_time is not None
 
     @property
     def is_waiting_for_budget(self) -> bool:
         """Whether only the transfers of other clients hold this one's back."""
-        return bool(self._downloads or self._offers) and not self._is_busy()
+        return bool(self._downloads or self._offers) and not self.is_busy
 
     def queue_download(self, priority: Priority, messages: Iterator[msgspec.Struct]) -> None:
-        self._begin_transfer()
         self._downloads.append((priority, messages))
-        if len(self._downloads) == 1:
-            self.handle_writable()
-
-    def handle_writable(self) -> None:
-        self._pacer.add_ready_flow(self._pacer.downloads, self)
-
-    def cancel_downloads(self) -> None:
-        self._downloads.clear()
+        self._request_budget()
 
     def cancel_transfers(self) -> None:
-        self.cancel_downloads()
+        self._downloads.clear()
         self._cancel_uploads()
 
     def close(self) -> None:
         self.cancel_transfers()
-        self._pacer.flows.pop(self, None)
+        self._down.clear_parts()
+        self.pacer.flows.pop(self, None)
 
     def handle_message(self, message: object) -> None:
         """Observe a message of the connection's session."""
-        if isinstance(message, wire.ActivationRows | wire.ForwardReply | wire.BackwardReply):
-            self._handle_part()
+        if isinstance(message, wire.PacedReply):
+            self._handle_delivery(self._up)
         elif isinstance(message, wire.UploadOffer):
-            self._handle_offer(message)
+            if len(self._offers) >= MAX_OFFERS:
+                raise InvalidReplyError(f"it offers more than {MAX_OFFERS} uploads at once")
+            self._offers.append(((message.window, -message.part_count * message.part_bytes), message))
+            self._offers.sort(key=lambda entry: entry[0])
+            self._request_budget()
         elif isinstance(message, wire.CancelUploads):
             self._cancel_uploads()
 
-    def _handle_offer(self, offer: wire.UploadOffer) -> None:
-        if len(self._offers) >= MAX_OFFERS:
-            raise InvalidReplyError(f"it offers more than {MAX_OFFERS} uploads at once")
-        self._begin_transfer()
-        self._offers.append(((offer.window, -offer.part_count * offer.part_bytes), offer))
-        self._offers.sort(key=lambda entry: entry[0])
-        self._pacer.add_ready_flow(self._pacer.uploads, self)
-
-    def _handle_part(self) -> None:
-        if self._grants:
-            was_blocked = self.get_upload_priority() is None
-            grant = self._grants.popleft()
-            self._granted_bytes -= grant.byte_count
-            self._delivered_bytes += grant.byte_count
-            if self._pacer.get_time() - grant.time < self._round_trips.min_s + MAX_GRANT_DELAY_S:
-                byte_count = min(2 * (self._delivered_bytes - grant.delivered_bytes), MAX_GRANTED_BYTES)
-                self._max_granted_bytes = max(self._max_granted_bytes, byte_count)
-            if was_blocked:
-                self._pacer.add_ready_flow(self._pacer.uploads, self)
-
-    def _cancel_uploads(self) -> None:
-        self._offers.clear()
-        self._grants.clear()
-        self._granted_bytes = 0
-
     def handle_pong(self) -> None:
-        if self._ping:
-            now, (sent_at, positions), self._ping = self._pacer.get_time(), self._ping, None
-            is_first = not self._round_trips.last_s
-            self._round_trips.add_sample(now, now - sent_at)
-            self._pacer.budget.record_pong(positions)
-            if not is_first:
-                self._pacer.budget.add_sample(now, self._round_trips)
-            self._pacer.schedule_release()
-
-    # For the `Pacer`.
+        if self._ping_time is None:
+            self._handle_delivery(self._down)
+            return
+        now, sent_at, self._ping_time = self.pacer.get_time(), self._ping_time, None
+        is_first, self.last_round_trip_s = not self.last_round_trip_s, now - sent_at
+        self._round_trip.add_sample(now, self.last_round_trip_s)
+        if not is_first:
+            self.pacer.budget.add_pong(sent_at, self.last_round_trip_s - self._round_trip.get_value(0.0))
 
     def get_download_priority(self) -> Priority | None:
-        return self._downloads[0][0] if self._downloads and self._channel.can_send() else None
-
-    def send_part(self) -> int:
-        if (message := next(self._downloads[0][1], None)) is None:
-            self._downloads.popleft()
-            return 0
-        self._channel.send(message)
-        return wire.count_payload_bytes(message)
+        return self._downloads[0][0] if self._downloads and not self._is_full(self._down) else None
 
     def get_upload_priority(self) -> Priority | None:
-        may_grant = len(self._grants) < MIN_GRANTED_PARTS or self._granted_bytes < self._max_granted_bytes
-        return self._offers[0][0] if self._offers and may_grant else None
+        return self._offers[0][0] if self._offers and not self._is_full(self._up) else None
 
-    def grant_part(self) -> int:
+    def send_part(self, now: float) -> None:
+        if (message := next(self._downloads[0][1], None)) is None:
+            self._downloads.popleft()
+        else:
+            self._add_part(now, wire.count_payload_bytes(message), self._down, self._up)
+            self._channel.send(message, wire.Ping())
+
+    def grant_part(self, now: float) -> None:
         offer = self._offers[0][1]
         offer.part_count -= 1
         if not offer.part_count:
             del self._offers[0]
-        self._grants.append(_Grant(self._pacer.get_time(), offer.part_bytes, self._delivered_bytes))
-        self._granted_bytes += offer.part_bytes
+        self._add_part(now, offer.part_bytes, self._up, self._down)
         self._channel.send(wire.UploadGrant(offer.upload_id))
-        return offer.part_bytes
 
-    def get_ping_rank(self) -> tuple[bool, float]:
-        return self._is_busy(), self._round_trips.last_s
-
-    def send_ping(self) -> None:
-        self._ping = self._pacer.get_time(), self._pacer.budget.get_positions()
+    def send_ping(self, now: float) -> None:
+        self._ping_time = now
+        if self.last_round_trip_s:
+            self.pacer.budget.add_ping(now, self._round_trip.get_value(0.0))
         self._channel.send(wire.Ping())
 
-    def _is_busy(self) -> bool:
-        return bool(self._grants) or not self._channel.can_send()
+    def check_stall(self, now: float) -> None:
+        for lane in (self._down, self._up):
+            if lane.parts and self._get_latency_ratio(now, lane, lane.parts[0]) > STALL_LATENCY_RATIO:
+                lane.uncharge_parts(len(lane.parts))
 
-    def _begin_transfer(self) -> None:
-        """The first ping precedes all large messages, and so measures the round trip without their delay."""
-        if self not in self._pacer.flows:
-            self._pacer.flows[self] = None
-            self.send_ping()
+    def _is_full(self, lane: _Lane) -> bool:
+        return len(lane.parts) >= int(self._max_part_count)
+
+    def _add_part(self, now: float, byte_count: int, lane: _Lane, reverse: _Lane) -> None:
+        reverse_s = reverse.get_transfer_time(reverse.parts[0].byte_count) if reverse.parts else 0.0
+        lane.add_part(_Part(now, byte_count, reverse_s))
+
+    def _get_latency_ratio(self, now: float, lane: _Lane, part: _Part) -> float:
+        """Return the part's time in transit over what it needs on otherwise idle links."""
+        transfer_s = lane.get_transfer_time(part.byte_count) + part.reverse_s
+        return (now - part.released_at) / (SCHEDULING_DELAY_S + self._round_trip.get_value(0.0) + transfer_s)
+
+    def _handle_delivery(self, lane: _Lane) -> None:
+        if not lane.parts:
+            return
+        now, was_full = self.pacer.get_time(), self._is_full(lane)
+        part = lane.remove_part(now)
+        ratio = self._get_latency_ratio(now, lane, part)
+        self.pacer.budget.add_delivery(part.byte_count, now - part.released_at, ratio)
+        if ratio > TARGET_LATENCY_RATIO:
+            self._max_part_count = max(self._max_part_count - 0.25, MIN_PARTS_IN_TRANSIT)
+        elif was_full and ratio < GROWTH_LATENCY_RATIO:
+            self._max_part_count += 1
+        if was_full:
+            self._request_budget()
+        self.pacer.schedule_release()
+
+    def _request_budget(self) -> None:
+        if self not in self.pacer.flows:
+            self.pacer.flows[self] = None
+            self.send_ping(self.pacer.get_time())  # Ahead of all parts, and so without their delay.
+        self.pacer.downlink.add_flow(self)
+        self.pacer.uplink.add_flow(self)
+        self.pacer.schedule_release()
+
+    def _cancel_uploads(self) -> None:
+        self._offers.clear()
+        self._up.clear_parts()
+        self.pacer.schedule_release()

@@ -15,7 +15,7 @@ import msgspec
 from gpsl.errors import GpslError
 from gpsl.gateway.blob_transfers import BlobTransfers
 from gpsl.gateway.core import Gateway, Peer
-from gpsl.gateway.pacing import Flow, Pacer
+from gpsl.gateway.pacing import Pacer
 from gpsl.ledger.chain import ChainFile
 from gpsl.ledger.replica_files import ReplicaFiles
 from gpsl.protocol import client_messages, operator_messages
@@ -36,9 +36,6 @@ from gpsl.transport.tls import (
 from gpsl.transport.tls_stream import TlsServerStream
 
 logger = logging.getLogger(__name__)
-
-MAX_KERNEL_BACKLOG_BYTES = 2**17
-"""What a socket accepts beyond the bytes that TCP has sent, so that the rest waits for the budget."""
 
 _client_decoder = msgspec.msgpack.Decoder(client_messages.ClientMessage)
 _operator_decoder = msgspec.msgpack.Decoder(operator_messages.FromOperator)
@@ -74,7 +71,10 @@ async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket
         timer.set_interval(gateway.heartbeat_interval_s)
 
     gateway = Gateway(
-        emit_event, lambda run_id: ChainFile(files.get_chain_path(run_id)), Arena(config.arena_descriptor)
+        emit_event,
+        lambda run_id: ChainFile(files.get_chain_path(run_id)),
+        Arena(config.arena_descriptor),
+        Pacer(time.monotonic, loop.call_later),
     )
     gateway.replica_addresses = config.replica_addresses
     timer = HeartbeatTimer(gateway.heartbeat_interval_s, gateway.handle_heartbeat_timer)
@@ -83,11 +83,10 @@ async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket
     )
     coordinator.encoder = BufferChannel(config.buffer_descriptor).encoder
     await attach_local_socket(coordinator_socket, coordinator)
-    pacer = Pacer(time.monotonic, loop.call_later)
     context = build_server_context(Credentials.from_directory(Path(config.bundle_directory)))
     servers = [
         await loop.create_server(
-            lambda: TlsServerStream(context, _accept_connection(gateway, pacer, emit_event, files)),
+            lambda: TlsServerStream(context, _accept_connection(gateway, emit_event, files)),
             sock=socket.socket(fileno=descriptor),
             backlog=LISTEN_BACKLOG,
         )
@@ -100,7 +99,7 @@ async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket
 
 
 def _accept_connection(
-    gateway: Gateway, pacer: Pacer, emit: Callable[[local.GatewayEvent], None], files: ReplicaFiles
+    gateway: Gateway, emit: Callable[[local.GatewayEvent], None], files: ReplicaFiles
 ) -> Connection:
     peer: Peer | None = None
 
@@ -113,9 +112,10 @@ def _accept_connection(
             connection.abort()
             return
         transport = connection.transport
-        flow = _create_flow(pacer, connection)
+        address = transport.get_extra_info("peername")
+        is_remote = address is not None and not ipaddress.ip_address(address[0]).is_loopback
         peer = gateway.add_peer(
-            identity, get_peer_certificate(transport), get_peer_expiry(transport), connection, flow
+            identity, get_peer_certificate(transport), get_peer_expiry(transport), connection, is_remote
         )
         connection.on_message = functools.partial(gateway.handle_peer_message, peer)
         if identity.role == "operator":
@@ -135,14 +135,3 @@ def _accept_connection(
         _client_decoder, lambda _: None, handle_close, handle_open, client_messages.MAX_CONTROL_FRAME_BYTES
     )
     return connection
-
-
-def _create_flow(pacer: Pacer, connection: Connection) -> Flow | None:
-    address = connection.transport.get_extra_info("peername")
-    if address is None or ipaddress.ip_address(address[0]).is_loopback:
-        return None
-    tcp_socket = connection.transport.get_extra_info("socket")
-    tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_KERNEL_BACKLOG_BYTES)
-    flow = Flow(pacer, connection)
-    connection.on_resume = flow.handle_writable
-    return flow

@@ -25,6 +25,10 @@ SECOND_PROCESS_DETAIL = "two processes use its bundle, and one is refused; run e
 MAX_CONTROL_FRAME_BYTES = 2**20
 MAX_PART_BYTES = 2**18
 """Activations and their gradients travel in parts of at most this size, or of one row."""
+MIN_PACED_CLIENTS = 32
+MIN_PACED_BYTES = 2**25
+"""TCP alone shares a link among fewer clients, and fewer bytes pass 1 Gbit/s within an election timeout.
+Such transfers are spared the round trip that pacing adds to each upload."""
 
 Digest = Annotated[bytes, Meta(min_length=32, max_length=32)]
 Detail = Annotated[str, Meta(max_length=MAX_DETAIL_CHARACTERS)]
@@ -271,6 +275,7 @@ class ValidationRequest(Message):
     weights: memoryview
     first_row: int
     max_rows: int
+    is_paced: bool = False
 
 
 class ReturnOffer(Message):
@@ -285,6 +290,7 @@ class Departed(Message):
 
 ClientEvent = Inventory | InputOutlier | ValidationReply | Leave | ReturnRequest | Problem
 WindowReply = ActivationRows | ForwardReply | BackwardReply | UnreadableSamples
+PacedReply = ActivationRows | ForwardReply | BackwardReply | ValidationReply
 ClientMessage = Hello | Heartbeat | Join | Pong | UploadOffer | CancelUploads | WindowReply | ClientEvent
 ControlRequest = Heartbeat | InventoryRequest | ValidationRequest | ReturnOffer | Departed
 GatewayMessage = (
@@ -301,6 +307,11 @@ GatewayMessage = (
     | BackwardRequest
     | ControlRequest
 )
+
+
+def needs_pacing(client_count: int, byte_count: int) -> bool:
+    """Return whether transfers of `byte_count` in all should go through `gpsl.gateway.pacing`."""
+    return client_count >= MIN_PACED_CLIENTS and byte_count >= MIN_PACED_BYTES
 
 
 def count_payload_bytes(message: msgspec.Struct) -> int:
