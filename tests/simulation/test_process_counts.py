@@ -17,11 +17,11 @@ def test_replica_has_gateways_for_its_link_and_its_roster(client_count, core_cou
 @pytest.mark.parametrize(
     ("training", "network", "core_count", "expected_counts"),
     [
-        ({}, {}, 32, (1, 3)),
+        ({}, {}, 32, (1, 6)),
         ({"task": "resnet:Task"}, {}, 32, (8, 8)),
         ({"task": "resnet:Task"}, {}, 2, (1, 1)),
-        ({"task": "resnet:Task"}, {"bandwidth_mbit_s": 100}, 32, (1, 3)),
-        ({"task": "resnet:Task"}, {"bandwidth_mbit_s": 500}, 32, (5, 5)),
+        ({"task": "resnet:Task"}, {"bandwidth_mbit_s": 100}, 32, (1, 6)),
+        ({"task": "resnet:Task"}, {"bandwidth_mbit_s": 500}, 32, (5, 6)),
     ],
 )
 def test_simulation_of_12_clients_has_processes_for_its_traffic(

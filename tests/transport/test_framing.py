@@ -8,7 +8,15 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from gpsl.transport.connection import Connection, attach_local_socket
-from gpsl.transport.framing import HEADER, FrameError, FrameSplitter, Message, encode_frames
+from gpsl.transport.framing import (
+    DEFAULT_ENCODER,
+    HEADER,
+    FrameError,
+    FrameSplitter,
+    Message,
+    encode_frames,
+    take_frames,
+)
 
 
 class Payload(Message):
@@ -78,3 +86,10 @@ def test_invalid_frame_closes_the_connection_with_a_frame_error(invalid_frame):
 
     assert isinstance(asyncio.run(receive_stream()), FrameError)
     assert received == [Payload(b"a")]
+
+
+def test_short_messages_are_taken_together_with_the_next_one():
+    messages = [Payload(b""), Payload(b"a"), Payload(bytes(100)), Payload(bytes(100)), Payload(b"b")]
+    remaining = iter(messages)
+    expected = [encode_frames(*group) for group in (messages[:3], messages[3:4], messages[4:], [])]
+    assert [take_frames(remaining, 100, DEFAULT_ENCODER) for _ in expected] == expected

@@ -7,7 +7,8 @@ from gpsl.replica.gateway_count import LEADER_LINK_MBIT_S, count_gateways, count
 from gpsl.settings import SYNTHETIC_TASK
 from gpsl.simulation.workload import Workload
 
-CLIENTS_PER_HOST = 4
+CLIENTS_PER_HOST = 2
+"""A host serves its clients in turn, and an exact step waits twice for the last of them."""
 MAX_HOSTS = 24
 RESERVED_DESCRIPTORS = 64
 FILES_PER_CLIENT = 2

@@ -8,11 +8,20 @@ from typing import Any, cast
 
 import msgspec
 
-from gpsl.transport.framing import DEFAULT_ENCODER, MAX_FRAME_BYTES, FrameError, FrameSplitter, encode_frames
+from gpsl.transport.framing import (
+    DEFAULT_ENCODER,
+    MAX_FRAME_BYTES,
+    FrameError,
+    FrameSplitter,
+    encode_frames,
+    take_frames,
+)
 
 LOCAL_SOCKET_BUFFER_BYTES = 4 * 2**20
 MAX_WRITE_BYTES = 2**18
 """OpenSSL's buffers never shrink, so each connection keeps the memory of its largest write."""
+MIN_WRITE_BYTES = 2**12
+"""A shorter lazy message shares a write with the next one, which saves a system call and a wake-up."""
 WRITE_BUFFER_BYTES = 2**16
 MAX_BYTES_PER_ITERATION = 2**22
 """Returns control to the event loop during a long transfer to a fast reader."""
@@ -142,12 +151,12 @@ class Connection(asyncio.Protocol):
                 self._backlog_bytes -= len(item)
                 self.written_bytes += len(item)
                 self.transport.write(item)
-            elif (message := next(item[0], None)) is None:
+            elif frames := take_frames(item[0], MIN_WRITE_BYTES, self.encoder):
+                backlog.appendleft(memoryview(frames))
+                self._backlog_bytes += len(frames)
+            else:
                 backlog.popleft()
                 self._backlog_bytes -= item[1]
-            else:
-                backlog.appendleft(frame := memoryview(encode_frames(message, encoder=self.encoder)))
-                self._backlog_bytes += len(frame)
         if not backlog and not self.is_open:
             self.transport.close()
 

@@ -7,6 +7,7 @@ type `memoryview` refers to the received bytes without a copy.
 import contextlib
 import mmap
 import struct
+import sys
 from collections.abc import Iterator
 
 import msgspec
@@ -28,9 +29,15 @@ class FrameError(Exception):
 
 
 def encode_frames(*messages: msgspec.Struct, encoder: msgspec.msgpack.Encoder = DEFAULT_ENCODER) -> bytearray:
+    return take_frames(iter(messages), sys.maxsize, encoder)
+
+
+def take_frames(
+    messages: Iterator[msgspec.Struct], min_bytes: int, encoder: msgspec.msgpack.Encoder
+) -> bytearray:
+    """Encode the next `messages`, until their frames have `min_bytes` or none is left."""
     frames = bytearray()
-    for message in messages:
-        start = len(frames)
+    while (start := len(frames)) < min_bytes and (message := next(messages, None)) is not None:
         encoder.encode_into(message, frames, start + HEADER.size)
         HEADER.pack_into(frames, start, len(frames) - start - HEADER.size)
     return frames
