@@ -8,7 +8,7 @@ import pytest
 
 from gpsl.client.uploads import UploadQueue
 from gpsl.gateway.budget import DRAIN_PERIOD_S
-from gpsl.gateway.pacing import MAX_OFFERS, Flow, Pacer
+from gpsl.gateway.pacing import MAX_OFFERS, Flow, Pacer, Priority
 from gpsl.gateway.windows import InvalidReplyError
 from gpsl.protocol import client_messages as wire
 from gpsl.settings import ClusterSettings
@@ -72,7 +72,7 @@ class Client:
 
     def add_window(self, window, part_count):
         parts = [wire.GradientRows(1, window, PART)] * part_count
-        self.flow.queue_download((window, -part_count), iter(parts))
+        self.flow.queue_download(Priority(window, -part_count, window), iter(parts))
         key = wire.RequestKey(1, window, bytes(32), PART[:0])
         self._send_reply(*self.uploads.add_reply([wire.ActivationRows(key, 0, PART)] * part_count))
 
@@ -160,6 +160,17 @@ def test_oldest_window_finishes_before_the_next_is_half_done():
         windows = [window for other_kind, window in network.arrivals if other_kind == kind]
         assert windows.count(0) == 300
         assert max(index for index, window in enumerate(windows) if window == 0) < 450
+
+
+def test_gateway_that_the_next_commit_waits_for_takes_the_link_over():
+    network = Network(1_000, 2)
+    clients = network.add_clients(80, 1_000)
+    for client in clients:
+        client.add_window(network.pacers.index(client.flow.pacer), 100)
+    network.run_for(4)
+    network.arrivals.clear()
+    assert min(network.run_for(2)) > 900
+    assert network.arrivals.count(("upload", 0)) > 3 * network.arrivals.count(("upload", 1))
 
 
 def test_limit_recovers_after_all_routes_become_longer():

@@ -3,7 +3,8 @@
 Rules:
 - The limit follows two signals, as in TCP Vegas: the queueing delay of pings, which heartbeats suffer too,
   and the parts' latency over what their connections need alone, which also shows losses and fair queueing.
-- Its increase is concave, so the gateways of a replica converge to shares that follow their traffic.
+- Its increase is concave, so the gateways of a replica converge to equal shares. One that the next commit
+  waits for accepts more delay, and so takes the link over from those that are ahead.
 - A limit that suits slow clients is a burst for fast ones. So an unused limit is regained by a slow start,
   and nothing is released while the pings are overdue.
 - Minimum latencies expire, since routes and other traffic change. All gateways drain the queues at the start
@@ -25,7 +26,8 @@ UPDATE_INTERVAL_S = 0.1
 TARGET_LATENCY_RATIO = 3.0
 """Above what TCP's slow start, and a connection's own earlier parts, add to its base latency."""
 TARGET_DELAY_S = 0.04
-MAX_DELAY_S = 0.1
+URGENT_TARGET_DELAY_S = 0.07
+MAX_DELAY_S = 0.12
 DELAY_SAMPLE_COUNT = 12
 DELAY_QUANTILE = 0.7
 """Half of the pings go to the fastest connections, so this is about the median of the others."""
@@ -54,8 +56,6 @@ class RecentMinimum:
 class Budget:
     def __init__(self) -> None:
         self.limit_bytes = float(INITIAL_LIMIT_BYTES)
-        self.weight = 1.0
-        """This gateway's traffic over the mean of all gateways."""
         self._slow_start_bytes = self.limit_bytes
         self._delays_s = deque([0.0], maxlen=DELAY_SAMPLE_COUNT)
         self._pings: deque[tuple[float, float]] = deque()
@@ -89,18 +89,19 @@ class Budget:
         self._slow_start_bytes += byte_count
         self._latencies.append((max(latency_ratio, 1.0), max(latency_s, TARGET_DELAY_S)))
 
-    def handle_tick(self, now: float) -> None:
+    def handle_tick(self, now: float, is_urgent: bool) -> None:
         if now >= self._update_time + UPDATE_INTERVAL_S:
-            self._update_limit(*statistics.median_low(self._latencies or [(1.0, UPDATE_INTERVAL_S)]))
+            self._update_limit(URGENT_TARGET_DELAY_S if is_urgent else TARGET_DELAY_S)
             self._update_time, self._latencies, self._was_exhausted = now, [], False
 
-    def _update_limit(self, latency_ratio: float, latency_s: float) -> None:
+    def _update_limit(self, target_delay_s: float) -> None:
+        latency_ratio, latency_s = statistics.median_low(self._latencies or [(1.0, UPDATE_INTERVAL_S)])
         delay_s = sorted(self._delays_s)[int(DELAY_QUANTILE * len(self._delays_s))]
         # By Little's law, the latency on a full link is proportional to the limit.
-        excess = max(1 - TARGET_LATENCY_RATIO / latency_ratio, (delay_s - TARGET_DELAY_S) / latency_s)
+        excess = max(1 - TARGET_LATENCY_RATIO / latency_ratio, (delay_s - target_delay_s) / latency_s)
         change = -DECREASE_GAIN * max(excess, 0.0)
         if self._was_exhausted:
-            headroom = min((TARGET_LATENCY_RATIO - latency_ratio) / 2, 1 - delay_s / TARGET_DELAY_S)
+            headroom = min((TARGET_LATENCY_RATIO - latency_ratio) / 2, 1 - delay_s / target_delay_s)
             change += MAX_INCREASE_FRACTION * max(headroom, 0.0)
-            change += math.sqrt(INCREASE_BYTES * self.weight / self.limit_bytes)
+            change += math.sqrt(INCREASE_BYTES / self.limit_bytes)
         self.limit_bytes = max(self.limit_bytes * (1 + max(change, -MAX_DECREASE_FRACTION)), MIN_LIMIT_BYTES)

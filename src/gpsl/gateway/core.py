@@ -20,7 +20,7 @@ from typing import Protocol
 import msgspec
 import numpy as np
 
-from gpsl.gateway.pacing import Flow, Pacer
+from gpsl.gateway.pacing import Flow, Pacer, Priority
 from gpsl.gateway.traffic import ByteCounters, TrafficMeter
 from gpsl.gateway.windows import GatewayWindow, InvalidReplyError, NonFiniteGradientError, OpenRequest
 from gpsl.ledger.chain import LINK_BYTES, ChainError, ChainStore, count_valid_links, read_link
@@ -214,7 +214,7 @@ class Gateway:
                     self._windows.pop(offset).release_span()
                 self._emit(local.BarrierPassed(command.barrier_id))
             case local.ChainExtended():
-                self._link_count = command.link_count
+                self._set_link_count(command.link_count)
                 for peer in self._sessions.values() if command.is_final else ():
                     peer.channel.send(*self._take_chain_updates(peer))
             case local.BeginAttempt():
@@ -246,13 +246,19 @@ class Gateway:
             case local.Leadership():
                 self._traffic = TrafficMeter()
                 self._end_sessions()
-                self._leadership, self._link_count = command, command.link_count
+                self._leadership = command
+                self._set_link_count(command.link_count)
                 self._chain = self._open_chain(command.run_id)
                 for peer in self._peers.values():
                     self._announce_leadership(peer)
             case local.Resignation():
                 self._end_sessions()
                 self._leadership = None
+
+    def _set_link_count(self, link_count: int) -> None:
+        self._link_count = link_count
+        if self._pacer:
+            self._pacer.next_commit_window = link_count - 1  # The first link is that of the initial weights.
 
     def _end_sessions(self) -> None:
         for peer in self._sessions.values():
@@ -373,7 +379,7 @@ class Gateway:
         if isinstance(request := command.request, wire.ValidationRequest) and request.is_paced:
             if peer.flow:
                 peer.channel.send(*self._take_chain_updates(peer))
-                peer.flow.queue_download((self._batch_count, 0), iter([request]))
+                peer.flow.queue_download(Priority(self._batch_count, 0, 0), iter([request]))
                 return
             request.is_paced = False
         peer.channel.send(*self._take_chain_updates(peer), request)
@@ -383,9 +389,6 @@ class Gateway:
         assert spec.weights_version < self._link_count, "weights are released only after their commit"
         if (window := self._windows.get(batch.span.offset)) is None:
             window = self._windows[batch.span.offset] = GatewayWindow(self._arena, batch.span)
-            if self._pacer and batch.is_paced and (gateway_count := window.shape.sum_count):
-                row_count = sum(len(offsets) for _, _, offsets in batch.assignments) // INDEX_DTYPE.itemsize
-                self._pacer.budget.weight = gateway_count * row_count / window.shape.row_count
         activation_bytes, label_bytes = (
             window.shape.layout.activation.row_bytes,
             window.shape.layout.label.row_bytes,
@@ -411,7 +414,7 @@ class Gateway:
             messages = _build_forward_messages(peer, outstanding, request)
             if flow := peer.get_download_flow(is_paced):
                 peer.channel.send(*self._take_chain_updates(peer))  # Later ones would overtake them.
-                flow.queue_download((self._batch_count, -len(slots)), messages)
+                flow.queue_download(Priority(self._batch_count, -len(slots), spec.window), messages)
             else:
                 messages = iter([*self._take_chain_updates(peer), *messages])
                 peer.channel.send_lazily(messages, len(request.weights))
@@ -429,7 +432,8 @@ class Gateway:
                 row_bytes = outstanding.window.shape.layout.activation_gradient.row_bytes
                 messages = self._build_backward_messages(peer, outstanding, batch)
                 if flow := peer.get_download_flow(outstanding.is_paced):
-                    flow.queue_download((self._batch_count, -len(outstanding.offsets)), messages)
+                    priority = Priority(self._batch_count, -len(outstanding.offsets), batch.window)
+                    flow.queue_download(priority, messages)
                 else:
                     peer.channel.send_lazily(messages, len(outstanding.offsets) * row_bytes)
 

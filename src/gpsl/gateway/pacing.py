@@ -36,7 +36,13 @@ SAMPLE_PERIOD_S = 300.0
 DEFAULT_S_PER_BYTE = 8e-7
 """10 Mbit/s."""
 
-Priority = tuple[int, int]
+
+class Priority(NamedTuple):
+    """Lower goes first."""
+
+    order: int
+    negative_size: int
+    window: int
 
 
 class Channel(Protocol):
@@ -59,6 +65,9 @@ class _Direction:
         if (priority := self._get_priority(flow)) is not None:
             heapq.heappush(self._entries, (priority, next(self._entry_numbers), flow))
 
+    def is_waiting_with(self, window: int) -> bool:
+        return bool(self._entries) and self._entries[0][0].window <= window
+
     def release_parts(self, now: float, budget: Budget) -> bool:
         """Return whether a part is still waiting for the budget."""
         while self._entries:
@@ -80,6 +89,7 @@ class Pacer:
     ) -> None:
         self.get_time = get_time
         self.budget = Budget()
+        self.next_commit_window = 0
         self.flows: dict[Flow, None] = {}
         """The open ones that have had a transfer, in the order of their next pings."""
         self.downlink = _Direction(Flow.get_download_priority, Flow.send_part)
@@ -106,7 +116,8 @@ class Pacer:
 
     def _handle_tick(self) -> None:
         self._is_tick_scheduled, now, idle_flows = False, self.get_time(), []
-        self.budget.handle_tick(now)
+        directions = self.uplink, self.downlink
+        self.budget.handle_tick(now, any(d.is_waiting_with(self.next_commit_window) for d in directions))
         for flow in self.flows:
             if flow.is_busy:
                 flow.check_stall(now)
@@ -216,7 +227,8 @@ class Flow:
         elif isinstance(message, wire.UploadOffer):
             if len(self._offers) >= MAX_OFFERS:
                 raise InvalidReplyError(f"it offers more than {MAX_OFFERS} uploads at once")
-            self._offers.append(((message.window, -message.part_count * message.part_bytes), message))
+            priority = Priority(message.window, -message.part_count * message.part_bytes, message.window)
+            self._offers.append((priority, message))
             self._offers.sort(key=lambda entry: entry[0])
             self._request_budget()
         elif isinstance(message, wire.CancelUploads):
