@@ -21,7 +21,25 @@ All together, on 10,000 clients and 50 million samples, alternating on a machine
 | Before | 114, 121, 103 | 540 MiB |
 | After | 53, 30, 35 | 805 MiB |
 
-With 900 clients nothing was gained, since there are few records for each sample. The run of 300 million was not repeated.
+With 900 clients nothing was gained, since there are few records for each sample.
+
+## 300 million samples
+
+The real run has windows of 1,024 steps and only 10.7 million records, so the guess of 58 million was wrong, and reading them was not
+the main cost. On its output, one run each at a load of 6:
+
+| | Replay | Merging the clients' rows | Statistical tests | Total |
+| --- | --- | --- | --- | --- |
+| With the changes above | 11 s | 43 s | 56 s | 114 s |
+| The tests in more threads, by groups of clients | 16 s | 41 s | 118 s | 182 s |
+| Those groups in the forked processes (chosen) | 11 s | 43 s | 28 s | 87 s |
+
+One test had 1.2 billion counts: 1,013 clients in each of 1.2 million steps. Its NumPy calls are short, so threads only queued for the
+interpreter lock. The merge is three cache misses for each sample, since a client's rows are spread over the whole run. Replacing
+`reduceat` by sums, and allocating the merged array after the fork, gained nothing.
+
+A job had been 16 clients. With 100 clients and 150 million samples all jobs were then in flight at once, and the simulation peaked at
+11 GiB. A job is now 250,000 rows.
 
 ## Not done
 

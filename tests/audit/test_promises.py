@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from gpsl.audit import client_evidence
+from gpsl.audit import client_evidence, parallel
 from gpsl.audit.history import extract_run
 from gpsl.audit.ledger_file import read_ledger, write_ledger
 from gpsl.audit.result import Findings
@@ -152,9 +152,9 @@ def test_several_processes_give_the_same_result(tmp_path, monkeypatch):
     del run.records[99]
     expected = run.audit(tmp_path)
     assert (expected.status, expected.unverified_clients) == ("failed", ["clinic-3", "clinic-99"])
-    monkeypatch.setattr(client_evidence, "MIN_PARALLEL_ROWS", 0)
+    monkeypatch.setattr(parallel, "MIN_PARALLEL_ROWS", 0)
     monkeypatch.setattr(client_evidence, "ROWS_PER_JOB", 50)
-    monkeypatch.setattr(client_evidence, "count_usable_cores", lambda: 2)
+    monkeypatch.setattr(parallel, "count_usable_cores", lambda: 2)
     assert run.audit(tmp_path) == expected
 
 

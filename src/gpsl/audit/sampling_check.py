@@ -8,7 +8,7 @@ used rows, so the class strata also end at the slots of unreadable samples.
 """
 
 import math
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -16,6 +16,7 @@ import numpy as np
 from gpsl.audit.epoch_replay import Array
 from gpsl.audit.history import History
 from gpsl.audit.labels import RowLabels
+from gpsl.audit.parallel import map_jobs
 from gpsl.audit.result import CountStatistics, Family, Findings
 from gpsl.audit.span_statistics import CountRows, compute_span_sums, count_between_bounds
 from gpsl.deciles import DECILE_COUNT
@@ -73,9 +74,7 @@ def check_sampling(
         bounds = np.unique([*first_rows, *drop_rows, len(used_clients)])
         names = [str(index) for index in range(labels.class_count)]
         families.append(_Categories("class", names, labels.values, np.arange(len(names)), bounds, None))
-    with ThreadPoolExecutor() as executor:  # NumPy releases the interpreter lock.
-        results = executor.map(lambda family: _compute_statistics(family, history.batch_size), families)
-    statistics = [entry for result in results for entry in result]
+    statistics = [entry for family in families for entry in _compute_statistics(family, history.batch_size)]
     threshold = math.log10(FALSE_REJECTION_PROBABILITY / max(1, 2 * len(statistics)))
     for entry in sorted(statistics, key=lambda entry: min(entry.mean_log10_p, entry.variance_log10_p)):
         subject = f"{entry.family} {entry.name!r} in spans of {entry.span_steps} steps"
@@ -120,12 +119,17 @@ def _compute_statistics(categories: _Categories, batch_size: int) -> list[CountS
         pools, pool_sizes = categories.pools, categories.pools.sum(axis=1)
     fractions = (pools * (np.diff(bounds) / np.maximum(pool_sizes, 1))[:, None]).sum(axis=0) / bounds[-1]
 
-    def test_spans(span_steps: int) -> list[CountStatistics]:
+    def iterate_jobs() -> Iterator[tuple[int, Array]]:
+        for span_steps in SPAN_STEPS:
+            span_rows = span_steps * batch_size
+            min_fraction = 0 if span_steps == SPAN_STEPS[-1] else MIN_EXPECTED_COUNT / span_rows
+            selected = np.flatnonzero(fractions > min_fraction)
+            for start in range(0, len(selected), span_rows):  # A job then has about one count for each row.
+                yield span_steps, selected[start : start + span_rows]
+
+    def test_spans(job: tuple[int, Array]) -> list[CountStatistics]:
+        span_steps, selected = job
         span_rows = span_steps * batch_size
-        min_fraction = 0 if span_steps == SPAN_STEPS[-1] else MIN_EXPECTED_COUNT / span_rows
-        selected = np.flatnonzero(fractions > min_fraction)
-        if len(selected) == 0:
-            return []
         pool_ends = pools[:, selected] + cumulative[:-1, selected]
         sums = compute_span_sums(categories.build_counter(selected), bounds, pool_sizes, pool_ends, span_rows)
         return [
@@ -135,5 +139,4 @@ def _compute_statistics(categories: _Categories, batch_size: int) -> list[CountS
             )
         ]
 
-    with ThreadPoolExecutor() as executor:
-        return [entry for result in executor.map(test_spans, SPAN_STEPS) for entry in result]
+    return [entry for result in map_jobs(test_spans, iterate_jobs(), bounds[-1]) for entry in result]
