@@ -17,6 +17,7 @@ from gpsl.protocol.fixed_point import GradientFormat, encode_sum
 from gpsl.protocol.window_buffer import WindowBuffer, WindowShape, WindowSpan
 from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings
 from gpsl.trainer.core import Trainer
+from gpsl.trainer.halves import _are_finite
 from gpsl.transport.arena import Arena
 from tests.training.reference import (
     assert_weights_close,
@@ -252,6 +253,15 @@ def test_diverging_training_fails_and_leaves_a_finite_state():
     with pytest.raises(TrainerFailedError, match="not finite"):
         run.train_windows()
     assert all(tensor.isfinite().all() for tensor in run.get_weights().values())
+
+
+@pytest.mark.parametrize("dtype", [torch.float16, torch.float32, torch.complex64])
+def test_values_whose_sum_overflows_are_finite(dtype):
+    values = torch.full((4,), torch.finfo(dtype).max, dtype=dtype)
+    assert _are_finite([values, values.to_sparse(), values[0], None])
+    for value in (torch.inf, -torch.inf, torch.nan):
+        values[0] = value
+        assert not any(_are_finite([tensor]) for tensor in (values, values.to_sparse(), values[0]))
 
 
 @pytest.mark.parametrize("scheduler", ["one_cycle", "cosine"])

@@ -46,11 +46,10 @@ def test_large_values_travel_beside_the_frame_and_are_freed_with_their_last_refe
 
 
 def test_growing_prefixes_are_readable_before_the_blob_is_finished(monkeypatch):
-    monkeypatch.setattr(shared_buffer, "PREFIX_STEP_BYTES", MAX_INLINE_BYTES)
+    monkeypatch.setattr(shared_buffer, "MIN_PREFIX_STEP_BYTES", MAX_INLINE_BYTES)
     parts, prefixes, builder = [b"header", os.urandom(2 * MAX_INLINE_BYTES + 5)], [], BlobBuilder()
-    builder.add_parts(parts, lambda *prefix: prefixes.append(prefix))
-    builder.add_part(b"suffix")
-    blob, expected = builder.finish_blob(), b"".join([*parts, b"suffix"])
+    builder.begin_blob(parts, lambda *prefix: prefixes.append(prefix))
+    blob, expected = builder.finish_blob([b"suffix"]), b"".join([*parts, b"suffix"])
     assert (blob.digest, bytes(blob.content)) == (hashlib.sha256(expected).digest(), expected)
     lengths = [6 + MAX_INLINE_BYTES, 6 + 2 * MAX_INLINE_BYTES, len(expected) - 6]
     assert [content[:length] for content, length in prefixes] == [expected[:length] for length in lengths]

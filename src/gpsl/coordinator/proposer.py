@@ -39,7 +39,9 @@ class Proposer:
         )
 
     def replicate_prefix(self, prefix_id: bytes, content: Content, byte_count: int) -> None:
-        self._environment.send_to_consensus(ReplicatePrefix(self.term, prefix_id, content, byte_count))
+        """Behind other entries it gains nothing, and a hung consensus process must not accumulate them."""
+        if self.is_idle:
+            self._environment.send_to_consensus(ReplicatePrefix(self.term, prefix_id, content, byte_count))
 
     def call_when_committed(self, callback: Callable[[], None]) -> None:
         """Call `callback` once everything proposed so far has committed; never, if the term ends first."""

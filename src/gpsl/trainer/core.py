@@ -38,7 +38,7 @@ _UPDATE_COPIES_PER_CLIENT_PARAMETER = 4
 
 
 DeferredReply = Callable[[], messages.TrainerReply]
-"""Waits for the hash and the copy of a state, which another thread can do while training continues."""
+"""Finishes the hash and the copy of a state, which another thread can do while training continues."""
 
 
 class _TrainedWindow(NamedTuple):
@@ -267,12 +267,11 @@ class Trainer:
         self._model.client.save_state(snapshot)
         snapshot.add_tree("client_update", self._client_updater.save_state())
         weights = self._model.encode_client_weights()
-        state.add_parts(snapshot.list_tree_parts())
-        return lambda: (build_blob([weights]), state.finish_blob())
+        return lambda: (build_blob([weights]), state.finish_blob(snapshot.list_tree_parts()))
 
 
 def _begin_state(snapshot: Snapshot, on_prefix: PrefixCallback | None = None) -> BlobBuilder:
     """Hash and copy the server half during the backward phase. `_complete_state` adds two trees."""
     state = BlobBuilder()
-    state.add_parts(snapshot.list_parts(later_tree_count=2), on_prefix)
+    state.begin_blob(snapshot.list_parts(later_tree_count=2), on_prefix)
     return state

@@ -12,14 +12,16 @@ import mmap
 import os
 import socket
 import sys
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import IO, Any, NamedTuple, Self
 
 import msgspec
 
 MAX_INLINE_BYTES = 2**20
-PREFIX_STEP_BYTES = 8 * 2**20
+MIN_PREFIX_STEP_BYTES = 8 * 2**20
+MAX_PREFIX_STEPS = 16
+"""The receiver holds the descriptors of each step."""
 
 _hash_thread, _copy_thread = ThreadPoolExecutor(1, "blob-hash"), ThreadPoolExecutor(1, "blob-copy")
 
@@ -68,25 +70,28 @@ class BlobBuilder:
         self._file: IO[bytes] | None = None
         self._jobs: list[Future[None]] = []
 
-    def add_part(self, part: bytes | memoryview) -> None:
-        self.add_parts([part])
-
-    def add_parts(self, parts: Sequence[bytes | memoryview], on_prefix: PrefixCallback | None = None) -> None:
-        """Large `parts` are hashed on one thread and copied on another, while the caller continues."""
-        part_bytes = sum(map(len, parts))
-        self.byte_count += part_bytes
-        if self._jobs or part_bytes > MAX_INLINE_BYTES:
-            self._jobs += (
+    def begin_blob(self, parts: Sequence[bytes], on_prefix: PrefixCallback | None = None) -> None:
+        """Add the first `parts`. Two background threads hash and copy large ones."""
+        self.byte_count = sum(map(len, parts))
+        if self.byte_count > MAX_INLINE_BYTES:
+            self._jobs = [
                 _hash_thread.submit(self._hash_parts, parts),
-                _copy_thread.submit(self._store_parts, parts, self.byte_count, on_prefix),
-            )
+                _copy_thread.submit(self._store_parts, parts, on_prefix),
+            ]
         else:
-            self._store_parts(parts, self.byte_count, on_prefix)
+            self._store_parts(parts, on_prefix)
             self._hash_parts(parts)
 
-    def finish_blob(self) -> Blob:
-        for job in self._jobs:
-            job.result()
+    def add_part(self, part: bytes | memoryview) -> None:
+        self._wait_for_jobs()
+        self.byte_count += len(part)
+        self._hash.update(part)
+        self._store_parts([part])
+
+    def finish_blob(self, last_parts: Iterable[bytes | memoryview] = ()) -> Blob:
+        self._wait_for_jobs()
+        for part in last_parts:
+            self.add_part(part)
         if self._file is None:
             return Blob(self._hash.digest(), b"".join(self._inline_parts))
         with self._file:
@@ -94,23 +99,28 @@ class BlobBuilder:
             fcntl.fcntl(self._file, fcntl.F_ADD_SEALS, fcntl.F_SEAL_WRITE | fcntl.F_SEAL_SHRINK)
             return Blob(self._hash.digest(), SharedBuffer(os.dup(self._file.fileno())))
 
-    def _hash_parts(self, parts: Sequence[bytes | memoryview]) -> None:
+    def _wait_for_jobs(self) -> None:
+        while self._jobs:
+            self._jobs.pop().result()
+
+    def _hash_parts(self, parts: Sequence[bytes]) -> None:
         for part in parts:
             self._hash.update(part)
 
     def _store_parts(
-        self, parts: Sequence[bytes | memoryview], total_bytes: int, on_prefix: PrefixCallback | None
+        self, parts: Sequence[bytes | memoryview], on_prefix: PrefixCallback | None = None
     ) -> None:
         self._inline_parts += parts
-        if total_bytes <= MAX_INLINE_BYTES:
+        if self.byte_count <= MAX_INLINE_BYTES:
             if on_prefix:
-                on_prefix(b"".join(self._inline_parts), total_bytes)
+                on_prefix(b"".join(self._inline_parts), self.byte_count)
             return
         file = self._file = self._file or os.fdopen(os.memfd_create("gpsl-blob", os.MFD_ALLOW_SEALING), "wb")
+        step_bytes = max(MIN_PREFIX_STEP_BYTES, self.byte_count // MAX_PREFIX_STEPS)
         for part in self._inline_parts:
-            for start in range(0, len(part), PREFIX_STEP_BYTES):
-                written_bytes = file.write(memoryview(part)[start : start + PREFIX_STEP_BYTES])
-                if on_prefix and (written_bytes == PREFIX_STEP_BYTES or file.tell() == total_bytes):
+            for start in range(0, len(part), step_bytes):
+                written_bytes = file.write(memoryview(part)[start : start + step_bytes])
+                if on_prefix and (written_bytes == step_bytes or file.tell() == self.byte_count):
                     file.flush()
                     # A mapping of the writable descriptor would prevent the seal.
                     descriptor = os.open(f"/proc/self/fd/{file.fileno()}", os.O_RDONLY)
@@ -118,10 +128,8 @@ class BlobBuilder:
         self._inline_parts.clear()
 
 
-def build_blob(parts: Sequence[bytes | memoryview]) -> Blob:
-    builder = BlobBuilder()
-    builder.add_parts(parts)
-    return builder.finish_blob()
+def build_blob(parts: Iterable[bytes | memoryview]) -> Blob:
+    return BlobBuilder().finish_blob(parts)
 
 
 class BufferChannel:
