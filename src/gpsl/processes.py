@@ -61,8 +61,12 @@ def start_child(
     config: msgspec.Struct,
     shared_descriptors: Sequence[int] = (),
     log_file: IO[bytes] | None = None,
+    has_own_session: bool = False,
 ) -> Child:
-    """Run `function_name`, which is `module:function`. With `log_file`, the child gets its own session."""
+    """Run `function_name`, which is `module:function`. With `log_file`, the child leads a process group.
+
+    Linux's autogroup scheduler gives each session an equal share of the cores, whatever its process count.
+    """
     parent_socket, child_socket = socket.socketpair()
     with child_socket, _open_unnamed_file() as config_file:
         config_file.write(msgspec.msgpack.encode(config))
@@ -83,7 +87,8 @@ def start_child(
             stderr=log_file,
             pass_fds=[child_socket.fileno(), *shared_descriptors],
             env=_CHILD_ENVIRONMENT | dict(os.environ),
-            start_new_session=log_file is not None,
+            start_new_session=has_own_session,
+            process_group=0 if log_file and not has_own_session else None,
         )
     return Child(name, process, parent_socket)
 
@@ -99,7 +104,7 @@ def adopt_orphans() -> None:
 
 
 def signal_process_group(child: Child, signal_number: int) -> None:
-    """Signal a child that has its own session, and its descendants."""
+    """Signal a child that leads a process group, and its descendants."""
     with contextlib.suppress(ProcessLookupError):
         os.killpg(child.process.pid, signal_number)
 

@@ -152,7 +152,7 @@ class LocalCluster:
             peer_addresses=peer_addresses,
         )
         self._replicas[replica] = self._start_child(
-            f"replica-{replica}", "gpsl.replica.process:serve_replica", config
+            f"replica-{replica}", "gpsl.replica.process:serve_replica", config, has_own_session=True
         )
 
     def signal_replica(self, replica: int, signal_number: int) -> None:
@@ -247,9 +247,13 @@ class LocalCluster:
                 self._proxies[source, target] = proxy, await proxy.start(LOOPBACK)
                 self._stack.callback(proxy.close)
 
-    def _start_child(self, name: str, function_name: str, config: msgspec.Struct) -> Child:
+    def _start_child(
+        self, name: str, function_name: str, config: msgspec.Struct, has_own_session: bool = False
+    ) -> Child:
         with self._get_log_path(name).open("ab") as log_file:
-            return start_child(name, function_name, config, log_file=log_file)
+            return start_child(
+                name, function_name, config, log_file=log_file, has_own_session=has_own_session
+            )
 
     def _get_log_path(self, name: str) -> Path:
         return self.directory.logs / f"{name}.log"

@@ -11,7 +11,7 @@ import torch
 
 from gpsl.processes import count_usable_cores
 
-SLICE_BYTES = 4 * 2**20
+SLICE_BYTES = 12 * 2**20
 MAX_THREADS = 6
 CORES_PER_THREAD = 2
 
