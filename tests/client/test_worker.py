@@ -6,7 +6,7 @@ import random
 import subprocess
 import sys
 import threading
-from collections import Counter
+from collections import Counter, deque
 from types import SimpleNamespace
 
 import numpy as np
@@ -125,8 +125,20 @@ def test_full_input_cache_keeps_the_oldest_window_of_the_latest_attempt(tmp_path
         create_work(allocation, range(4 * index, 4 * index + 4), index, attempt=2) for index in range(3)
     ]
     replies = [finish_job(worker.run_forward(job)) for job in windows]
-    finish_job(worker.run_backward(windows[0], replies[0].activations))
+    finish_job(worker.run_backward(windows[0], deque([replies[0].activations])))
     assert Counter(name for name, _ in decodings).most_common(1)[0][1] == 1
+
+
+@pytest.mark.usefixtures("label_rows")
+@pytest.mark.parametrize("part_rows", [1, 3])
+def test_gradient_does_not_depend_on_how_its_rows_arrive(tmp_path, part_rows):
+    worker = start_worker(tmp_path)
+    job = create_work(commit_allocation(worker), range(7))
+    rows = finish_job(worker.run_forward(job)).activations
+    part_bytes = part_rows * len(rows) // 7
+    parts = deque(rows[start:][:part_bytes] for start in range(0, len(rows), part_bytes))
+    actual = finish_job(worker.run_backward(job, parts))
+    assert actual.gradient == finish_job(worker.run_backward(job, deque([rows]))).gradient
 
 
 def test_unreadable_samples_are_logged_by_id(tmp_path, label_rows, caplog):
@@ -263,7 +275,7 @@ import pathlib, sys
 from {__name__} import *
 worker = start_worker(pathlib.Path(sys.argv[1]))
 work = create_work(commit_allocation(worker), range(2))
-finish_job(worker.run_backward(work, finish_job(worker.run_forward(work)).activations))
+finish_job(worker.run_backward(work, deque([finish_job(worker.run_forward(work)).activations])))
 sys.exit("sympy" in sys.modules)
 """
     subprocess.run([sys.executable, "-c", program, tmp_path], check=True)

@@ -70,14 +70,14 @@ class HashWorker:
             job.request_key, model.encode_values(*activations), model.encode_values(*labels)
         )
 
-    def run_backward(self, job, activation_gradients):
+    def run_backward(self, job, gradient_parts):
         yield
         labels = self._load_labels(job.request)
         if None in labels:
             self._client.simulation.coverage["backward passes with unreadable samples"] += 1
             return self._report_unreadable(job, labels)
         (weight,) = model.decode_values(job.request.weights)
-        gradient = model.compute_gradient(weight, labels, model.decode_values(activation_gradients))
+        gradient = model.compute_gradient(weight, labels, model.decode_values(b"".join(gradient_parts)))
         if self._client.defect == "NaN gradient":
             gradient = math.nan
         return wire.BackwardReply(job.request_key, model.encode_values(gradient))

@@ -161,6 +161,19 @@ def test_generator_of_a_model_is_keyed_by_chunk(start_engine):
     assert first.run_forward(weights, INPUTS, KEY) != first.run_forward(weights, INPUTS, (1, 0, 0))
 
 
+@pytest.mark.parametrize("slice_rows", [1, 3, 4])
+def test_checksum_in_slices_accepts_a_repetition_and_covers_the_last_row(
+    start_engine, monkeypatch, slice_rows
+):
+    monkeypatch.setattr("gpsl.client.engine.CHECKSUM_SLICE_BYTES", slice_rows * CUT * 4)
+    engine, layout = start_engine(lambda: nn.Linear(FEATURES, CUT))
+    weights = memoryview(WeightsCodec(nn.Linear(FEATURES, CUT)).encode_weights())
+    gradients = engine.run_forward(weights, INPUTS, KEY, attempt=1)
+    with pytest.raises(PassMismatchError):
+        engine.run_backward(weights, INPUTS[[0, 1, 2, 2]], KEY, gradients, layout, attempt=1)
+    engine.run_backward(weights, INPUTS, KEY, gradients, layout, attempt=1)
+
+
 def test_backward_pass_on_other_inputs_is_refused_until_the_next_attempt(start_engine):
     engine, layout = start_engine(lambda: nn.Linear(FEATURES, CUT))
     weights = memoryview(WeightsCodec(nn.Linear(FEATURES, CUT)).encode_weights())

@@ -4,6 +4,7 @@ The engine keeps no autograd graph between requests: a backward pass repeats the
 weights, inputs and random state, and verifies by a checksum that it reproduced the activations.
 """
 
+from collections.abc import Iterable
 from typing import Any
 
 import torch
@@ -25,14 +26,15 @@ from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import seed_generators
 from gpsl.model.tensors import (
     WeightsCodec,
-    decode_rows,
+    decode_row_parts,
     encode_rows,
     get_row_type,
 )
 from gpsl.settings import RunSettings
 
 INPUT_CACHE_BYTES = 512 * 2**20
-MAX_CHECKSUM_PART_BYTES = 2**30
+CHECKSUM_SLICE_BYTES = 2**20
+"""A backward pass encodes its outputs only for their checksum, in slices that stay in the CPU's cache."""
 _GMAC = AESGCM(bytes(16))
 
 ChunkKey = tuple[int, int, int]
@@ -77,10 +79,13 @@ class PassMismatchError(TaskError, DataError):
     """Two passes over one chunk differ, so a gradient would belong to other activations."""
 
 
-def _compute_checksum(data: memoryview) -> bytes:
+def _compute_checksum(slices: Iterable[memoryview]) -> bytes:
     """GMAC with a public key is a checksum like CRC-32, and several times as fast as zlib's."""
-    starts = range(0, len(data), MAX_CHECKSUM_PART_BYTES)
-    return b"".join(_GMAC.encrypt(bytes(12), b"", data[start:][:MAX_CHECKSUM_PART_BYTES]) for start in starts)
+    return b"".join(_GMAC.encrypt(bytes(12), b"", data) for data in slices)
+
+
+def _count_slice_rows(outputs: torch.Tensor) -> int:
+    return max(1, len(outputs) * CHECKSUM_SLICE_BYTES // outputs.nbytes)
 
 
 class _PassChecksums:
@@ -90,11 +95,11 @@ class _PassChecksums:
         self._attempt = 0
         self._checksums: dict[tuple[int, ChunkKey], bytes] = {}
 
-    def verify_activations(self, attempt: int, key: ChunkKey, activations: memoryview) -> None:
+    def verify_activations(self, attempt: int, key: ChunkKey, slices: Iterable[memoryview]) -> None:
         """Record the chunk's first pass, and compare each later one with it."""
         if attempt > self._attempt:
             self._attempt, self._checksums = attempt, {}
-        checksum = _compute_checksum(activations)
+        checksum = _compute_checksum(slices)
         if self._checksums.setdefault((attempt, key), checksum) != checksum:
             raise PassMismatchError(
                 f"two passes over the same samples of window {key[0]} gave different activations: a sample "
@@ -156,10 +161,13 @@ class ClientEngine:
         """Return the activations. With `attempt`, that attempt's backward pass must reproduce them."""
         # PyTorch chooses some kernels by `requires_grad`, so both passes run in the same mode.
         with torch.set_grad_enabled(attempt is not None):
-            activations = self._encode_activations(self._run_model(weights, inputs, key))
+            outputs = self._run_model(weights, inputs, key)
+            activations = self._encode_activations(outputs)
         self._check_weights(weights)
         if attempt is not None:
-            self._checksums.verify_activations(attempt, key, activations)
+            slice_bytes = _count_slice_rows(outputs) * len(activations) // len(outputs)
+            slices = (activations[start:][:slice_bytes] for start in range(0, len(activations), slice_bytes))
+            self._checksums.verify_activations(attempt, key, slices)
         return activations
 
     def run_validation(self, weights: memoryview, inputs: Any) -> memoryview:
@@ -174,7 +182,7 @@ class ClientEngine:
         weights: memoryview,
         inputs: Any,
         key: ChunkKey,
-        activation_gradients: memoryview,
+        activation_gradients: memoryview | list[memoryview],
         layout: Layout,
         attempt: int | None = None,
     ) -> torch.Tensor:
@@ -183,9 +191,12 @@ class ClientEngine:
             return torch.empty(0)
         outputs = self._run_model(weights, inputs, key)
         if attempt is not None:
-            self._checksums.verify_activations(attempt, key, self._encode_activations(outputs))
+            row_count = _count_slice_rows(outputs)
+            slices = outputs.detach().split(row_count) if row_count < len(outputs) else [outputs]
+            self._checksums.verify_activations(attempt, key, map(self._encode_activations, slices))
             self._checksums.discard_checksum(attempt, key)
-        output_gradients = decode_rows(activation_gradients, layout.activation_gradient).to(outputs)
+        parts = activation_gradients if isinstance(activation_gradients, list) else [activation_gradients]
+        output_gradients = decode_row_parts(parts, layout.activation_gradient, outputs)
         return compute_gradient(outputs, output_gradients, self._parameters)
 
     def _run_probe(self, inputs: Any) -> torch.Tensor:

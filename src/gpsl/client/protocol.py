@@ -13,6 +13,7 @@ import dataclasses
 import hashlib
 import logging
 import math
+from collections import deque
 from collections.abc import Callable, Generator, Iterator, Sequence
 from typing import Any, NamedTuple, Protocol
 
@@ -52,7 +53,7 @@ class WindowJob:
     link_count: int
     is_recorded: bool = False
     is_backward: bool = False
-    gradient_parts: list[memoryview] = dataclasses.field(default_factory=list)
+    gradient_parts: deque[memoryview] = dataclasses.field(default_factory=deque)
 
     @property
     def request_key(self) -> wire.RequestKey:
@@ -71,7 +72,7 @@ class Worker(Protocol):
     def check_allocation(self, allocation: Allocation) -> None: ...
     def run_forward(self, job: WindowJob) -> Generator[None, None, wire.ClientMessage]: ...
     def run_backward(
-        self, job: WindowJob, activation_gradients: memoryview
+        self, job: WindowJob, gradient_parts: deque[memoryview]
     ) -> Generator[None, None, wire.ClientMessage]: ...
     def run_validation(
         self, request: wire.ValidationRequest
@@ -206,7 +207,8 @@ class ClientProtocol:
                 if part := self.uploads.take_part(message):
                     self._send(part)
             case wire.GradientRows():
-                if message.attempt == self._attempt and (job := self._work.get(message.window)):
+                job = self._work.get(message.window)
+                if job and message.attempt == self._attempt and not job.is_backward:
                     job.gradient_parts.append(message.activation_gradients)
             case wire.BackwardRequest():
                 self._begin_backward(worker, message)
@@ -273,9 +275,7 @@ class ClientProtocol:
         if job is None or request.attempt != self._attempt or job.is_backward:
             return
         job.is_backward = True
-        if parts := job.gradient_parts:
-            request.activation_gradients = memoryview(b"".join([*parts, request.activation_gradients]))
-            parts.clear()
+        job.gradient_parts.append(request.activation_gradients)
         certificates = [self._neighbor_certificates[neighbor] for neighbor in request.neighbors]
         self._schedule(
             Priority(request.window, False),
@@ -288,7 +288,7 @@ class ClientProtocol:
         self, worker: Worker, job: WindowJob, request: wire.BackwardRequest, certificates: list[bytes]
     ) -> Generator[None, None, wire.ClientMessage]:
         """The worker's reply holds the float32 gradient."""
-        reply = yield from worker.run_backward(job, request.activation_gradients)
+        reply = yield from worker.run_backward(job, job.gradient_parts)
         if isinstance(reply, wire.BackwardReply):
             assert self.announcement
             words = encode_gradient(reply.gradient, request.gradient_format)

@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import functools
 import itertools
+from collections import deque
 from collections.abc import Generator, Iterable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -184,7 +185,7 @@ class ClientWorker:
         return wire.ForwardReply(job.request_key, _join_parts(activation_parts), label_bytes)
 
     def run_backward(
-        self, job: WindowJob, activation_gradients: memoryview
+        self, job: WindowJob, gradient_parts: deque[memoryview]
     ) -> Generator[None, None, wire.BackwardReply | wire.UnreadableSamples | wire.InputOutlier]:
         request, chunks = job.request, self._split_request(job.request)
         total: torch.Tensor | None = None
@@ -201,7 +202,7 @@ class ClientWorker:
                     if inputs is None or not job.is_recorded:
                         inputs, labels = self._load_chunk(chunk)
                         label_parts.append(encode_tensor(labels))
-                    gradient = self._run_chunk_backward(request, chunk, inputs, activation_gradients)
+                    gradient = self._run_chunk_backward(request, chunk, inputs, gradient_parts)
                     total = gradient if total is None else total.add_(gradient)
         except _InputOutlierError as error:
             return error.build_report(request.spec)
@@ -298,12 +299,11 @@ class ClientWorker:
         return chunks
 
     def _run_chunk_backward(
-        self, request: wire.ForwardRequest, chunk: _Chunk, inputs: Any, activation_gradients: memoryview
+        self, request: wire.ForwardRequest, chunk: _Chunk, inputs: Any, gradient_parts: deque[memoryview]
     ) -> torch.Tensor:
         layout = chunk.data.loader.layout
         assert layout
-        row_bytes = layout.activation_gradient.row_bytes
-        rows = activation_gradients[chunk.first_row * row_bytes :][: len(chunk.indices) * row_bytes]
+        rows = _take_bytes(gradient_parts, len(chunk.indices) * layout.activation_gradient.row_bytes)
         with convert_task_errors("the client model's backward pass"):
             return self._engine.run_backward(
                 request.weights, inputs, chunk.key, rows, layout, request.spec.attempt
@@ -408,6 +408,17 @@ def _load_validation_rows(loader: SampleLoader, rows: Array) -> tuple[Any, torch
     rows = np.delete(rows, list(loader.find_unreadable_rows(rows)))
     with convert_task_errors("loading validation samples"):
         return loader.load_rows(rows, "validation", int(rows[0])) if len(rows) else None
+
+
+def _take_bytes(parts: deque[memoryview], byte_count: int) -> list[memoryview]:
+    """Remove and return the first `byte_count` bytes of `parts`, without copying them."""
+    taken_parts = []
+    while byte_count and parts:
+        if len(part := parts.popleft()) > byte_count:
+            parts.appendleft(part[byte_count:])
+        taken_parts.append(part[:byte_count])
+        byte_count -= len(taken_parts[-1])
+    return taken_parts
 
 
 def _join_parts(parts: list[memoryview]) -> memoryview:

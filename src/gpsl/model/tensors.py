@@ -58,6 +58,17 @@ def decode_rows(data: memoryview, row_type: RowType) -> torch.Tensor:
     return decode_tensor(data, get_torch_dtype(row_type.dtype), (row_count, *row_type.shape))
 
 
+def decode_row_parts(parts: Sequence[memoryview], row_type: RowType, like: torch.Tensor) -> torch.Tensor:
+    """Return the rows in the type and on the device of `like`. Each part is converted while it is cached."""
+    if len(parts) == 1:
+        return decode_rows(parts[0], row_type).to(like)
+    row_counts = [len(part) // row_type.row_bytes for part in parts]
+    rows = like.new_empty((sum(row_counts), *row_type.shape))
+    for destination, part in zip(rows.split(row_counts), parts, strict=True):
+        destination.copy_(decode_rows(part, row_type))
+    return rows
+
+
 def get_state_tensors(model: torch.nn.Module) -> dict[str, torch.Tensor]:
     """Return the `state_dict` without the extra state that is not a tensor."""
     return {key: value for key, value in model.state_dict().items() if isinstance(value, torch.Tensor)}
