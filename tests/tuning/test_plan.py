@@ -1,4 +1,6 @@
 import json
+import sys
+import time
 
 import pytest
 import torch
@@ -6,7 +8,9 @@ from torch import nn
 
 from gpsl.tuning.cuts import list_cuts
 from tests.cli.harness import run_gpsl
+from tests.training.tasks import ClientDataset, ConfigurableTask
 
+SAMPLE_CPU_S = 0.005
 POPULATION = "[population]\nsample_counts = [48000, 16000]\n[network]\nbandwidth_mbit_s = 0.01\n"
 CLUSTER = '[training]\nbatch_size = 64\nwindow_steps = 10\npipeline_depth = 4\n[[replicas]]\nhost = "a"\n'
 
@@ -22,6 +26,44 @@ def test_plan_names_the_slow_link_and_counts_its_bytes(tmp_path):
     assert next(iter(plan["lower_bounds_s"])) == "one client's uplink"
     assert plan["train_s"] == pytest.approx(upload_bytes / 1250, rel=0.15)
     assert [cut["activation_shape"] for cut in plan["cuts"] if cut["is_current"]] == [[32]]
+
+
+def write_workload(directory, task_table):
+    training = f'[training]\ntask = "{__name__}:PilotTask"\nbatch_size = 8\nwindow_steps = 4\n'
+    path = directory / "workload.toml"
+    path.write_text(f"{training}[cluster]\nreplicas = 1\n[population]\nsample_counts = [640]\n{task_table}")
+    return path
+
+
+class PilotTask(ConfigurableTask):
+    """A client spends `SAMPLE_CPU_S` on each sample, and the loss may fail in a replica only."""
+
+    def load_dataset(self, client):
+        def build_item(features, label):
+            end_time = time.process_time() + SAMPLE_CPU_S
+            while time.process_time() < end_time:
+                pass
+            return features, label
+
+        return ClientDataset(0, client.sample_count, build_item, False, ())
+
+    def compute_loss(self, outputs, labels):
+        assert not (self.config.get("fails") and "trainer" in sys.orig_argv), "injected failure"
+        return super().compute_loss(outputs, labels)
+
+
+@pytest.mark.slow
+def test_pilot_measures_the_cpu_time_of_the_clients(tmp_path):
+    plan = json.loads(run_gpsl("plan", write_workload(tmp_path, ""), "--iterations", "0", "--json").stdout)
+    request_s, sample_s = plan["machine"]["hosts"]
+    assert (request_s + 32 * sample_s) / 32 == pytest.approx(SAMPLE_CPU_S, rel=0.3)
+    assert plan["simulation_s"] > 640 * SAMPLE_CPU_S
+
+
+@pytest.mark.slow
+def test_failure_of_the_pilot_names_its_cause(tmp_path):
+    result = run_gpsl("plan", write_workload(tmp_path, "[task]\nfails = true"), exit_code=1)
+    assert "injected failure" in result.stderr and "--no-pilot" in result.stderr
 
 
 def test_reconstruction_recovers_the_share_of_dimensions_that_a_cut_keeps():

@@ -6,7 +6,7 @@ from gpsl.simulation.population import build_population
 from gpsl.simulation.stalls import build_link_profiles
 from gpsl.simulation.workload import Workload
 from gpsl.tuning import timing
-from gpsl.tuning.timing import Costs, WindowPlan, estimate_timing, plan_windows
+from gpsl.tuning.timing import Costs, LinearCost, SharedMachine, WindowPlan, estimate_timing, plan_windows
 
 
 def build_workload(sample_counts=(1000,), epochs=1, stalls=(), **network):
@@ -40,6 +40,25 @@ def estimate(workload, schedule, **costs):
 def test_time_of_one_client_has_its_closed_form(schedule, costs, expected_s):
     actual_s = estimate(build_workload(round_trip_ms=100), schedule, **costs).train_s
     assert actual_s == pytest.approx(expected_s, rel=0.003)
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_s"),
+    [
+        ({"hosts": LinearCost(0, 0.1)}, 100 / 2),
+        ({"hosts": LinearCost(0, 0.1), "core_count": 1}, 100),
+        ({"gateways": LinearCost(1, 0)}, 20 * 4),
+        ({"hosts": LinearCost(0, 0.1), "replication": LinearCost(20, 0)}, (100 + 20 * 20) / 4),
+        ({"latency": LinearCost(1, 0)}, 20 / 2),
+    ],
+    ids=["hosts", "one_core", "gateway", "all_cores", "latency"],
+)
+def test_shared_machine_is_bound_by_its_scarcest_resource(changes, expected_s):
+    free = dict.fromkeys(("hosts", "gateways", "trainer", "replication", "latency"), LinearCost(0, 0))
+    machine = SharedMachine(**free | {"core_count": 4, "host_count": 2, "gateway_count": 1} | changes)
+    costs = Costs(client_forward_s=1e-9, client_backward_s=1e-9)
+    actual_s = estimate_timing(build_workload([250] * 4), [WindowPlan(5, 1)] * 20, costs, machine).train_s
+    assert actual_s == pytest.approx(expected_s, rel=0.1)
 
 
 def test_depth_overlaps_the_two_directions_of_a_link():

@@ -99,7 +99,7 @@ def _run_pilot(request: PlanRequest, windows: list[WindowPlan], costs: Costs) ->
     )
     window_steps = min(max(window.step_count for window in windows), max(2, int(limit)))
     options = LaunchOptions(list(map(Path, request.data_directories)) or None, request.device)
-    return measure_machine(request.workload, options, window_steps)
+    return measure_machine(request.workload, options, window_steps, costs)
 
 
 def build_plan(request: PlanRequest) -> Plan:

@@ -58,7 +58,7 @@ class Costs:
     state_bytes: int = 0
 
 
-class CpuCost(NamedTuple):
+class LinearCost(NamedTuple):
     fixed_s: float
     sample_s: float
 
@@ -73,11 +73,13 @@ class SharedMachine:
     core_count: int
     host_count: int
     gateway_count: int
-    hosts: CpuCost
-    gateways: CpuCost
-    """These two have a fixed cost for each participant of a window, and the other two for each window."""
-    trainer: CpuCost
-    replication: CpuCost
+    hosts: LinearCost
+    gateways: LinearCost
+    """The CPU time of these two has a fixed part for each participant, and the rest one for each window."""
+    trainer: LinearCost
+    replication: LinearCost
+    latency: LinearCost
+    """What a window takes in an empty pipeline beyond its modelled phases, such as hashing its state."""
 
 
 @dataclass(frozen=True)
@@ -174,7 +176,7 @@ class _Clients:
         work_s: Any,
         reply_bytes: Any,
         weight: float,
-        scheduled_s: Floats | float = 0.0,
+        scheduled_s: float = 0.0,
     ) -> float:
         """Return when the last reply arrives. A shared processor would end the work at `scheduled_s`."""
         self.download_bytes[clients] += weight * request_bytes
@@ -335,9 +337,10 @@ class _SharedMachineSimulation(_Simulation):
 
     def _replicate_state(self, time_s: float, window: int) -> None:
         plan, weight = self._windows[window]
-        cpu_s = self._machine.replication.get_total_s(1, plan.step_count * self._batch_size)
-        self._use_cores(time_s, window, cpu_s)
-        durable_s = self._disk.serve_work(time_s, self._costs.commit_s, weight)
+        machine, sample_count = self._machine, plan.step_count * self._batch_size
+        self._use_cores(time_s, window, machine.replication.get_total_s(1, sample_count))
+        ready_s = time_s + machine.latency.get_total_s(1, sample_count) * plan.trains_client
+        durable_s = self._disk.serve_work(ready_s, self._costs.commit_s, weight)
         heapq.heappush(self._events, (durable_s, window, self._commit_window))
 
     def _exchange_messages(
@@ -357,10 +360,7 @@ class _SharedMachineSimulation(_Simulation):
             (self._gateways, gateway_s / min(count, machine.gateway_count)),
             (self._cores, (host_s + gateway_s) / machine.core_count),
         )
-        end_s, duration_s = max(
-            (stage.serve_work(time_s, work_s, weight), work_s) for stage, work_s in stages
-        )
-        scheduled_s = end_s - duration_s * np.arange(count) / count
+        scheduled_s = max(stage.serve_work(time_s, work_s, weight) for stage, work_s in stages)
         return self._clients.answer_requests(
             time_s, clients, request_bytes, quotas * sample_s, reply_bytes, weight, scheduled_s
         )
