@@ -1,11 +1,12 @@
-"""The rivals of `OrthogonalUpdate`. Each changes one thing, and inherits the step size and its limits."""
+"""Variants of `OrthogonalUpdate`. Each changes one thing, and inherits the step size and its limits."""
 
 from collections import deque
 
 import torch
 
+from experiments.client_update.polar import Direction, OrthogonalUpdate
 from gpsl.trainer.client_update import ClientUpdater
-from gpsl.trainer.orthogonal_update import Block, Direction, OrthogonalUpdate
+from gpsl.trainer.natural_update import Block
 
 COVARIANCE_DECAY = 0.9
 MOMENTUM = 0.5
@@ -28,7 +29,7 @@ class SoapUpdate(OrthogonalUpdate):
         self._covariances = {}
 
     def _compute_direction(self, index, gradient, step_count):
-        if not self._blocks[index].is_orthogonalized:
+        if not self._blocks[index].has_related_rows:
             return super()._compute_direction(index, gradient, step_count)
         products = gradient @ gradient.T, gradient.T @ gradient
         pairs = zip(products, self._covariances.get(index, products), strict=True)
@@ -85,7 +86,7 @@ class NormPreservingUpdate(OrthogonalUpdate):
     """Removes the second-order growth of each matrix's norm: the squared norm of its step."""
 
     def apply_directions(self, *arguments):
-        matrices = [(block, block.join_tensors()) for block in self._blocks if block.is_orthogonalized]
+        matrices = [(block, block.join_tensors()) for block in self._blocks if block.has_related_rows]
         super().apply_directions(*arguments)
         for block, previous in matrices:
             current = block.join_tensors()
@@ -100,7 +101,7 @@ class SeparateBiasUpdate(OrthogonalUpdate):
     def __init__(self, *arguments):
         super().__init__(*arguments)
         self._blocks = [
-            Block([parameter], block.group_index, block.is_orthogonalized and parameter.ndim > 1)
+            Block([parameter], block.group_index, block.has_related_rows and parameter.ndim > 1)
             for block in self._blocks
             for parameter in block.parameters
         ]
@@ -113,8 +114,8 @@ class AveragingUpdater(ClientUpdater):
         super().__init__(half, pipeline, *arguments)
         self._history = deque(maxlen=AVERAGED_ROUND_COUNT * pipeline.pipeline_depth)
 
-    def _apply_gradients(self, window, gradients):
-        super()._apply_gradients(window, gradients)
+    def _step_naturally(self, window, *arguments):
+        super()._step_naturally(window, *arguments)
         self._history.append([parameter.detach().clone() for parameter in self._half.parameters])
         last_step = self._controller.state.client_training_steps
         if last_step and window.completed_steps + window.step_count >= last_step:

@@ -7,8 +7,9 @@ from unittest.mock import patch
 from benchmarks.accuracy.measure_accuracy import measure_accuracy
 from experiments.client_update import rivals
 
-UPDATE_CLASS = "gpsl.trainer.client_update.OrthogonalUpdate"
+UPDATE_CLASS = "gpsl.trainer.client_update.NaturalUpdate"
 REPLACEMENTS = {
+    "no-delay-compensation": ("gpsl.trainer.natural_update.DELAY_COMPENSATION", 0.0),
     "polar": (UPDATE_CLASS, rivals.OrthogonalUpdate),
     "elementwise": (UPDATE_CLASS, rivals.ElementwiseUpdate),
     "soap": (UPDATE_CLASS, rivals.SoapUpdate),
@@ -17,9 +18,8 @@ REPLACEMENTS = {
     "extrapolation": (UPDATE_CLASS, rivals.ExtrapolatedUpdate),
     "norm-preservation": (UPDATE_CLASS, rivals.NormPreservingUpdate),
     "separate-bias": (UPDATE_CLASS, rivals.SeparateBiasUpdate),
-    "no-bias-gain": ("gpsl.trainer.orthogonal_update.BIAS_GAIN", 1.0),
     "averaging": ("gpsl.tuning.rehearsal.ClientUpdater", rivals.AveragingUpdater),
-    "centralized": ("gpsl.trainer.client_update.WindowPosition.is_exact", False),
+    "centralized": ("gpsl.trainer.schedule_controller.ScheduleController.is_exact", False),
 }
 """For each rival, the product's attribute that it replaces, and the new value."""
 
@@ -30,7 +30,7 @@ def main():
     parser.add_argument("workload_path")
     parser.add_argument("overrides", nargs="*", metavar="SECTION.KEY=VALUE")
     options = parser.parse_args()
-    overrides = ["training.client_update=orthogonal", *options.overrides]
+    overrides = ["training.client_update=natural", *options.overrides]
     if options.rival == "centralized":
         overrides += ["training.window_steps=1", "training.pipeline_depth=1"]
     with patch(*REPLACEMENTS[options.rival]):

@@ -18,7 +18,7 @@ PositiveInt = Annotated[int, Meta(ge=1, le=2**53)]
 NonNegativeInt = Annotated[int, Meta(ge=0, le=2**53)]
 PositiveFloat = Annotated[float, Meta(gt=0, le=1e12)]
 Fraction = Annotated[float, Meta(ge=0, le=1)]
-ClientUpdate = Literal["optimizer", "orthogonal"]
+ClientUpdate = Literal["optimizer", "natural"]
 
 T = TypeVar("T")
 

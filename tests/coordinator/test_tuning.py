@@ -7,8 +7,8 @@ from gpsl.errors import ConfigurationError
 from gpsl.settings import PipelineSettings, TrainingSettings
 
 SAMPLE_COUNTS = np.full(900, 33_333)
-MLP_SIZES = TensorSizes(136, 16_512, 16_512, 320_000)
-RESNET_SIZES = TensorSizes(802_824, 38_000, 38_000, 130_000_000)
+MLP_SIZES = TensorSizes(136, 16_512, 16_512, 320_000, 22_542)
+RESNET_SIZES = TensorSizes(802_824, 38_000, 38_000, 130_000_000, 11_000_000)
 
 
 def choose_settings(total_steps=117_188, sizes=MLP_SIZES, sample_counts=SAMPLE_COUNTS, **training):
@@ -80,10 +80,10 @@ def test_single_step_above_memory_limit_names_batch_size():
         choose_settings(sizes=RESNET_SIZES, max_in_flight_bytes=2**27)
 
 
-@pytest.mark.parametrize(("total_steps", "expected"), [(1, 1), (9_999, 1), (18_400, 136), (117_188, 2088)])
+@pytest.mark.parametrize(("total_steps", "expected"), [(1, 1), (9_999, 1), (18_400, 3680), (117_188, 23_432)])
 def test_automatic_staleness_is_bounded_by_run_length(total_steps, expected):
     settings = choose_settings(total_steps)
-    assert settings.is_automatic and settings.client_update == "orthogonal"
+    assert settings.is_automatic and settings.client_update == "natural"
     assert settings.max_staleness_steps == expected
 
 
@@ -98,9 +98,15 @@ def test_pool_with_few_samples_for_each_parameter_gets_no_staleness():
     assert choose_settings(sample_counts=np.array([21 * 4128])).max_staleness_steps > 1
 
 
+def test_client_half_with_over_a_third_of_the_parameters_gets_no_staleness():
+    for server_parameter_count, is_exact in ((8255, True), (8256, False)):
+        sizes = TensorSizes(136, 16_512, 16_512, 320_000, server_parameter_count)
+        assert (choose_settings(sizes=sizes).max_staleness_steps == 1) == is_exact
+
+
 def test_no_staleness_is_spent_beyond_the_longest_stall():
-    sizes = TensorSizes(2**20, 1000, 1000, 1000)  # A step takes at least 0.2 s at 10 Gbit/s.
-    assert choose_settings(sizes=sizes, max_in_flight_bytes=2**50).max_staleness_steps <= 140
+    sizes = TensorSizes(2**20, 1000, 1000, 1000, 1000)  # A step takes at least 0.2 s at 10 Gbit/s.
+    assert 100 < choose_settings(sizes=sizes, max_in_flight_bytes=2**50).max_staleness_steps <= 140
 
 
 @pytest.mark.parametrize(

@@ -7,12 +7,12 @@ import pytest
 from gpsl.ledger.commands import CommitWindow
 from gpsl.protocol import operator_messages as api
 from gpsl.settings import SYNTHETIC_TASK
-from tests.end_to_end.cluster import CLIENT_COUNT, SAMPLE_COUNTS, Cluster, assert_same_result
+from tests.end_to_end.cluster import CLIENT_COUNT, Cluster, assert_same_result
 from tests.end_to_end.command import Simulation
 
 STEP_COUNT = 100_000
 AUTOMATIC = {"window_steps": None, "pipeline_depth": None}
-RETURNING_TASK = {"sample_counts": [2000] * CLIENT_COUNT, "optimizer": "adamw"}
+RETURNING_TASK = {"sample_counts": [2000] * CLIENT_COUNT, "variant": "wide_server", "optimizer": "adamw"}
 """In a run of 7 epochs, its schedule gains staleness and then returns to exact training."""
 
 
@@ -53,11 +53,10 @@ def stop_paused_run(cluster):
     return result, schedules
 
 
-def test_long_run_leaves_exact_training_and_says_why(cluster):
-    task = {"sample_counts": [2000] * len(SAMPLE_COUNTS)}
-    schedule = cluster.start_run(task, pause_step=4, epochs=100, **AUTOMATIC).run.schedule
+def test_long_run_starts_with_a_trial_and_says_so(cluster):
+    schedule = cluster.start_run(RETURNING_TASK, pause_step=4, epochs=100, **AUTOMATIC).run.schedule
     cluster.call_leader(api.StopRun())
-    assert schedule.pipeline_depth > 1 and "the risk was" in schedule.reason
+    assert schedule.pipeline_depth > 1 and "a trial" in schedule.reason
 
 
 @pytest.mark.slow

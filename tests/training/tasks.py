@@ -102,6 +102,9 @@ VARIANTS = {
         lambda: prepend_tied_layers(FEATURES, build_client_mlp()),
         lambda: prepend_tied_layers(CUT, build_server_mlp()),
     ),
+    "wide_server": Variant(
+        build_server_model=lambda: nn.Sequential(nn.Linear(CUT, 64), nn.Tanh(), nn.Linear(64, CLASSES))
+    ),
     "frozen_client": Variant(lambda: build_client_mlp().requires_grad_(False)),
     "frozen_server": Variant(build_server_model=lambda: build_server_mlp().requires_grad_(False)),
     "partly_frozen": Variant(

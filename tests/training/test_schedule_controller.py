@@ -1,41 +1,65 @@
+import pytest
+
 from gpsl.settings import PipelineSettings, WindowSchedule
+from gpsl.trainer.residual_meter import Measurement
 from gpsl.trainer.schedule_controller import ScheduleController
 
 TOTAL_STEPS = 100_000
-AUTOMATIC = PipelineSettings(400, 8, is_automatic=True, client_training_steps=90_000, prefetch_depth=50)
+AUTOMATIC = PipelineSettings(2500, 8, is_automatic=True, client_training_steps=99_000, prefetch_depth=50)
+SETTLED = Measurement(0.005, 0.01, 1.0)
 
 
-def list_rounds(measure, pipeline=AUTOMATIC, is_sgd=False, mean_loss=1.0):
-    """Return the first step and the schedule of each round, up to the first that is final."""
-    controller, rounds, step = ScheduleController(pipeline, TOTAL_STEPS, is_sgd), [], 0
-    while True:
-        schedule = controller.get_schedule(step)
+def list_rounds(measure, pipeline=AUTOMATIC):
+    """Return the first step and the schedule of each round, up to the first that measures nothing."""
+    controller, rounds, step = ScheduleController(pipeline, TOTAL_STEPS), [], 0
+    schedule = next_schedule = controller.get_schedule(0)
+    while controller.is_measuring and schedule.trains_client:
         rounds.append((step, schedule))
-        if not controller.is_measuring or schedule.pipeline_depth > pipeline.pipeline_depth:
-            return rounds
         step += get_staleness(schedule)
-        controller.handle_measurement(*measure(step), mean_loss, step)
+        controller.handle_measurement(*measure(step), step)
+        schedule, next_schedule = next_schedule, controller.get_schedule(step)
+    return [*rounds, (step, next_schedule)]
 
 
 def get_staleness(schedule):
     return schedule.window_steps * schedule.pipeline_depth
 
 
-def test_staleness_starts_exact_and_grows_to_its_limit_within_a_few_rounds():
-    stalenesses = [get_staleness(schedule) for _, schedule in list_rounds(lambda _: (0.001, 0.001))]
-    assert stalenesses[:3] == [1, 4, 16]
-    assert stalenesses.index(3200) < 10
+def test_settled_client_layers_finish_within_twenty_rounds():
+    rounds = list_rounds(lambda _: SETTLED)
+    assert len(rounds) <= 20
+    assert "finish training at step 70,000" in rounds[-1][1].reason
 
 
-def test_client_layers_with_much_to_learn_return_to_exact_training_within_a_percent_of_the_run():
-    step, schedule = list_rounds(lambda _: (5.0, 0.0))[-1]
-    assert step < TOTAL_STEPS / 100
+def test_windows_stay_short_until_a_measurement_after_the_trial_allows_more():
+    for _, schedule in list_rounds(lambda _: SETTLED):
+        assert (
+            get_staleness(schedule) <= TOTAL_STEPS / 50
+            or "little left to learn" in schedule.reason
+            or (not schedule.trains_client)
+        )
+
+
+def test_staleness_never_exceeds_the_limit_of_the_settings():
+    pipeline = PipelineSettings(16, 4, is_automatic=True, client_training_steps=99_000)
+    assert {get_staleness(schedule) for _, schedule in list_rounds(lambda _: SETTLED, pipeline)} == {64}
+
+
+@pytest.mark.parametrize(
+    ("measurement", "last_step"),
+    [
+        (Measurement(5.0, 0.0, 1.0), 1000),
+        (Measurement(0.1, 0.0, 1.0), 7000),
+        (Measurement(0.0, 0.5, 1.0), 7000),
+        (Measurement(0.005, 0.0, 0.01), 7000),
+    ],
+    ids=["early", "residual", "drift", "low_loss"],
+)
+def test_failed_trial_is_followed_by_exact_training(measurement, last_step):
+    step, schedule = list_rounds(lambda _: measurement)[-1]
+    assert step < last_step
     assert (get_staleness(schedule), schedule.trains_client) == (1, True)
     assert "much to learn" in schedule.reason
-
-
-def test_drift_alone_ends_the_staleness():
-    assert "exact training" in list_rounds(lambda _: (0.0, 0.5))[-1][1].reason
 
 
 def test_exact_training_neither_anneals_nor_finishes_early():
@@ -45,34 +69,22 @@ def test_exact_training_neither_anneals_nor_finishes_early():
     assert controller.get_schedule(TOTAL_STEPS - 1).trains_client
 
 
-def test_one_high_measurement_halves_the_staleness_and_later_ones_restore_it():
-    rounds = list_rounds(lambda step: (1.0 if 30_000 <= step < 31_500 else 0.001, 0.001))
-    stalenesses = [get_staleness(schedule) for step, schedule in rounds if 25_000 < step < 40_000]
-    assert (stalenesses[0], min(stalenesses), stalenesses[-1]) == (3200, 1600, 3200)
+def test_moderate_risk_buys_more_rounds_the_higher_it_is():
+    low, high = (list_rounds(lambda _, d=drift: Measurement(0, d, 1))[-1][1] for drift in (0.1, 0.16))
+    assert 100 < get_staleness(high) < get_staleness(low) < TOTAL_STEPS / 64
+    assert "need more rounds" in low.reason
 
 
-def test_client_layers_finish_early_only_after_they_have_settled():
-    assert list_rounds(lambda _: (0.001, 0.001))[-1][0] >= 90_000
-    assert list_rounds(lambda _: (0.001, -0.01))[-1][0] < 70_000
-    assert 75_000 < list_rounds(lambda step: (0.001, -0.01 if step > 35_000 else 0.001))[-1][0] < 90_000
+def test_late_high_risk_cancels_the_early_finish_without_exact_training():
+    controller = ScheduleController(AUTOMATIC, TOTAL_STEPS)
+    controller.handle_measurement(5.0, 0.0, 1.0, 50_000)
+    schedule = controller.get_schedule(90_000)
+    assert schedule.trains_client and 1 < get_staleness(schedule) < 250
 
 
-def test_sgd_gets_no_early_finish():
-    rounds = list_rounds(lambda _: (0.001, -0.01), is_sgd=True)
-    assert rounds[-1][0] >= 90_000
-
-
-def test_residual_counts_more_against_a_low_loss():
-    assert "finish training" in list_rounds(lambda _: (0.01, 0.0))[-1][1].reason
-    assert "exact training" in list_rounds(lambda _: (0.01, 0.0), mean_loss=0.01)[-1][1].reason
-
-
-def test_rate_falls_while_rounds_overshoot_and_recovers_when_they_advance():
-    controller, factors = ScheduleController(AUTOMATIC, TOTAL_STEPS), []
-    for step, drift in enumerate([0, 0, -0.01, -0.01, 0.01, 0.01, 0.01], 1):
-        controller.handle_measurement(0.0, drift, 1.0, step)
-        factors.append(round(controller.state.rate_factor, 2))
-    assert factors == [1, 1, 0.7, 0.49, 0.69, 0.96, 1]
+def test_trial_ends_at_a_low_rate():
+    controller = ScheduleController(AUTOMATIC, TOTAL_STEPS)
+    assert [controller.get_rate_limit(step) for step in (0, 3500, 10_000, 70_000)] == [1, 0.15, 0.7, 0]
 
 
 def test_prefetch_waits_for_the_final_weights():

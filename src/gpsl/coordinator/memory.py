@@ -22,11 +22,18 @@ class TensorSizes(msgspec.Struct, frozen=True):
     client_gradient_bytes: int
     state_bytes: int
     """One snapshot of the model and optimizer state."""
+    server_parameter_count: int = 0
 
 
 def derive_tensor_sizes(layout: Layout, prepared: Prepared) -> TensorSizes:
     row_bytes = layout.activation.row_bytes + layout.label.row_bytes
-    return TensorSizes(row_bytes, prepared.weights_bytes, prepared.gradient_bytes, prepared.state_bytes)
+    return TensorSizes(
+        row_bytes,
+        prepared.weights_bytes,
+        prepared.gradient_bytes,
+        prepared.state_bytes,
+        prepared.server_parameter_count,
+    )
 
 
 def add_page_tables(arena_bytes: int, gateway_count: int) -> int:

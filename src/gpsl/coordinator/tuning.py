@@ -14,10 +14,8 @@ import numpy as np
 from gpsl.coordinator.memory import TensorSizes, describe_memory_excess
 from gpsl.errors import ConfigurationError
 from gpsl.settings import PipelineSettings, TrainingSettings
-from gpsl.trainer.schedule_controller import get_length_factor
+from gpsl.trainer.schedule_controller import MAX_STALENESS_FRACTION
 
-MIN_ROUND_COUNT = 56
-"""The automatic staleness is at most a long run's step count divided by this."""
 MIN_AUTOMATIC_STEPS = 10_000
 """A shorter run is exact, because a failed trial would take too much of it."""
 MIN_ROUNDS_PER_EPOCH = 4
@@ -25,11 +23,13 @@ MIN_ROUNDS_PER_EPOCH = 4
 MIN_SAMPLES_PER_PARAMETER = 20
 """With n samples, k client-side parameters keep an excess loss of k / 2n. Below this ratio, that exceeds
 the schedule's risk limit: the client layers learn until the last step, so training is exact."""
+MIN_SERVER_PARAMETER_RATIO = 2
+"""A smaller server half cannot make up for the poorer optimum at which stale client layers may settle."""
 MAX_AUTOMATIC_DEPTH = 8
 MIN_OVERLAPPING_DEPTH = 2
 """Under a memory limit, depth beyond this yields to window length: every window sends the client weights."""
-AUTOMATIC_TRAINING_FRACTION = 0.9
-DEFAULT_LR_GAIN = 3.0
+AUTOMATIC_TRAINING_FRACTION = 0.99
+DEFAULT_LR_GAIN = 5.0
 
 LONGEST_STALL_S = 30.0
 LEADER_BYTES_PER_S = 1.25e9
@@ -73,12 +73,16 @@ def choose_pipeline_settings(
     is_automatic = not (training.window_steps or training.pipeline_depth)
     if is_automatic:
         staleness = min(
-            int(total_steps / MIN_ROUND_COUNT * math.sqrt(get_length_factor(total_steps))),
+            int(total_steps * MAX_STALENESS_FRACTION),
             epoch_steps // MIN_ROUNDS_PER_EPOCH,
             math.ceil(LONGEST_STALL_S / _bound_step_seconds(training.batch_size, sizes)),
         )
-        min_samples = MIN_SAMPLES_PER_PARAMETER * sizes.client_gradient_bytes / 4
-        if total_steps < MIN_AUTOMATIC_STEPS or epoch_steps * training.batch_size < min_samples:
+        parameter_count = sizes.client_gradient_bytes // 4
+        if (
+            total_steps < MIN_AUTOMATIC_STEPS
+            or epoch_steps * training.batch_size < MIN_SAMPLES_PER_PARAMETER * parameter_count
+            or sizes.server_parameter_count < MIN_SERVER_PARAMETER_RATIO * parameter_count
+        ):
             staleness = 1
         max_depth = max(1, min(MAX_AUTOMATIC_DEPTH, staleness))
         min_depth = _find_largest(
@@ -94,7 +98,7 @@ def choose_pipeline_settings(
         ramp_steps,
         _choose_lr_power(window_steps, depth) if lr_power is None else lr_power,
         is_automatic=is_automatic,
-        client_update="orthogonal" if is_automatic else training.client_update,
+        client_update="natural" if is_automatic else training.client_update,
         client_lr_gain=training.client_lr_gain or DEFAULT_LR_GAIN,
         client_training_steps=math.ceil(fraction * total_steps) if fraction else None,
         prefetch_depth=find_prefetch_depth(window_steps) if fraction else 1,

@@ -109,6 +109,8 @@ class Prepared(Message):
     has_validation: bool
     gradient_sizes: tuple[int, ...] = ()
     """The element count of each trainable client-side parameter that is not empty."""
+    server_parameter_count: int = 0
+    """The trainable elements of the server half."""
 
 
 class Initialized(Message):

@@ -4,15 +4,13 @@ A pipeline commits its staleness in steps in each round trip through the clients
 depends little on the staleness. So the estimate counts the remaining rounds, not the remaining steps.
 """
 
-import math
 from collections import deque
 from typing import NamedTuple
 
 from gpsl.settings import PipelineSettings, WindowSchedule
+from gpsl.trainer.schedule_controller import plan_staleness
 
 SPAN_S = 60.0
-MAX_ROUNDS_PER_GROWTH = 4
-"""A staleness that has grown within this many rounds is expected to double in each, up to its limit."""
 
 
 class Estimate(NamedTuple):
@@ -33,7 +31,6 @@ class EtaEstimator:
         self._total_steps = total_steps
         self._samples: deque[_Sample] = deque()
         """One for each observed change of the step count."""
-        self._last_growth_round = 0.0
 
     def update_estimate(self, now: float, step_count: int, schedule: WindowSchedule) -> Estimate | None:
         """Return None until the step count has changed."""
@@ -43,8 +40,6 @@ class EtaEstimator:
         elif step_count > (previous := samples[-1]).step_count:
             round_count = previous.round_count + (step_count - previous.step_count) / previous.staleness
             samples.append(_Sample(now, step_count, round_count, staleness))
-            if staleness > previous.staleness:
-                self._last_growth_round = round_count
         while len(samples) > 2 and now - samples[1].time > SPAN_S:
             samples.popleft()
         first, last = samples[0], samples[-1]
@@ -66,9 +61,10 @@ class EtaEstimator:
             round_count += pipeline.window_ramp_steps / self._get_staleness(step_count, schedule)
             step_count += pipeline.window_ramp_steps
         staleness = self._get_staleness(step_count, schedule)
-        if last.round_count < self._last_growth_round + MAX_ROUNDS_PER_GROWTH:
-            round_count += math.log2(pipeline.max_staleness_steps / staleness)
-            staleness = pipeline.max_staleness_steps
+        if pipeline.is_automatic and schedule.pipeline_depth == pipeline.pipeline_depth:
+            while step_count + staleness < self._total_steps and staleness < pipeline.max_staleness_steps:
+                step_count, round_count = step_count + staleness, round_count + 1
+                staleness = plan_staleness(pipeline, self._total_steps, step_count)
         return round_count + max(0, self._total_steps - step_count) / staleness
 
 

@@ -24,6 +24,7 @@ from gpsl.settings import PipelineSettings, RunSettings
 from gpsl.storage.blobs import BlobError
 from gpsl.trainer.client_update import ClientUpdater, WindowPosition
 from gpsl.trainer.evaluator import Evaluator
+from gpsl.trainer.fisher import count_factor_elements
 from gpsl.trainer.halves import SplitModel
 from gpsl.trainer.server_step import ServerTrainer
 from gpsl.trainer.sgemm import set_thread_count
@@ -34,7 +35,7 @@ from gpsl.transport.shared_buffer import Blob, BlobBuilder, Content, PrefixCallb
 _STATE_COPIES_PER_PARAMETER = 2
 """Adam's two moments. Used only to estimate the state's size before the first step creates them."""
 _UPDATE_COPIES_PER_CLIENT_PARAMETER = 4
-"""The residual meter's three tensors, and the paired weights."""
+"""The update's two tensors, the meter's two, and the initial and paired weights, less the optimizer's two."""
 
 
 DeferredReply = Callable[[], messages.TrainerReply]
@@ -152,6 +153,9 @@ class Trainer:
         )
         parameter_bytes = sum(parameter.nbytes for half in halves for parameter in half.parameters)
         gradient_bytes = 4 * sum(parameter.numel() for parameter in model.client.parameters)
+        factor_bytes = 4 * sum(
+            count_factor_elements(parameter.shape) for parameter in model.client.parameters
+        )
         prepared = messages.Prepared(
             request.run_id,
             compute_fingerprint(training.task, model.client.model),
@@ -159,7 +163,9 @@ class Trainer:
             gradient_bytes=gradient_bytes,
             state_bytes=(2 if training.ema_decay else 1) * model_bytes
             + _STATE_COPIES_PER_PARAMETER * parameter_bytes
-            + _UPDATE_COPIES_PER_CLIENT_PARAMETER * gradient_bytes,
+            + _UPDATE_COPIES_PER_CLIENT_PARAMETER * gradient_bytes
+            + factor_bytes,
+            server_parameter_count=sum(map(torch.numel, model.server.parameters)),
             gradient_sizes=tuple(filter(None, map(torch.numel, model.client.parameters))),
             has_validation=type(task).load_validation_dataset is not Task.load_validation_dataset,
         )
@@ -188,7 +194,7 @@ class Trainer:
         if tree := trees.get("client_update"):
             self._client_updater.load_state(tree)
         if change:
-            self._client_updater.apply_rate_change(change, factor)
+            self._client_updater.apply_rate_change(change)
 
     def _reset_client_updater(self, total_steps: int) -> None:
         model, batch_size = self._model, self._settings.training.batch_size

@@ -29,6 +29,7 @@ from gpsl.trainer.optimizers import (
     add_gradient_clipping,
     check_optimizer,
     check_scheduler,
+    is_plain_optimizer,
     load_optimizer_state,
 )
 
@@ -52,7 +53,8 @@ class ModelHalf:
         self.parameters = get_trainable_parameters(model)
         self.optimizer: torch.optim.Optimizer | None = None
         self.scheduler: torch.optim.lr_scheduler.LRScheduler | None = None
-        self.max_gradient_norm = task.training_settings.max_gradient_norm
+        self.has_plain_optimizer = False
+        """Whether the Task built an unmodified Adam, AdamW or SGD."""
         self._scheduler_steps_left = 0
         self._rate_factor = 1.0
         self._task = task
@@ -77,8 +79,9 @@ class ModelHalf:
             return
         with convert_task_errors(f"building the {self.name}-side optimizer and scheduler"):
             self.optimizer = self.build_checked_optimizer()
-            if self.max_gradient_norm:
-                add_gradient_clipping(self.optimizer, self.parameters, self.max_gradient_norm)
+            self.has_plain_optimizer = is_plain_optimizer(self.optimizer)
+            if max_norm := self._task.training_settings.max_gradient_norm:
+                add_gradient_clipping(self.optimizer, self.parameters, max_norm)
             if total_steps is not None:
                 self.scheduler = self._task.build_scheduler(self.optimizer, total_steps)
             if self.scheduler is not None:

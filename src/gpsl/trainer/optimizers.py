@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 import torch
-from torch.optim import Optimizer
+from torch.optim import SGD, Adam, AdamW, Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 from torch.utils._pytree import tree_map_only
 
@@ -32,6 +32,16 @@ def check_optimizer(optimizer: object, model: torch.nn.Module) -> None:
                 "it was called for; use its `parameters` argument, and put a loss's parameters in the server "
                 "model"
             )
+
+
+def is_plain_optimizer(optimizer: Optimizer) -> bool:
+    """A subclass, a hook or a replaced `step` may do anything, which another update would leave out."""
+    return (
+        type(optimizer) in (Adam, AdamW, SGD)
+        and "step" not in vars(optimizer)
+        and not (optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks)
+        and not any(group["maximize"] or group.get("dampening") for group in optimizer.param_groups)
+    )
 
 
 def check_scheduler(scheduler: LRScheduler) -> None:

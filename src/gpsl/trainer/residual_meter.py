@@ -6,79 +6,57 @@ A round is a series of consecutive windows that spans the delay. See journal/aut
 
 import dataclasses
 from collections.abc import Mapping
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import torch
 
-MAX_CORRELATION = 0.95
+from gpsl.trainer.natural_update import Score
+
 DRIFT_DECAY = 0.75
 """An overshoot repeats about every 4 rounds, so it cancels in an average with this decay per round."""
 
 
 class Measurement(NamedTuple):
     residual_loss: float
-    """The loss that one ideal update of the client layers would remove, in nats: Rao's score statistic."""
+    """The loss that one ideal update of the client layers would remove, in nats."""
     drift: float
-    """The correlation of this round with the earlier ones. It is positive if the layers still advance."""
-
-
-@dataclasses.dataclass
-class _BlockStatistics:
-    previous_direction: torch.Tensor
-    round_sum: torch.Tensor
-    earlier_mean: torch.Tensor
-    product_sum: float = 0.0
-    square_sum: float = 0.0
+    """The correlation of this round's gradients with earlier rounds'. Positive: the layers still advance."""
+    mean_loss: float
 
 
 @dataclasses.dataclass
 class ResidualMeter:
-    blocks: dict[int, _BlockStatistics] = dataclasses.field(default_factory=dict)
-    window_count: int = 0
-    sample_count: int = 0
+    """The sums weight each window of the current round by its step count."""
 
-    def add_window(self, directions: Mapping[int, torch.Tensor], sample_count: int) -> None:
+    earlier_means: dict[int, torch.Tensor] = dataclasses.field(default_factory=dict)
+    score_sums: dict[int, torch.Tensor] = dataclasses.field(default_factory=dict)
+    square_sum: float = 0.0
+    residual_sum: float = 0.0
+    loss_sum: float = 0.0
+    step_count: int = 0
+    window_count: int = 0
+
+    def add_window(self, scores: Mapping[int, Score], mean_loss: float, step_count: int) -> None:
         self.window_count += 1
-        self.sample_count += sample_count
-        for index, direction in directions.items():
-            if block := self.blocks.get(index):
-                previous = block.previous_direction
-                block.product_sum += _multiply_flat(direction, previous)
-                block.square_sum += (
-                    _multiply_flat(direction, direction) + _multiply_flat(previous, previous)
-                ) / 2
-                block.previous_direction = direction.contiguous()
-                block.round_sum += direction
-            else:
-                direction = direction.contiguous()
-                self.blocks[index] = _BlockStatistics(
-                    direction, direction.clone(), torch.zeros_like(direction)
-                )
+        self.step_count += step_count
+        self.loss_sum += step_count * mean_loss
+        for index, (values, residual_loss) in scores.items():
+            self.score_sums[index] = self.score_sums.get(index, 0) + step_count * values
+            self.square_sum += step_count * _multiply_flat(values, values)
+            self.residual_sum += step_count * residual_loss
 
     def finish_round(self) -> Measurement:
-        residual_loss = drift = square_sum = 0.0
-        for block in self.blocks.values():
-            if block.square_sum:
-                # A negative correlation is an overshoot or too small a sample. Neither shows convergence.
-                correlation = min(abs(block.product_sum) / block.square_sum, MAX_CORRELATION)
-                signal_to_noise = correlation / (1 - correlation)
-                residual_loss += block.square_sum * signal_to_noise / (2 * self.sample_count)
-            mean = block.round_sum / self.window_count
-            drift += _multiply_flat(mean, block.earlier_mean) * self.window_count
-            square_sum += block.square_sum
-            block.earlier_mean.lerp_(mean, 1 - DRIFT_DECAY)
-            block.round_sum.zero_()
-            block.product_sum = block.square_sum = 0.0
-        self.window_count = self.sample_count = 0
-        return Measurement(residual_loss, drift / square_sum if square_sum else 0.0)
-
-    def save_state(self) -> list[Any]:
-        blocks = {index: list(vars(block).values()) for index, block in self.blocks.items()}
-        return [blocks, self.window_count, self.sample_count]
-
-    def load_state(self, state: list[Any]) -> None:
-        blocks, self.window_count, self.sample_count = state
-        self.blocks = {index: _BlockStatistics(*values) for index, values in blocks.items()}
+        product_sum = 0.0
+        for index, score_sum in self.score_sums.items():
+            earlier_mean = self.earlier_means.get(index, torch.zeros_like(score_sum))
+            product_sum += _multiply_flat(score_sum, earlier_mean)
+            self.earlier_means[index] = earlier_mean.lerp(score_sum / self.step_count, 1 - DRIFT_DECAY)
+        drift = product_sum / self.square_sum if self.square_sum else 0.0
+        measurement = Measurement(self.residual_sum / self.step_count, drift, self.loss_sum / self.step_count)
+        self.score_sums = {}
+        self.square_sum = self.residual_sum = self.loss_sum = 0.0
+        self.step_count = self.window_count = 0
+        return measurement
 
 
 def _multiply_flat(first: torch.Tensor, second: torch.Tensor) -> float:

@@ -1,75 +1,98 @@
 """Chooses the window schedule after each commit, from committed values only.
 
 Rules of the automatic schedule:
-- It starts exact. After each round of windows it compares the *risk* with `MAX_RISK`. The risk is what the
-  client layers still have to learn, times the share of the run that is over: an early loss can be made up.
-- Well below the limit, the staleness grows. Above the limit, it halves.
-- If it is less than `MIN_STALENESS` and cannot grow, the rest of the run is exact.
-- The client-side rate falls while the rounds overshoot.
-- Once the client layers have stopped advancing, they finish early, unless the optimizer is SGD.
+- It starts with a trial of about 11 rounds, which ends at a low client-side rate.
+- From then on, each round's *risk* says how much the client layers still have to learn. At most 1, it allows
+  long windows and an early finish of the client layers.
+- Above 1, the rest of the run gets more rounds, the more the higher the risk is.
+- Above `MAX_RISK`, the trial has failed, and the rest of the run is exact.
 
 Under any schedule with a last client-side step, the client-side rate falls to 0 there, and later windows have
 no backward phase. The constants were measured in journal/automatic-schedule.md.
 """
 
+from typing import Literal
+
 import msgspec
+import numpy as np
 
 from gpsl.settings import PipelineSettings, WindowSchedule
 
-MAX_RISK = 0.025
-LONG_RUN_STEPS = 100_000
-LOW_LOSS = 0.4
-"""Below this training loss, the residual counts in proportion to the loss."""
-DRIFT_WEIGHT = 4.0
-RATE_DECREASE = 0.7
-RATE_INCREASE = 1.4
-MIN_RATE_FACTOR = 0.05
+MAX_STALENESS_FRACTION = 0.2
+STALENESS_PLAN = (
+    (0, 0.0025),
+    (0.039, 0.0065),
+    (0.04, 0.016),
+    (0.069, 0.016),
+    (0.07, 0.05),
+    (0.32, MAX_STALENESS_FRACTION),
+)
+"""Pairs of the step at which a round starts and its staleness, both as shares of the run."""
+RATE_PLAN = ((0.018, 1.0), (0.028, 0.15), (0.056, 0.15), (0.057, 0.7))
+"""The same for the client-side rate. At a low rate, overshoot no longer hides what is left to learn."""
+TRIAL_FRACTION = 0.05
+LAST_FAILURE_FRACTION = 0.1
+"""After this share of the run, exact training could no longer make up for the steps of the trial."""
+EARLY_FINISH_FRACTION = 0.7
+
+RESIDUAL_LIMIT = 0.02
+LOW_LOSS = 0.2
+"""Below this training loss, the residual's limit falls in proportion to the loss."""
+TRIAL_RESIDUAL_LIMIT = 0.0125
+"""During the trial, the limit is this divided by the share of the run that is over."""
+DRIFT_LIMIT = 0.085
+MAX_RISK = 2.0
+
+CAUTIOUS_ROUND_COUNT = 64
+"""The rounds for the rest of the run are this many times the square of the risk."""
+CAUTIOUS_DEPTH = 2
+CAUTIOUS_GAIN_FACTOR = 0.3
 MIN_STALENESS = 4
-PROBE_FRACTION = 1 / 256
-"""The staleness is at most the number of completed steps, or this share of the run."""
-SETTLED_ROUND_COUNT = 2
-EARLIEST_FINISH_FRACTION = 0.65
-
-
-def get_length_factor(total_steps: int) -> float:
-    """Return the factor on the risk limit. A short run cannot make up for as much."""
-    return min(1.0, total_steps / LONG_RUN_STEPS)
-
-
-def is_round_complete(window_count: int, delay_windows: int) -> bool:
-    """A round spans the delay of its last window, and has at least two windows to compare."""
-    return window_count > max(1, delay_windows)
 
 
 class ControllerState(msgspec.Struct):
     client_training_steps: int | None
     """The client layers train for this many steps. None: until the end, at the scheduler's own rate."""
+    mode: Literal["fast", "cautious", "exact"] = "fast"
     staleness: int = 1
-    reason: str = "measuring what the client layers tolerate"
-    is_exact: bool = False
-    """Whether the rest of the run is ordinary training."""
-    settled_rounds: int = 0
-    rate_factor: float = 1.0
-    """It falls after each round that overshoots, and recovers after each that advances."""
+    reason: str = "a trial measures what the client layers tolerate"
 
 
 class ScheduleController:
-    def __init__(self, pipeline: PipelineSettings, total_steps: int, is_sgd: bool = False) -> None:
+    def __init__(self, pipeline: PipelineSettings, total_steps: int) -> None:
         self._pipeline = pipeline
-        self._is_sgd = is_sgd
         self._total_steps = total_steps
-        self.state = ControllerState(pipeline.client_training_steps)
-        if pipeline.is_automatic and pipeline.max_staleness_steps < MIN_STALENESS:
+        self.state = ControllerState(
+            pipeline.client_training_steps, staleness=plan_staleness(pipeline, total_steps, 0)
+        )
+        if not pipeline.is_automatic:
+            return
+        if pipeline.max_staleness_steps < MIN_STALENESS:
             self.choose_exact_training(
-                "the run has too few steps, samples for each client-side parameter, or memory for staleness"
+                "the run has too few steps, too little memory or too large a client half for staleness"
             )
+        elif last_step := pipeline.client_training_steps:
+            self.state.client_training_steps = min(last_step, round(EARLY_FINISH_FRACTION * total_steps))
+
+    @property
+    def is_exact(self) -> bool:
+        return self.state.mode == "exact" or self._pipeline.max_staleness_steps == 1
 
     @property
     def is_measuring(self) -> bool:
-        return self._pipeline.is_automatic and not self.state.is_exact
+        return self._pipeline.is_automatic and self.state.mode == "fast"
+
+    @property
+    def depth(self) -> int:
+        depth = self._pipeline.pipeline_depth
+        return {"fast": depth, "cautious": min(depth, CAUTIOUS_DEPTH), "exact": 1}[self.state.mode]
+
+    @property
+    def gain(self) -> float:
+        return self._pipeline.client_lr_gain * (CAUTIOUS_GAIN_FACTOR if self.state.mode == "cautious" else 1)
 
     def choose_exact_training(self, reason: str) -> None:
-        self.state = ControllerState(None, reason=f"exact training: {reason}", is_exact=True)
+        self.state = ControllerState(None, "exact", reason=f"exact training: {reason}")
 
     def extend_client_training(self, completed_steps: int, previous_total_steps: int) -> None:
         """In a run that has become longer, the client layers train in the same share of the added steps."""
@@ -81,41 +104,35 @@ class ScheduleController:
     def get_rate_limit(self, step: float) -> float:
         """Return the limit on the client-side rate at `step`, as a fraction of the highest rate so far."""
         last_step = self.state.client_training_steps
-        return 1.0 if last_step is None else min(1.0, max(0.0, 2 * (1 - step / last_step)))
+        limit = 1.0 if last_step is None else min(1.0, max(0.0, 2 * (1 - step / last_step)))
+        return min(limit, _interpolate(RATE_PLAN, step / self._total_steps)) if self.is_measuring else limit
 
     def handle_measurement(
         self, residual_loss: float, drift: float, mean_loss: float, completed_steps: int
     ) -> None:
-        state, max_staleness = self.state, self._pipeline.max_staleness_steps
-        max_risk = MAX_RISK * get_length_factor(self._total_steps)
-        if state.staleness > self._pipeline.pipeline_depth:
-            change = RATE_INCREASE if drift > 0 else RATE_DECREASE
-            state.rate_factor = min(1.0, max(MIN_RATE_FACTOR, state.rate_factor * change))
-        if 0 < mean_loss < LOW_LOSS:
-            residual_loss *= LOW_LOSS / mean_loss
-        risk = max(residual_loss, DRIFT_WEIGHT * drift) * min(1.0, completed_steps / self._total_steps)
-        is_settled = drift < 0 and state.staleness == max_staleness and risk <= max_risk
-        state.settled_rounds = state.settled_rounds + 1 if is_settled else 0
-        if state.settled_rounds >= SETTLED_ROUND_COUNT and state.client_training_steps and not self._is_sgd:
-            last_step = max(2 * completed_steps, round(EARLIEST_FINISH_FRACTION * self._total_steps))
-            state.client_training_steps = min(state.client_training_steps, last_step)
-        reason = f"the risk was {risk:.2g} at step {completed_steps:,}, and its limit is {max_risk:.2g}"
-        if risk > max_risk:
-            state.staleness, state.reason = state.staleness // 2, reason
-        elif risk < max_risk / 2:
-            limit = min(max_staleness, max(completed_steps, int(PROBE_FRACTION * self._total_steps)))
-            staleness = min(limit, state.staleness * (4 if risk < max_risk / 16 else 2))
-            if staleness > state.staleness:
-                state.staleness, state.reason = staleness, reason
-        if risk >= max_risk / 2 and state.staleness < MIN_STALENESS:
+        state, progress = self.state, completed_steps / self._total_steps
+        risk = _compute_risk(residual_loss, drift, mean_loss, progress)
+        reason = f"the risk was {risk:.2g} at step {completed_steps:,}"
+        if risk > MAX_RISK and progress < LAST_FAILURE_FRACTION:
             self.choose_exact_training(f"the client layers have much to learn; {reason}")
+        elif risk > 1 and progress >= TRIAL_FRACTION:
+            round_count = CAUTIOUS_ROUND_COUNT * min(risk, MAX_RISK) ** 2
+            staleness = max(1, round((self._total_steps - completed_steps) / round_count))
+            last_step = max(self._pipeline.client_training_steps or 0, state.client_training_steps or 0)
+            reason = f"the client layers need more rounds; {reason}"
+            self.state = ControllerState(last_step or None, "cautious", staleness, reason)
+        else:
+            state.staleness = plan_staleness(
+                self._pipeline, self._total_steps, completed_steps + state.staleness
+            )
+            if progress >= TRIAL_FRACTION:
+                state.reason = f"the client layers have little left to learn; {reason}"
 
     def get_schedule(self, completed_steps: int) -> WindowSchedule:
         pipeline, state = self._pipeline, self.state
-        window_steps, depth, reason = pipeline.window_steps, pipeline.pipeline_depth, ""
+        window_steps, depth, reason = pipeline.window_steps, self.depth, ""
         if pipeline.is_automatic:
-            depth = min(depth, state.staleness)
-            window_steps, reason = min(window_steps, round(state.staleness / depth)), state.reason
+            window_steps, reason = min(window_steps, max(1, round(state.staleness / depth))), state.reason
         last_step = state.client_training_steps
         # The first schedule plans all windows in flight, and a later one only the last.
         planned_steps = completed_steps and completed_steps + (depth - 1) * window_steps
@@ -125,3 +142,26 @@ class ScheduleController:
         if completed_steps < last_step:  # A deeper prefetch would run on weights that are not final.
             return WindowSchedule(window_steps, depth, False, reason)
         return WindowSchedule(pipeline.window_steps, max(depth, pipeline.prefetch_depth), False, reason)
+
+
+def is_round_complete(window_count: int, delay_windows: int) -> bool:
+    """A round spans the delay of a full pipeline, and has at least two windows to compare."""
+    return window_count > max(1, delay_windows)
+
+
+def plan_staleness(pipeline: PipelineSettings, total_steps: int, first_step: int) -> int:
+    """Return the staleness of the round that starts at `first_step`, while the risk stays at most 1."""
+    staleness = round(_interpolate(STALENESS_PLAN, first_step / total_steps) * total_steps)
+    return max(1, min(staleness, pipeline.max_staleness_steps))
+
+
+def _compute_risk(residual_loss: float, drift: float, mean_loss: float, progress: float) -> float:
+    if progress < TRIAL_FRACTION:
+        return residual_loss * progress / TRIAL_RESIDUAL_LIMIT
+    residual_limit = RESIDUAL_LIMIT * (mean_loss / LOW_LOSS if 0 < mean_loss < LOW_LOSS else 1)
+    return max(residual_loss / residual_limit, drift / DRIFT_LIMIT, 0.0)
+
+
+def _interpolate(plan: tuple[tuple[float, float], ...], progress: float) -> float:
+    shares, values = zip(*plan, strict=True)
+    return float(np.interp(progress, shares, values))

@@ -25,7 +25,6 @@ SCHEDULE_KEYS = (
     "client_lr_gain",
     "client_training_fraction",
 )
-LR_GAIN = 4
 FINAL_FRACTION = 0.9
 SHORT_FRACTIONS = (0.6, 0.42, 0.35, 0.3)
 ROUND_COUNTS = (*(128 * 4**power for power in reversed(range(10))), 56, 28)
@@ -83,27 +82,24 @@ def list_candidates(workload: Workload, measurement: Measurement, exact_s: float
         return kept
 
     stalenesses = sorted({count_total_steps(workload) // count for count in ROUND_COUNTS} - {0, 1})
-    orthogonal = keep_faster(map(build_first_fitting, map(_list_orthogonal_settings, stalenesses)))
-    if orthogonal:
-        shortened = [
-            orthogonal[-1].settings | {"client_training_fraction": value} for value in SHORT_FRACTIONS
-        ]
-        orthogonal = keep_faster([*orthogonal, *(build_first_fitting([settings]) for settings in shortened)])
+    natural = keep_faster(map(build_first_fitting, map(_list_natural_settings, stalenesses)))
+    if natural:
+        shortened = [natural[-1].settings | {"client_training_fraction": value} for value in SHORT_FRACTIONS]
+        natural = keep_faster([*natural, *(build_first_fitting([settings]) for settings in shortened)])
     own_optimizer = keep_faster(
         build_first_fitting([{"window_steps": steps, "pipeline_depth": 1}])
         for steps in OWN_OPTIMIZER_WINDOW_STEPS
     )
-    return sorted(orthogonal + own_optimizer, key=lambda candidate: candidate.train_s)
+    return sorted(natural + own_optimizer, key=lambda candidate: candidate.train_s)
 
 
-def _list_orthogonal_settings(staleness: int) -> list[Settings]:
+def _list_natural_settings(staleness: int) -> list[Settings]:
     """Fewer, longer windows hold fewer states and gradients, so they may fit where deep ones do not."""
     return [
         {
             "window_steps": staleness // depth,
             "pipeline_depth": depth,
-            "client_update": "orthogonal",
-            "client_lr_gain": LR_GAIN,
+            "client_update": "natural",
             "client_training_fraction": FINAL_FRACTION,
         }
         for depth in DEPTHS

@@ -1,19 +1,22 @@
-"""The client-side update for a long or delayed window, scaled from the Task's Adam, AdamW or SGD.
+"""The strongest rival of `NaturalUpdate`, with the same interface. It needs a fixed schedule.
 
-Such a window's gradient has little noise and a few dominant directions, along which a delayed update
+A long window's gradient has little noise and a few dominant directions, along which a delayed update
 overshoots. So each layer's gradient, with its bias as one more column, is replaced by its polar factor, which
 has the same step size in every direction (Muon). There is no momentum: the delay acts as one.
 See journal/client-update.md.
 """
 
 import math
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
 import torch
 from torch import nn
-from torch.optim import SGD, Adam, AdamW, Optimizer
+from torch.optim import SGD, AdamW, Optimizer
 
+from gpsl.trainer.natural_update import Gradients, StepSettings, find_blocks
+
+GAIN = 4.0
 BIAS_GAIN = 3.0
 """A bias moves a unit's input far less than a row of weights does. If it lags, the unit becomes inactive."""
 SGD_GAIN_FRACTION = 0.25
@@ -21,26 +24,8 @@ SGD_GAIN_FRACTION = 0.25
 MAX_RELATIVE_MOVEMENT = 1.0
 """The updates in flight move a layer by at most this many times its own magnitude."""
 MIN_WEIGHT_MAGNITUDE = 0.02
-MAX_ORTHOGONALIZED_RANK = 2048
 MIN_SECOND_MOMENT_DECAY = 0.9
 SECOND_MOMENT_DECAY_PER_STEP = 0.999
-
-Gradients = Mapping[nn.Parameter, torch.Tensor]
-
-
-class Block(NamedTuple):
-    """A parameter, or a weight with its bias, as one matrix."""
-
-    parameters: Sequence[nn.Parameter]
-    group_index: int
-    is_orthogonalized: bool
-
-    def join_tensors(self, tensors: Gradients | None = None) -> torch.Tensor:
-        """Return the parameters, or their `tensors`, as a float32 matrix on the CPU."""
-        parts = [
-            parameter.detach() if tensors is None else tensors[parameter] for parameter in self.parameters
-        ]
-        return torch.cat([torch.atleast_1d(part).unsqueeze(-1).flatten(1).float().cpu() for part in parts], 1)
 
 
 class Direction(NamedTuple):
@@ -50,24 +35,21 @@ class Direction(NamedTuple):
     """An estimate of the standard deviation of one step's gradient elements."""
 
 
-def is_supported_optimizer(optimizer: Optimizer) -> bool:
-    """A subclass, a hook or a replaced `step` may do anything, which this update would leave out."""
-    return (
-        type(optimizer) in (Adam, AdamW, SGD)
-        and "step" not in vars(optimizer)
-        and not (optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks)
-        and not any(group["maximize"] or group.get("dampening") for group in optimizer.param_groups)
-    )
-
-
 class OrthogonalUpdate:
-    def __init__(self, model: nn.Module, optimizer: Optimizer, gain: float) -> None:
+    def __init__(self, model: nn.Module, optimizer: Optimizer, batch_size: int) -> None:
         self._optimizer = optimizer
         self._is_sgd = isinstance(optimizer, SGD)
-        self._gain = gain * SGD_GAIN_FRACTION if self._is_sgd else gain
-        self._blocks = list(_find_blocks(model, optimizer))
+        self._gain = GAIN * SGD_GAIN_FRACTION if self._is_sgd else GAIN
+        self._blocks = list(find_blocks(model, optimizer))
         self.second_moments: dict[int, tuple[torch.Tensor, int]] = {}
         """For each block that is not orthogonalized: its mean squared gradient, and the update count."""
+
+    def apply_gradients(self, gradients: Gradients, window: StepSettings) -> dict:
+        directions = self.compute_directions(gradients, window.step_count)
+        self.apply_directions(
+            directions, window.rates, window.peak_rates, window.step_count, window.delay_windows
+        )
+        return {}
 
     def compute_directions(self, gradients: Gradients, step_count: int) -> dict[int, Direction]:
         """Return the direction of each block that has `gradients`, the means over `step_count` steps."""
@@ -117,7 +99,7 @@ class OrthogonalUpdate:
         return isinstance(self._optimizer, AdamW) or bool(group.get("decoupled_weight_decay"))
 
     def _compute_direction(self, index: int, gradient: torch.Tensor, step_count: int) -> Direction:
-        if self._blocks[index].is_orthogonalized:
+        if self._blocks[index].has_related_rows:
             return _orthogonalize_matrix(gradient)
         return self._normalize_elements(index, gradient, step_count)
 
@@ -154,31 +136,3 @@ def _estimate_noise_level(magnitudes: torch.Tensor, threshold: torch.Tensor) -> 
     if median <= threshold < magnitudes.max():
         median = magnitudes[magnitudes > threshold].median()
     return median.item()
-
-
-def _find_blocks(model: nn.Module, optimizer: Optimizer) -> Iterator[Block]:
-    """An embedding's rows have unrelated gradients, which orthogonalization would mix."""
-    group_indices = {
-        parameter: index
-        for index, group in enumerate(optimizer.param_groups)
-        for parameter in group["params"]
-        if parameter.requires_grad and parameter.numel()
-    }
-    for module in model.modules():
-        parameters = dict(module.named_parameters(recurse=False))
-        for name, parameter in sorted(parameters.items(), key=lambda item: -item[1].ndim):
-            if (group_index := group_indices.pop(parameter, None)) is None:
-                continue
-            rank = min(len(parameter), parameter[0].numel()) if parameter.ndim > 1 else 1
-            if not 1 < rank <= MAX_ORTHOGONALIZED_RANK or isinstance(module, nn.Embedding | nn.EmbeddingBag):
-                yield Block([parameter], group_index, False)
-                continue
-            bias = parameters.get(name.replace("weight", "bias"))
-            if (
-                bias is not None
-                and bias.shape == parameter.shape[:1]
-                and group_indices.get(bias) == group_index
-            ):
-                yield Block([parameter, bias], group_indices.pop(bias), True)
-            else:
-                yield Block([parameter], group_index, True)
