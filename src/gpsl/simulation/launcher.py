@@ -108,6 +108,7 @@ def run_simulation(
                 summary |= {
                     f"centralized_{key}": value for key, value in evaluate_accuracy(task, *baseline).items()
                 }
+        logger.info("auditing")
         audit_started_at = time.monotonic()
         audit = audit_run(directory.ledger, directory.records)
         logger.info("%s", format_audit(audit))
