@@ -14,7 +14,7 @@ from gpsl.settings import PipelineSettings, RateChange, WindowSchedule
 from gpsl.trainer.halves import ModelHalf
 from gpsl.trainer.natural_update import Gradients, NaturalUpdate, StepSettings
 from gpsl.trainer.residual_meter import ResidualMeter
-from gpsl.trainer.schedule_controller import ControllerState, ScheduleController, is_round_complete
+from gpsl.trainer.schedule_controller import ControllerState, ScheduleController
 
 
 class WindowPosition(NamedTuple):
@@ -118,7 +118,7 @@ class ClientUpdater:
         )
         if controller.is_measuring:
             self._meter.add_window(scores, mean_loss, step_count)
-            if is_round_complete(self._meter.window_count, round_windows - 1):
+            if controller.is_round_complete(self._meter.window_count):
                 controller.handle_measurement(
                     *self._meter.finish_round(), window.completed_steps + step_count
                 )

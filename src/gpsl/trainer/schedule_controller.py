@@ -91,6 +91,10 @@ class ScheduleController:
     def gain(self) -> float:
         return self._pipeline.client_lr_gain * (CAUTIOUS_GAIN_FACTOR if self.state.mode == "cautious" else 1)
 
+    def is_round_complete(self, window_count: int) -> bool:
+        """A round spans the delay of a full pipeline, and has at least two windows to compare."""
+        return window_count >= max(2, self.depth)
+
     def choose_exact_training(self, reason: str) -> None:
         self.state = ControllerState(None, "exact", reason=f"exact training: {reason}")
 
@@ -142,11 +146,6 @@ class ScheduleController:
         if completed_steps < last_step:  # A deeper prefetch would run on weights that are not final.
             return WindowSchedule(window_steps, depth, False, reason)
         return WindowSchedule(pipeline.window_steps, max(depth, pipeline.prefetch_depth), False, reason)
-
-
-def is_round_complete(window_count: int, delay_windows: int) -> bool:
-    """A round spans the delay of a full pipeline, and has at least two windows to compare."""
-    return window_count > max(1, delay_windows)
 
 
 def plan_staleness(pipeline: PipelineSettings, total_steps: int, first_step: int) -> int:

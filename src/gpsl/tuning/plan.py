@@ -13,7 +13,7 @@ from gpsl.settings import PipelineSettings, WindowSchedule
 from gpsl.simulation.cluster import LaunchOptions
 from gpsl.simulation.population import build_population
 from gpsl.simulation.workload import Workload
-from gpsl.trainer.schedule_controller import ScheduleController, is_round_complete
+from gpsl.trainer.schedule_controller import ScheduleController
 from gpsl.tuning.costs import CostRequest, measure_costs, open_dataset
 from gpsl.tuning.cuts import Cut, list_cuts
 from gpsl.tuning.pilot import measure_machine
@@ -78,7 +78,7 @@ def list_fastest_windows(
     for window in plan_windows(workload, get_schedule, pipeline):
         windows.append(window)
         round_windows, completed_steps = round_windows + 1, completed_steps + window.step_count
-        if controller.is_measuring and is_round_complete(round_windows, window.delay_windows):
+        if controller.is_measuring and controller.is_round_complete(round_windows):
             controller.handle_measurement(0, -1, 1, completed_steps)
             round_windows = 0
     return windows
@@ -87,7 +87,7 @@ def list_fastest_windows(
 def describe_schedule(pipeline: PipelineSettings, windows: list[WindowPlan]) -> str:
     text = f"{pipeline.window_steps} x {pipeline.pipeline_depth}"
     if pipeline.is_automatic:
-        text = f"automatic, if its measurements allow the fastest growth to {text}"
+        text = f"automatic, if its measurements allow growth to {text}"
     forward_only_steps = sum(window.step_count for window in windows if not window.trains_client)
     return f"{text}; {forward_only_steps:,} steps without a backward phase" if forward_only_steps else text
 
