@@ -123,9 +123,10 @@ async def _measure_window(cluster: LocalCluster, workload: Workload, window_step
 
     first_step = await wait_for_step(WARM_UP_WINDOWS * window_steps)
     started_at, first_cpu_s = time.monotonic(), cluster.read_cpu_times()
-    step = await wait_for_step(first_step + MIN_MEASURED_WINDOWS * window_steps)
-    while (elapsed_s := time.monotonic() - started_at) < MEASUREMENT_S:
-        step = await wait_for_step(step + 1)
+    await asyncio.sleep(MEASUREMENT_S)  # Following each commit would cost more than a short window does.
+    next_step = await wait_for_step(0) + 1
+    step = await wait_for_step(max(next_step, first_step + MIN_MEASURED_WINDOWS * window_steps))
+    elapsed_s = time.monotonic() - started_at
     cpu_s, window_count = cluster.read_cpu_times(), (step - first_step) / window_steps
     await cluster.operator.call_leader(api.StopRun(), api.Done)
     return _WindowTimes(
