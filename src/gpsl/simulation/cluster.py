@@ -172,11 +172,11 @@ class LocalCluster:
 
     def read_cpu_times(self) -> defaultdict[str, float]:
         """Return the CPU seconds so far by kind of process, such as `host`. It needs Linux's /proc."""
-        sessions = {child.process.pid for child in self._list_children()}
+        groups = {child.process.pid for child in self._list_children()}
         times_s: defaultdict[str, float] = defaultdict(float)
         for directory in Path("/proc").glob("[0-9]*"):
             with contextlib.suppress(OSError, ValueError):  # It has exited, or is the Task's own child.
-                if os.getsid(process_id := int(directory.name)) in sessions:
+                if os.getpgid(process_id := int(directory.name)) in groups:
                     arguments = (directory / "cmdline").read_text().split("\0")
                     name = arguments[arguments.index(start_child.__module__) + 1]
                     times_s[name.partition("-")[0]] += read_cpu_time(process_id)

@@ -28,9 +28,9 @@ from gpsl.simulation.workload import NetworkSettings, Workload
 from gpsl.simulation.workload_files import build_run_settings
 from gpsl.tuning.timing import Costs, LinearCost, SharedMachine, WindowPlan, estimate_timing
 
-WARM_UP_WINDOWS = 2
-MIN_MEASURED_WINDOWS = 2
-MEASUREMENT_S = 3.0
+MIN_PERIOD_WINDOWS = 2
+MIN_PERIOD_S = 4.0
+"""One such period warms up the caches and the memory pools, and the next is measured."""
 EPOCHS = 10**4
 
 
@@ -121,11 +121,15 @@ async def _measure_window(cluster: LocalCluster, workload: Workload, window_step
             await asyncio.sleep(POLL_INTERVAL_S)  # A follower has answered for the previous run.
         return run.committed_steps
 
-    first_step = await wait_for_step(WARM_UP_WINDOWS * window_steps)
+    async def wait_for_period(first_step: int) -> int:
+        """Return at a commit. Following each one would cost more than a short window does."""
+        await asyncio.sleep(MIN_PERIOD_S)
+        next_step = await wait_for_step(0) + 1
+        return await wait_for_step(max(next_step, first_step + MIN_PERIOD_WINDOWS * window_steps))
+
+    first_step = await wait_for_period(await wait_for_step(1))
     started_at, first_cpu_s = time.monotonic(), cluster.read_cpu_times()
-    await asyncio.sleep(MEASUREMENT_S)  # Following each commit would cost more than a short window does.
-    next_step = await wait_for_step(0) + 1
-    step = await wait_for_step(max(next_step, first_step + MIN_MEASURED_WINDOWS * window_steps))
+    step = await wait_for_period(first_step)
     elapsed_s = time.monotonic() - started_at
     cpu_s, window_count = cluster.read_cpu_times(), (step - first_step) / window_steps
     await cluster.operator.call_leader(api.StopRun(), api.Done)
