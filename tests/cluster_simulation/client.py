@@ -114,6 +114,9 @@ class ClientProcess:
         for endpoint in self.endpoints.values():
             endpoint.send(wire.Heartbeat())
 
+    def was_recently_blocked(self):
+        return bool(self._jobs)
+
     def reconnect(self, replica):
         if endpoint := self.endpoints.get(replica):
             endpoint.abort()

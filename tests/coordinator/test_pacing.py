@@ -67,12 +67,14 @@ class Client:
 
     def __init__(self, network, pacer, mbit_s, delay_s):
         self.network, self.delay_s, self.is_stalled = network, delay_s, False
+        self.computation_s = 0.0
+        """If set, the client answers only between two computations of this length."""
         self.downlink, self.uplink = Link(mbit_s), Link(mbit_s)
         self.flow, self.uploads = Flow(pacer, self), UploadQueue()
 
     def add_window(self, window, part_count):
         parts = [wire.GradientRows(1, window, PART)] * part_count
-        self.flow.queue_download(Priority(window, -part_count, window), iter(parts))
+        self.flow.queue_download(Priority(window, part_count, window), iter(parts))
         key = wire.RequestKey(1, window, bytes(32), PART[:0])
         self._send_reply(*self.uploads.add_reply([wire.ActivationRows(key, 0, PART)] * part_count))
 
@@ -97,16 +99,23 @@ class Client:
             passed_at = own_link.add_bytes(network.now, byte_count / segment_count)
             network.call_at(passed_at + delays_s[0], enter_shared_link, index == segment_count - 1)
 
-    def _receive_request(self, message):
+    def _receive_request(self, message, is_resumed=False):
         if isinstance(message, wire.GradientRows):
             self.network.arrivals.append(("download", message.window))
-        elif reply := wire.Pong() if isinstance(message, wire.Ping) else self.uploads.take_part(message):
-            self._send_reply(reply)
+        elif self.computation_s and not is_resumed:
+            resumes_at = (self.network.now // self.computation_s + 1) * self.computation_s + self.delay_s
+            self.network.call_at(resumes_at, self._receive_request, message, True)
+        else:
+            if isinstance(message, wire.UploadGrant):
+                self._send_reply(self.uploads.take_part(message))
+            self._send_reply(wire.Pong(is_resumed))
 
     def _receive_reply(self, message):
         if isinstance(message, wire.ActivationRows):
             self.network.arrivals.append(("upload", message.request_key.window))
-        self.flow.handle_pong() if isinstance(message, wire.Pong) else self.flow.handle_message(message)
+        self.flow.handle_pong(message) if isinstance(message, wire.Pong) else self.flow.handle_message(
+            message
+        )
 
 
 def add_windows(clients, window_count, part_count):
@@ -147,6 +156,16 @@ def test_stalled_clients_do_not_block_the_others():
     assert min(network.run_for(2)) > 900
     assert not any(client.flow.is_waiting_for_budget for client in large_clients)
     assert any(client.flow.is_waiting_for_budget for client in small_clients)
+
+
+def test_clients_that_are_all_computing_get_a_socket_buffer_between_two_computations():
+    network = Network(10_000, 2)
+    clients = network.add_clients(20, 1_000)
+    for client in clients:
+        client.computation_s = 1.0
+    add_windows(clients, 20, 20)
+    network.run_for(12)
+    assert min(network.run_for(4)) > 0.9 * 20 * 4e6 / MBIT_S
 
 
 def test_oldest_window_finishes_before_the_next_is_half_done():

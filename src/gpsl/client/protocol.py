@@ -82,6 +82,7 @@ class Worker(Protocol):
 class ClientEnvironment(Protocol):
     def send(self, replica: int, message: wire.ClientMessage) -> None: ...
     def send_heartbeats(self) -> None: ...
+    def was_recently_blocked(self) -> bool: ...
     def reconnect(self, replica: int) -> None: ...
     def schedule_job(self, priority: Priority, job: Iterator[None]) -> None: ...
     def open_worker(self, announcement: wire.Announcement) -> Worker: ...
@@ -143,8 +144,10 @@ class ClientProtocol:
                 self._announcements[replica] = message
                 if message.term == max(announcement.term for announcement in self._announcements.values()):
                     self._join_leader(replica, message)
-            elif isinstance(message, wire.Ping):
-                self._environment.send(replica, wire.Pong())
+            elif isinstance(message, wire.Ping | wire.UploadGrant):
+                if isinstance(message, wire.UploadGrant) and (part := self.uploads.take_part(message)):
+                    self._send(part)
+                self._environment.send(replica, wire.Pong(self._environment.was_recently_blocked()))
             elif isinstance(message, wire.Probe):
                 self._environment.send_heartbeats()
                 if message.unreachable_replica is not None:
@@ -203,9 +206,6 @@ class ClientProtocol:
                 pass
             case wire.ForwardRequest():
                 self._begin_forward(worker, message)
-            case wire.UploadGrant():
-                if part := self.uploads.take_part(message):
-                    self._send(part)
             case wire.GradientRows():
                 job = self._work.get(message.window)
                 if job and message.attempt == self._attempt and not job.is_backward:

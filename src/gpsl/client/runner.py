@@ -38,6 +38,7 @@ from gpsl.transport.tls import Credentials, build_client_context, get_peer_ident
 logger = logging.getLogger(__name__)
 
 TIME_SLICE_S = 0.002
+MIN_BLOCKING_SLICE_S = 0.02
 CONNECT_TIMEOUT_S = 20.0
 MIN_RETRY_DELAY_S = 0.1
 MAX_RETRY_DELAY_S = 4.0
@@ -55,6 +56,8 @@ class ComputeResources:
         self._engine: tuple[bytes, ClientEngine] | None = None
         self._jobs: list[tuple[Priority, int, Iterator[None]]] = []
         self._job_numbers = itertools.count()
+        self.backlog_until = 0.0
+        """Until then, received messages may have waited for a long slice: for as long again as it took."""
         self._loop = asyncio.get_running_loop()
 
     def get_engine(self, announcement: wire.Announcement) -> ClientEngine:
@@ -69,12 +72,14 @@ class ComputeResources:
 
     def _run_jobs(self) -> None:
         """Run for one time slice, then let the event loop move frames and deliver more urgent requests."""
-        deadline = time.monotonic() + TIME_SLICE_S
-        while self._jobs and time.monotonic() < deadline:
+        started_at = time.monotonic()
+        while (elapsed_s := time.monotonic() - started_at) < TIME_SLICE_S and self._jobs:
             try:
                 next(self._jobs[0][2])
             except StopIteration:
                 heapq.heappop(self._jobs)
+        if elapsed_s > MIN_BLOCKING_SLICE_S:
+            self.backlog_until = started_at + 2 * elapsed_s
         if self._jobs:
             self._loop.call_soon(self._run_jobs)
 
@@ -179,6 +184,9 @@ class ClientRunner:
     def send_heartbeats(self) -> None:
         for link in self._links.values():
             link.connection.send(wire.Heartbeat())
+
+    def was_recently_blocked(self) -> bool:
+        return time.monotonic() < self._resources.backlog_until
 
     def reconnect(self, replica: int) -> None:
         if link := self._links.get(replica):

@@ -28,9 +28,9 @@ TARGET_LATENCY_RATIO = 3.0
 TARGET_DELAY_S = 0.04
 URGENT_TARGET_DELAY_S = 0.07
 MAX_DELAY_S = 0.12
-DELAY_SAMPLE_COUNT = 12
-DELAY_QUANTILE = 0.7
-"""Half of the pings go to the fastest connections, so this is about the median of the others."""
+DELAY_SAMPLE_COUNT = 16
+DELAY_QUANTILE = 0.8
+"""High, because half of the pings go to the fastest connections."""
 DRAIN_PERIOD_S = 30.0
 DRAIN_S = 0.2
 DRAIN_LIMIT_FRACTION = 0.25
@@ -85,8 +85,13 @@ class Budget:
         while self._pings and self._pings[0][0] <= sent_at:
             self._pings.popleft()
 
-    def add_delivery(self, byte_count: int, latency_s: float, latency_ratio: float) -> None:
+    def get_delay(self) -> float:
+        return sorted(self._delays_s)[int(DELAY_QUANTILE * len(self._delays_s))]
+
+    def add_delivery(self, byte_count: int) -> None:
         self._slow_start_bytes += byte_count
+
+    def add_latency(self, latency_s: float, latency_ratio: float) -> None:
         self._latencies.append((max(latency_ratio, 1.0), max(latency_s, TARGET_DELAY_S)))
 
     def handle_tick(self, now: float, is_urgent: bool) -> None:
@@ -96,7 +101,7 @@ class Budget:
 
     def _update_limit(self, target_delay_s: float) -> None:
         latency_ratio, latency_s = statistics.median_low(self._latencies or [(1.0, UPDATE_INTERVAL_S)])
-        delay_s = sorted(self._delays_s)[int(DELAY_QUANTILE * len(self._delays_s))]
+        delay_s = self.get_delay()
         # By Little's law, the latency on a full link is proportional to the limit.
         excess = max(1 - TARGET_LATENCY_RATIO / latency_ratio, (delay_s - target_delay_s) / latency_s)
         change = -DECREASE_GAIN * max(excess, 0.0)

@@ -183,7 +183,7 @@ class Gateway:
                 peer.has_sent_request = True
                 self._emit(local.FromOperator(peer.connection_id, peer.identity.name, message))
         elif isinstance(message, wire.Pong) and peer.flow:
-            peer.flow.handle_pong()
+            peer.flow.handle_pong(message)
         elif isinstance(message, wire.Join):
             self._open_session(peer, peer.client, message)
         elif isinstance(message, wire.Problem):
@@ -414,7 +414,7 @@ class Gateway:
             messages = _build_forward_messages(peer, outstanding, request)
             if flow := peer.get_download_flow(is_paced):
                 peer.channel.send(*self._take_chain_updates(peer))  # Later ones would overtake them.
-                flow.queue_download(Priority(self._batch_count, -len(slots), spec.window), messages)
+                flow.queue_download(Priority(self._batch_count, len(slots), spec.window), messages)
             else:
                 messages = iter([*self._take_chain_updates(peer), *messages])
                 peer.channel.send_lazily(messages, len(request.weights))
@@ -432,7 +432,7 @@ class Gateway:
                 row_bytes = outstanding.window.shape.layout.activation_gradient.row_bytes
                 messages = self._build_backward_messages(peer, outstanding, batch)
                 if flow := peer.get_download_flow(outstanding.is_paced):
-                    priority = Priority(self._batch_count, -len(outstanding.offsets), batch.window)
+                    priority = Priority(self._batch_count, len(outstanding.offsets), batch.window)
                     flow.queue_download(priority, messages)
                 else:
                     peer.channel.send_lazily(messages, len(outstanding.offsets) * row_bytes)

@@ -4,10 +4,10 @@ Hundreds of TCP connections that send at once overflow the queues of the leader'
 consensus heartbeats, and every window then takes as long as all together.
 
 Rules:
-- Downloads go in the order of their batches, and uploads oldest window first. Among equals the largest goes
-  first, because its client's own link needs the longest. The downloads of one connection stay in order.
-- A `Ping` follows each part of a download, and its `Pong` acknowledges it.
+- Downloads go in the order of their batches, and uploads oldest window first. Among equals the smallest goes
+  first, so that few clients are left whose stall could delay the window. One connection's stay in order.
 - A client offers its upload, and sends each part after its grant.
+- A `Pong` acknowledges each part in either direction. Its latency counts unless the client was computing.
 - A connection has only the parts in transit that its own link needs. Those of a stalled one are not charged.
 - Further pings measure the shared queues on idle connections: on the one that last answered fastest, whose
   minimum stays exact, and on all in turn, since a queue may be shared by only some of them.
@@ -28,6 +28,8 @@ from gpsl.protocol import client_messages as wire
 TICK_INTERVAL_S = 0.02
 MAX_OFFERS = 2**12
 MIN_PARTS_IN_TRANSIT = 2
+COMPUTING_PARTS_IN_TRANSIT = 10
+"""About a socket buffer, which a client fills and empties once between two computations."""
 GROWTH_LATENCY_RATIO = 1.25
 STALL_LATENCY_RATIO = 6.0
 SCHEDULING_DELAY_S = 0.02
@@ -41,7 +43,7 @@ class Priority(NamedTuple):
     """Lower goes first."""
 
     order: int
-    negative_size: int
+    size: int
     window: int
 
 
@@ -162,11 +164,6 @@ class _Lane:
             self._s_per_byte.add_sample(now, (now - part.released_at) / part.byte_count)
         return part
 
-    def clear_parts(self) -> None:
-        self.uncharge_parts(len(self.parts))
-        self.parts.clear()
-        self._uncharged_count = 0
-
     def uncharge_parts(self, count: int) -> None:
         """End the charge of the first `count` parts."""
         for index in range(self._uncharged_count, count):
@@ -185,6 +182,8 @@ class Flow:
         self._offers: list[tuple[Priority, wire.UploadOffer]] = []
         self._ping_time: float | None = None
         """That of a ping without a part. It precedes all parts in transit."""
+        self._unacknowledged_lanes: deque[_Lane] = deque()
+        """One for each part in transit, in the order of their pongs."""
         self._round_trip = RecentMinimum(DRAIN_PERIOD_S)
         self._down, self._up = _Lane(pacer.downlink), _Lane(pacer.uplink)
         self._max_part_count = float(MIN_PARTS_IN_TRANSIT)
@@ -213,36 +212,37 @@ class Flow:
 
     def cancel_transfers(self) -> None:
         self._downloads.clear()
-        self._cancel_uploads()
+        self._offers.clear()
 
     def close(self) -> None:
         self.cancel_transfers()
-        self._down.clear_parts()
+        for lane in (self._down, self._up):
+            lane.uncharge_parts(len(lane.parts))
         self.pacer.flows.pop(self, None)
 
     def handle_message(self, message: object) -> None:
         """Observe a message of the connection's session."""
-        if isinstance(message, wire.PacedReply):
-            self._handle_delivery(self._up)
-        elif isinstance(message, wire.UploadOffer):
+        if isinstance(message, wire.UploadOffer):
             if len(self._offers) >= MAX_OFFERS:
                 raise InvalidReplyError(f"it offers more than {MAX_OFFERS} uploads at once")
-            priority = Priority(message.window, -message.part_count * message.part_bytes, message.window)
+            priority = Priority(message.window, message.part_count * message.part_bytes, message.window)
             self._offers.append((priority, message))
             self._offers.sort(key=lambda entry: entry[0])
             self._request_budget()
         elif isinstance(message, wire.CancelUploads):
-            self._cancel_uploads()
+            self._offers.clear()
 
-    def handle_pong(self) -> None:
+    def handle_pong(self, pong: wire.Pong) -> None:
         if self._ping_time is None:
-            self._handle_delivery(self._down)
+            if self._unacknowledged_lanes:
+                self._handle_delivery(self._unacknowledged_lanes.popleft(), pong.is_delayed)
             return
         now, sent_at, self._ping_time = self.pacer.get_time(), self._ping_time, None
         is_first, self.last_round_trip_s = not self.last_round_trip_s, now - sent_at
         self._round_trip.add_sample(now, self.last_round_trip_s)
         if not is_first:
-            self.pacer.budget.add_pong(sent_at, self.last_round_trip_s - self._round_trip.get_value(0.0))
+            delay_s = self.last_round_trip_s - self._round_trip.get_value(0.0)
+            self.pacer.budget.add_pong(sent_at, 0.0 if pong.is_delayed else delay_s)
 
     def get_download_priority(self) -> Priority | None:
         return self._downloads[0][0] if self._downloads and not self._is_full(self._down) else None
@@ -282,23 +282,26 @@ class Flow:
     def _add_part(self, now: float, byte_count: int, lane: _Lane, reverse: _Lane) -> None:
         reverse_s = reverse.get_transfer_time(reverse.parts[0].byte_count) if reverse.parts else 0.0
         lane.add_part(_Part(now, byte_count, reverse_s))
+        self._unacknowledged_lanes.append(lane)
 
     def _get_latency_ratio(self, now: float, lane: _Lane, part: _Part) -> float:
         """Return the part's time in transit over what it needs on otherwise idle links."""
         transfer_s = lane.get_transfer_time(part.byte_count) + part.reverse_s
         return (now - part.released_at) / (SCHEDULING_DELAY_S + self._round_trip.get_value(0.0) + transfer_s)
 
-    def _handle_delivery(self, lane: _Lane) -> None:
-        if not lane.parts:
-            return
-        now, was_full = self.pacer.get_time(), self._is_full(lane)
+    def _handle_delivery(self, lane: _Lane, is_delayed: bool) -> None:
+        now, budget, was_full = self.pacer.get_time(), self.pacer.budget, self._is_full(lane)
         part = lane.remove_part(now)
-        ratio = self._get_latency_ratio(now, lane, part)
-        self.pacer.budget.add_delivery(part.byte_count, now - part.released_at, ratio)
-        if ratio > TARGET_LATENCY_RATIO:
-            self._max_part_count = max(self._max_part_count - 0.25, MIN_PARTS_IN_TRANSIT)
-        elif was_full and ratio < GROWTH_LATENCY_RATIO:
-            self._max_part_count += 1
+        budget.add_delivery(part.byte_count)
+        if is_delayed:
+            self._max_part_count = max(self._max_part_count, COMPUTING_PARTS_IN_TRANSIT)
+        else:
+            budget.add_latency(now - part.released_at, self._get_latency_ratio(now, lane, part))
+            own_ratio = self._get_latency_ratio(now - budget.get_delay(), lane, part)
+            if own_ratio > TARGET_LATENCY_RATIO:
+                self._max_part_count = max(self._max_part_count - 0.25, MIN_PARTS_IN_TRANSIT)
+            elif was_full and own_ratio < GROWTH_LATENCY_RATIO:
+                self._max_part_count += 1
         if was_full:
             self._request_budget()
         self.pacer.schedule_release()
@@ -309,9 +312,4 @@ class Flow:
             self.send_ping(self.pacer.get_time())  # Ahead of all parts, and so without their delay.
         self.pacer.downlink.add_flow(self)
         self.pacer.uplink.add_flow(self)
-        self.pacer.schedule_release()
-
-    def _cancel_uploads(self) -> None:
-        self._offers.clear()
-        self._up.clear_parts()
         self.pacer.schedule_release()

@@ -132,7 +132,8 @@ class CancelUploads(Message):
 
 
 class Pong(Message):
-    pass
+    is_delayed: bool = False
+    """Whether a computation may have kept the client from reading, so that the round trip says nothing."""
 
 
 class UnreadableSamples(Message):
@@ -214,10 +215,12 @@ class Probe(Message):
 
 
 class Ping(Message):
-    """Measures the round trip. The client answers with a `Pong` at once."""
+    """Answered with a `Pong` at once."""
 
 
 class UploadGrant(Message):
+    """Answered with the next part, unless the upload was cancelled, and a `Pong`."""
+
     upload_id: int
 
 
