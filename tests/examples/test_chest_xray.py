@@ -1,5 +1,6 @@
 import importlib
 import json
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -70,7 +71,7 @@ def test_workload_has_one_client_per_clinic():
 def test_simulation_writes_weights_that_load_into_the_unsplit_model(
     tmp_path, monkeypatch, task_name, architecture, cut, image_size
 ):
-    monkeypatch.setenv("PYTHONPATH", str(REPOSITORY_ROOT))
+    monkeypatch.setenv("PYTHONPATH", str(REPOSITORY_ROOT), prepend=os.pathsep)
     generate_clinics(tmp_path / "data", ["a", "b"], 64)
     config = {"architecture": architecture, "cut": cut, "image_size": image_size}
     overrides = [f"training.task={task_name}", "training.activation_dtype=float32", *format_overrides(config)]
