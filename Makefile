@@ -4,7 +4,7 @@ BUILD_INPUTS := pyproject.toml $(wildcard src/gpsl/trainer/*.[ch])
 # One test worker for every four cores: an end-to-end test starts about ten processes.
 WORKERS ?= $(shell $(PYTHON) -c "import os; print(max(2, min(8, len(os.sched_getaffinity(0)) // 4)))")
 
-.PHONY: install install-xray demo test test-all test-xray lint
+.PHONY: install install-xray demo bytecode test test-all test-xray lint
 
 install: .venv/installed
 
@@ -24,10 +24,14 @@ install-xray: .venv-xray/installed
 demo: install
 	$(BIN)/gpsl simulate --output-dir runs/demo-$$(date +%Y%m%d-%H%M%S)
 
-test: install
+# The tests start hundreds of processes. With PYTHONDONTWRITEBYTECODE, each would compile gpsl again.
+bytecode: install
+	$(BIN)/python -m compileall -q src
+
+test: bytecode
 	$(BIN)/pytest --numprocesses $(WORKERS) --dist worksteal
 
-test-all: install
+test-all: bytecode
 	$(BIN)/pytest --numprocesses $(WORKERS) --dist worksteal -m "not timm"
 
 # One at a time: each of these clusters holds several copies of a full-size model.

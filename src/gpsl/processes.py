@@ -7,6 +7,7 @@ in an unnamed file, and the socket is one end of a pair.
 import asyncio
 import contextlib
 import ctypes
+import gc
 import importlib
 import inspect
 import logging
@@ -184,7 +185,10 @@ def _run_child(name: str, function_name: str, descriptor: str, parent_id: str) -
     raise_descriptor_limit()
     configure_logging(name)
     module_name, _, attribute = function_name.partition(":")
+    gc.disable()  # Collections take a fifth of an import's time, and find almost nothing.
     function = getattr(importlib.import_module(module_name), attribute)
+    gc.freeze()
+    gc.enable()
     config = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=typing.get_type_hints(function)["config"])
     try:
         result = function(config, socket.socket(fileno=int(descriptor)))
