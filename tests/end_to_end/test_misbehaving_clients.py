@@ -69,6 +69,7 @@ INVALID_REPLIES = {
         replace_field("gradient", lambda data: bytes([data[0] ^ 1]) + bytes(data[1:])),
         "gradients fail their checksum",
     ),
+    "corrupt_checksum": (replace_field("gradient", set_last_value("inf")), "gradients fail their checksum"),
     "other_weights": (
         replace_field(
             "request_key", lambda request_key: msgspec.structs.replace(request_key, weights_digest=bytes(32))
@@ -138,9 +139,17 @@ def test_infinite_gradient_is_named_and_never_used(expected, cluster, dialer, mo
     assert_same_result(cluster.finish_run(), expected)
 
 
-def test_gradient_that_is_corrupted_after_masking_pauses_the_run(expected, cluster, dialer):
+def add_wrong_mask(gradient):
+    """Change one value, and keep the reply's own checksum valid."""
+    words = np.frombuffer(gradient, np.uint64).copy()
+    words[:1] += 2**40
+    words[-1:] -= 2**40
+    return words.tobytes()
+
+
+def test_masks_that_do_not_cancel_pause_the_run(expected, cluster, dialer):
     cluster.start_run(CONFIG, pause_step=4, **TRAINING)
-    dialer.fault = replace_field("gradient", set_last_value("inf"))
+    dialer.fault = replace_field("gradient", add_wrong_mask)
     cluster.resume_run()
     status = cluster.wait_until(lambda status: status.run.error)
     assert "do not add up" in status.run.error and status.run.committed_steps == 4
