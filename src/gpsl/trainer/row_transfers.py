@@ -1,5 +1,6 @@
 """Moves a window's activations to the trainer's device and their gradients back, one step at a time."""
 
+import contextlib
 import functools
 import warnings
 from collections.abc import Sequence
@@ -9,7 +10,6 @@ import torch
 from gpsl.ledger.layout import Layout, RowType
 from gpsl.model.quantization import dequantize_rows, quantize_rows
 from gpsl.model.tensors import get_torch_dtype
-from gpsl.trainer.parallel_copy import copy_rows
 
 
 class RowTransfers:
@@ -32,27 +32,30 @@ class RowTransfers:
 
     def read_activations(self, step: int) -> torch.Tensor:
         """Return the step's rows on the device. They may share the memory of `activations`."""
-        rows, row_type = self._upload_rows(step), self._activation_type
-        if not row_type.is_quantized:
-            return rows
-        values = rows.new_empty((len(rows), *row_type.shape), dtype=torch.float32)
-        return copy_rows(values, rows, lambda codes: dequantize_rows(codes, row_type))
+        return self._decode_rows(self._upload_rows(step))
+
+    def overlap_pass(self, step: int) -> contextlib.AbstractContextManager[None]:
+        """The block is the step's forward and backward pass."""
+        return contextlib.nullcontext()
 
     def write_gradients(self, step: int, rows: torch.Tensor) -> None:
         """The window's gradients are complete when the call for its last step returns."""
-        if (row_type := self._gradient_type).is_quantized:
-            codes = rows.new_empty((len(rows), row_type.row_bytes), dtype=torch.uint8)
-            rows = copy_rows(codes, rows, lambda values: quantize_rows(values, row_type))
-        self._download_rows(step, rows)
+        self._download_rows(step, self._encode_rows(rows))
 
     def prefetch_activations(self, step: int) -> None:
-        """Called while the device computes the step before `step`."""
+        """Called while the device computes the step before `step`, and before that step's update."""
+
+    def _decode_rows(self, rows: torch.Tensor) -> torch.Tensor:
+        return dequantize_rows(rows, self._activation_type) if self._activation_type.is_quantized else rows
+
+    def _encode_rows(self, rows: torch.Tensor) -> torch.Tensor:
+        return quantize_rows(rows, self._gradient_type) if self._gradient_type.is_quantized else rows
 
     def _upload_rows(self, step: int) -> torch.Tensor:
         return self._sources[step].to(self._device)
 
     def _download_rows(self, step: int, rows: torch.Tensor) -> None:
-        copy_rows(self._destinations[step], rows)
+        self._destinations[step].copy_(rows)
 
 
 class CudaRowTransfers(RowTransfers):
@@ -95,7 +98,7 @@ class CudaRowTransfers(RowTransfers):
         if self._download:
             step, pinned_rows, is_downloaded = self._download
             is_downloaded.synchronize()
-            copy_rows(self._destinations[step], pinned_rows)
+            self._destinations[step].copy_(pinned_rows)
 
 
 @functools.cache

@@ -16,8 +16,8 @@ from gpsl.model.tensors import decode_rows, get_torch_dtype
 from gpsl.settings import TrainingSettings
 from gpsl.trainer.captured_step import CapturedPass, PassResult
 from gpsl.trainer.halves import SplitModel
-from gpsl.trainer.parallel_copy import copy_rows
 from gpsl.trainer.row_transfers import CudaRowTransfers, RowTransfers
+from gpsl.trainer.threaded_transfers import ThreadedRowTransfers, needs_threads
 
 _CHANNELS_LAST_FORMATS = {4: torch.channels_last, 5: torch.channels_last_3d}
 
@@ -33,6 +33,7 @@ class ServerTrainer:
         self._training = training
         self._layout = layout
         self._device = device
+        self._has_threads = needs_threads(layout, training.batch_size, device)
         self._passes = {
             needs_input_gradient: CapturedPass(
                 functools.partial(self._run_eager_pass, needs_input_gradient),
@@ -63,9 +64,7 @@ class ServerTrainer:
         assert len(activations) == len(label_rows) * layout.activation.row_bytes
         if send_gradients and gradients is None:
             gradients = np.empty(len(label_rows) * layout.activation_gradient.row_bytes, np.uint8).data
-        transfers = (CudaRowTransfers if device.type == "cuda" else RowTransfers)(
-            layout, training.batch_size, device, activations, gradients
-        )
+        transfers = self._build_transfers(activations, gradients)
         label_batches = label_rows.split(training.batch_size)
         # Reading a loss would wait for the device.
         losses = torch.empty(len(label_batches), dtype=torch.float64, device=device)
@@ -76,11 +75,12 @@ class ServerTrainer:
             if step:
                 yield
             seed_torch(device, first_seed + step)
-            losses[step], input_gradient = captured_pass.run_pass(
-                transfers.read_activations(step), batch_labels
-            )
+            rows = transfers.read_activations(step)
+            with transfers.overlap_pass(step):
+                losses[step], input_gradient = captured_pass.run_pass(rows, batch_labels)
             if input_gradient is not None:
                 transfers.write_gradients(step, input_gradient)
+            del rows, input_gradient  # Gradients that nothing else refers to can be written later.
             if step < len(label_batches) - 1:
                 transfers.prefetch_activations(step + 1)
             else:
@@ -90,13 +90,26 @@ class ServerTrainer:
             self._update_weights(captured_pass.is_replaying)
         return loss_values
 
+    def _build_transfers(self, activations: memoryview, gradients: memoryview | None) -> RowTransfers:
+        layout, batch_size = self._layout, self._training.batch_size
+        if self._has_threads:
+            return ThreadedRowTransfers(layout, batch_size, activations, gradients, self._allocate_batch)
+        transfers_class = CudaRowTransfers if self._device.type == "cuda" else RowTransfers
+        return transfers_class(layout, batch_size, self._device, activations, gradients)
+
     def _prepare_batch(self, rows: torch.Tensor, labels: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
         """Copy the rows even without a conversion: results of BLAS kernels depend on alignment."""
-        memory_format = torch.contiguous_format
+        return rows if self._has_threads else self._allocate_batch().copy_(rows), labels
+
+    def _allocate_batch(self) -> torch.Tensor:
+        shape, memory_format = (
+            (self._training.batch_size, *self._layout.activation.shape),
+            torch.contiguous_format,
+        )
         if self._training.channels_last:  # A convolution's output follows the format of its input.
-            memory_format = _CHANNELS_LAST_FORMATS.get(rows.ndim, memory_format)
+            memory_format = _CHANNELS_LAST_FORMATS.get(len(shape), memory_format)
         dtype = get_torch_dtype(self._layout.compute_dtype)
-        return copy_rows(torch.empty_like(rows, dtype=dtype, memory_format=memory_format), rows), labels
+        return torch.empty(shape, dtype=dtype, device=self._device, memory_format=memory_format)
 
     def _run_eager_pass(
         self, needs_input_gradient: bool, inputs: torch.Tensor, labels: torch.Tensor
