@@ -25,8 +25,8 @@ MAX_DECREASE_FRACTION = 0.5
 UPDATE_INTERVAL_S = 0.1
 TARGET_LATENCY_RATIO = 3.0
 """Above what TCP's slow start, and a connection's own earlier parts, add to its base latency."""
-TARGET_DELAY_S = 0.04
-URGENT_TARGET_DELAY_S = 0.07
+TARGET_DELAYS_S = (0.08, 0.04, 0.02)
+"""By the number of windows that the waiting parts are ahead of the next commit."""
 MAX_DELAY_S = 0.12
 DELAY_SAMPLE_COUNT = 16
 DELAY_QUANTILE = 0.8
@@ -92,11 +92,11 @@ class Budget:
         self._slow_start_bytes += byte_count
 
     def add_latency(self, latency_s: float, latency_ratio: float) -> None:
-        self._latencies.append((max(latency_ratio, 1.0), max(latency_s, TARGET_DELAY_S)))
+        self._latencies.append((max(latency_ratio, 1.0), max(latency_s, min(TARGET_DELAYS_S))))
 
-    def handle_tick(self, now: float, is_urgent: bool) -> None:
+    def handle_tick(self, now: float, lead_windows: int) -> None:
         if now >= self._update_time + UPDATE_INTERVAL_S:
-            self._update_limit(URGENT_TARGET_DELAY_S if is_urgent else TARGET_DELAY_S)
+            self._update_limit(TARGET_DELAYS_S[min(max(lead_windows, 0), len(TARGET_DELAYS_S) - 1)])
             self._update_time, self._latencies, self._was_exhausted = now, [], False
 
     def _update_limit(self, target_delay_s: float) -> None:

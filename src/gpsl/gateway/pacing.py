@@ -67,8 +67,8 @@ class _Direction:
         if (priority := self._get_priority(flow)) is not None:
             heapq.heappush(self._entries, (priority, next(self._entry_numbers), flow))
 
-    def is_waiting_with(self, window: int) -> bool:
-        return bool(self._entries) and self._entries[0][0].window <= window
+    def get_waiting_window(self) -> int | None:
+        return self._entries[0][0].window if self._entries else None
 
     def release_parts(self, now: float, budget: Budget) -> bool:
         """Return whether a part is still waiting for the budget."""
@@ -118,8 +118,9 @@ class Pacer:
 
     def _handle_tick(self) -> None:
         self._is_tick_scheduled, now, idle_flows = False, self.get_time(), []
-        directions = self.uplink, self.downlink
-        self.budget.handle_tick(now, any(d.is_waiting_with(self.next_commit_window) for d in directions))
+        windows = self.uplink.get_waiting_window(), self.downlink.get_waiting_window()
+        leads = (window - self.next_commit_window for window in windows if window is not None)
+        self.budget.handle_tick(now, min(leads, default=0))
         for flow in self.flows:
             if flow.is_busy:
                 flow.check_stall(now)
