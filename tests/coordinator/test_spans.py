@@ -164,6 +164,13 @@ def test_span_of_an_ended_attempt_is_reused_only_after_its_slowest_process(repli
     assert replica.pipeline.windows[0].span.offset == first_offset
 
 
+def test_late_reply_does_not_alter_a_span_after_its_barrier(replica):
+    offset = replica.pipeline.windows[0].span.offset
+    replica.gateways[SLOW].handle_command(local.Barrier(0, [offset]))
+    replica.send_rows(0, SLOW, 66)
+    assert replica.read_rows() == [0, 0]
+
+
 def test_window_waits_for_memory_until_the_hung_processes_are_replaced(replica):
     training = msgspec.structs.replace(
         replica.run.settings.training, max_in_flight_bytes=replica.spans.touched_bytes
