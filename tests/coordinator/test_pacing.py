@@ -75,6 +75,9 @@ class Client:
     def add_window(self, window, part_count):
         parts = [wire.GradientRows(1, window, PART)] * part_count
         self.flow.queue_download(Priority(window, part_count, window), iter(parts))
+        self.add_upload(window, part_count)
+
+    def add_upload(self, window, part_count):
         key = wire.RequestKey(1, window, bytes(32), PART[:0])
         self._send_reply(*self.uploads.add_reply([wire.ActivationRows(key, 0, PART)] * part_count))
 
@@ -201,6 +204,17 @@ def test_limit_recovers_after_all_routes_become_longer():
         client.delay_s += 0.05
     network.run_for(2 * DRAIN_PERIOD_S)
     assert min(network.run_for(5)) > 170
+
+
+def test_upload_continues_when_a_download_has_widened_the_connection():
+    network = Network(1_000, 1)
+    (client,) = network.add_clients(1, 1_000)
+    client.computation_s = 0.5
+    client.flow.queue_download(Priority(0, 1, 0), iter([wire.GradientRows(1, 0, PART[:100])]))
+    network.run_for(0.001)
+    client.add_upload(0, 5)
+    network.run_for(2)
+    assert network.arrivals.count(("upload", 0)) == 5
 
 
 def test_closed_connections_leave_no_charge():

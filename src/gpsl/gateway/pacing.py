@@ -303,9 +303,7 @@ class Flow:
                 self._max_part_count = max(self._max_part_count - 0.25, MIN_PARTS_IN_TRANSIT)
             elif was_full and own_ratio < GROWTH_LATENCY_RATIO:
                 self._max_part_count += 1
-        if was_full:
-            self._request_budget()
-        self.pacer.schedule_release()
+        self._request_budget()
 
     def _request_budget(self) -> None:
         if self not in self.pacer.flows:
