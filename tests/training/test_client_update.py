@@ -97,16 +97,17 @@ def test_unsupported_optimizer_trains_exactly_or_is_refused(build_optimizer):
         build_updater(build_optimizer, NATURAL)
 
 
-def test_failed_trial_restores_the_initial_weights_and_continues_with_ordinary_steps():
+def test_failed_trial_is_followed_by_ordinary_steps_from_its_weights():
     half, updater = build_updater(optim.AdamW, AUTOMATIC, 100_000)
-    initial_weights, step = flatten_weights(half), 0
+    step = 0
     while "exact training" not in updater.get_schedule(step).reason:
-        assert step == 0 or not flatten_weights(half).equal(initial_weights)
+        assert step < 10_000
         updater.apply_window(WindowPosition(step, 64, 7), draw_gradients(half, 1), 1.0)
         step += 64
-    updater.apply_window(WindowPosition(step, 64, 7), draw_gradients(half, 1), 1.0)
-    assert flatten_weights(half).equal(initial_weights)
     exact_half, exact_updater = build_updater(optim.AdamW, PipelineSettings(), 100_000)
+    assert not flatten_weights(half).equal(flatten_weights(exact_half))
+    exact_half.model.load_state_dict(half.model.state_dict())
+    updater.apply_window(WindowPosition(step, 64, 7), draw_gradients(half, 1), 1.0)
     for index in range(3):
         updater.apply_window(WindowPosition(step + 64 + index, 1, 0), draw_gradients(half, index), 1.0)
         exact_updater.apply_window(WindowPosition(index, 1, 0), draw_gradients(half, index), 1.0)

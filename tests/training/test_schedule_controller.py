@@ -48,7 +48,7 @@ def test_staleness_never_exceeds_the_limit_of_the_settings():
 @pytest.mark.parametrize(
     ("measurement", "last_step"),
     [
-        (Measurement(5.0, 0.0, 1.0), 1000),
+        (Measurement(5.0, 0.0, 1.0), 2000),
         (Measurement(0.1, 0.0, 1.0), 7000),
         (Measurement(0.0, 0.5, 1.0), 7000),
         (Measurement(0.005, 0.0, 0.01), 7000),
@@ -64,7 +64,7 @@ def test_failed_trial_is_followed_by_exact_training(measurement, last_step):
 
 def test_exact_training_neither_anneals_nor_finishes_early():
     controller = ScheduleController(AUTOMATIC, TOTAL_STEPS)
-    controller.handle_measurement(10_000.0, 0.0, 1.0, 2)
+    controller.handle_measurement(10_000.0, 0.0, 1.0, 2000)
     assert controller.get_rate_limit(TOTAL_STEPS) == 1
     assert controller.get_schedule(TOTAL_STEPS - 1).trains_client
 

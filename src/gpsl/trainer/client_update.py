@@ -40,8 +40,6 @@ class ClientUpdater:
         self._controller = ScheduleController(pipeline, total_steps)
         self._meter = ResidualMeter()
         self._peak_rates: list[float] = []
-        self._initial_weights: list[torch.Tensor] = []
-        """The parameters from before an automatic schedule's trial."""
         self._is_replanned = False
         self._natural_update: NaturalUpdate | None = None
         if half.optimizer and pipeline.client_update == "natural":
@@ -86,14 +84,13 @@ class ClientUpdater:
             "controller": msgspec.to_builtins(self._controller.state),
             "meter": vars(self._meter),
             "peak_rates": self._peak_rates,
-            "initial_weights": self._initial_weights,
             "natural_update": self._natural_update.save_state() if self._natural_update else {},
         }
 
     def load_state(self, tree: dict[str, Any]) -> None:
         self._controller.state = msgspec.convert(tree["controller"], ControllerState)
         self._meter = ResidualMeter(**tree["meter"])
-        self._peak_rates, self._initial_weights = tree["peak_rates"], tree["initial_weights"]
+        self._peak_rates = tree["peak_rates"]
         if self._natural_update:
             self._natural_update.load_state(tree["natural_update"])
 
@@ -104,8 +101,6 @@ class ClientUpdater:
     def _step_naturally(self, window: WindowPosition, gradients: Gradients, mean_loss: float) -> None:
         controller, step_count = self._controller, window.step_count
         assert self._natural_update
-        if controller.is_measuring and not self._initial_weights:
-            self._initial_weights = [parameter.detach().cpu().clone() for parameter in self._half.parameters]
         self._half.advance_scheduler(step_count // 2)
         rates = self._read_limited_rates(window)
         self._half.advance_scheduler(step_count - step_count // 2)
@@ -123,12 +118,9 @@ class ClientUpdater:
                     *self._meter.finish_round(), window.completed_steps + step_count
                 )
         if controller.is_exact:
-            # The trial may have left weights at which the Task's optimizer is slow or unstable.
-            for parameter, weights in zip(self._half.parameters, self._initial_weights, strict=True):
-                parameter.data.copy_(weights)
             self._natural_update.load_state({})
         if not controller.is_measuring:
-            self._meter, self._initial_weights = ResidualMeter(), []
+            self._meter = ResidualMeter()
 
     def _step_with_scaled_rate(self, window: WindowPosition, gradients: Gradients) -> None:
         """Step the Task's optimizer at the rate of the window's last step, scaled by the window's length."""

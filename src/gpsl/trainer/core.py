@@ -34,8 +34,8 @@ from gpsl.transport.shared_buffer import Blob, BlobBuilder, Content, PrefixCallb
 
 _STATE_COPIES_PER_PARAMETER = 2
 """Adam's two moments. Used only to estimate the state's size before the first step creates them."""
-_UPDATE_COPIES_PER_CLIENT_PARAMETER = 4
-"""The update's two tensors, the meter's two, and the initial and paired weights, less the optimizer's two."""
+_UPDATE_COPIES_PER_CLIENT_PARAMETER = 3
+"""The update's two tensors, the meter's two, and the paired weights, less the optimizer's two."""
 
 
 DeferredReply = Callable[[], messages.TrainerReply]

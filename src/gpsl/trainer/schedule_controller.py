@@ -1,7 +1,7 @@
 """Chooses the window schedule after each commit, from committed values only.
 
 Rules of the automatic schedule:
-- It starts with a trial of about 11 rounds, which ends at a low client-side rate.
+- It starts with a trial of about 12 rounds, which ends at a low client-side rate.
 - From then on, each round's *risk* says how much the client layers still have to learn. At most 1, it allows
   long windows and an early finish of the client layers.
 - Above 1, the rest of the run gets more rounds, the more the higher the risk is.
@@ -22,15 +22,17 @@ MAX_STALENESS_FRACTION = 0.2
 STALENESS_PLAN = (
     (0, 0.0025),
     (0.039, 0.0065),
-    (0.04, 0.016),
-    (0.069, 0.016),
-    (0.07, 0.05),
+    (0.04, 0.015),
+    (0.083, 0.015),
+    (0.084, 0.055),
     (0.32, MAX_STALENESS_FRACTION),
 )
 """Pairs of the step at which a round starts and its staleness, both as shares of the run."""
-RATE_PLAN = ((0.018, 1.0), (0.028, 0.15), (0.056, 0.15), (0.057, 0.7))
+RATE_PLAN = ((0.018, 1.0), (0.028, 0.15), (0.07, 0.15), (0.071, 0.7))
 """The same for the client-side rate. At a low rate, overshoot no longer hides what is left to learn."""
-TRIAL_FRACTION = 0.05
+DRIFT_FRACTION = 0.04
+"""Until this share of the run, every model drifts."""
+TRIAL_FRACTION = 0.065
 LAST_FAILURE_FRACTION = 0.1
 """After this share of the run, exact training could no longer make up for the steps of the trial."""
 EARLY_FINISH_FRACTION = 0.7
@@ -38,12 +40,12 @@ EARLY_FINISH_FRACTION = 0.7
 RESIDUAL_LIMIT = 0.02
 LOW_LOSS = 0.2
 """Below this training loss, the residual's limit falls in proportion to the loss."""
-TRIAL_RESIDUAL_LIMIT = 0.0125
-"""During the trial, the limit is this divided by the share of the run that is over."""
-DRIFT_LIMIT = 0.085
-MAX_RISK = 2.0
+RESIDUAL_FRACTION = 0.055
+"""Before this share of the run, the residual's limit is higher, by the cube of the ratio."""
+DRIFT_LIMIT = 0.075
+MAX_RISK = 2.2
 
-CAUTIOUS_ROUND_COUNT = 64
+CAUTIOUS_ROUND_COUNT = 128
 """The rounds for the rest of the run are this many times the square of the risk."""
 CAUTIOUS_DEPTH = 2
 CAUTIOUS_GAIN_FACTOR = 0.3
@@ -155,10 +157,10 @@ def plan_staleness(pipeline: PipelineSettings, total_steps: int, first_step: int
 
 
 def _compute_risk(residual_loss: float, drift: float, mean_loss: float, progress: float) -> float:
-    if progress < TRIAL_FRACTION:
-        return residual_loss * progress / TRIAL_RESIDUAL_LIMIT
-    residual_limit = RESIDUAL_LIMIT * (mean_loss / LOW_LOSS if 0 < mean_loss < LOW_LOSS else 1)
-    return max(residual_loss / residual_limit, drift / DRIFT_LIMIT, 0.0)
+    residual_limit = RESIDUAL_LIMIT * max(1.0, RESIDUAL_FRACTION / progress) ** 3
+    if 0 < mean_loss < LOW_LOSS:
+        residual_limit *= mean_loss / LOW_LOSS
+    return max(residual_loss / residual_limit, drift / DRIFT_LIMIT if progress >= DRIFT_FRACTION else 0, 0)
 
 
 def _interpolate(plan: tuple[tuple[float, float], ...], progress: float) -> float:
