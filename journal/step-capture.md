@@ -99,3 +99,19 @@ The 1.41 is unexplained; the run just before it was as fast as the others.
 A window of 256 steps adds about 5.5 ms: 3.5 for the client-side update and the state, 0.9 to save the server half, and 1 to
 split the rows and labels. Rows are no longer copied and joined for the whole window. Contention for the GIL with the I/O threads
 was not measured.
+
+## Python bindings for the tape
+
+Each of the tape's 26 calls went through the generic binding, which converts its arguments for a boxed call: 3.1 µs for a tiny `mm`, against 1.8
+through `torch.mm`. Seven common operators now use their Python bindings, and the backward pass's first `ones_like` is a `fill_`.
+
+| The synthetic step | Before | After |
+| --- | --- | --- |
+| Two copies of each, taking turns in one process on a busy machine, µs | 691, 687 | 627, 631 |
+| `benchmarks/trainer_step.py` alternating with ddcf53f, ms | 0.57, 0.50, 0.44, 0.50, 0.43 | 0.54, 0.42, 0.46, 0.63, 0.42 |
+
+So the gain is 9%, and smaller than the noise between processes. Running the constant operators only once would save no more than the `fill_`, and
+`native_batch_norm` changes arguments that its schema calls constant, so it was dropped.
+
+Before this change, a reference epoch with tuned settings on 8 cores had a median step of 0.38 ms and a mean of 0.47: 0.43 to 0.60 ms while the client
+layers trained, and 0.27 to 0.34 ms afterwards. **A mean of 0.4 ms is not shown.** Half of a step is matrix products, so the native one stays.

@@ -61,3 +61,29 @@ The last two and the native matrix product together, alternating on a dedicated 
 
 Wrong guess: the Flower peer first ran at 2.4 to 2.8 steps/s, which made the ratio look twice as good. Pinning its
 server to one core removes GIL contention and doubles its rate.
+
+## After secure aggregation
+
+Exact training became the default for many Tasks, so the step was traced again, on 8 cores of Zen 5. Milliseconds:
+
+| Synthetic task | Forward | Train | Backward | Client update | Commit | Step |
+| --- | --- | --- | --- | --- | --- | --- |
+| 16 clients on 4 hosts, ddcf53f | 7.5 | 2.6 | 7.4 | 3.6 | 6.8 | 27.9 |
+| 900 clients on 6 hosts, now | 29.0 | 2.1 | 33.7 | 3.0 | 5.2 | 73.0 |
+
+No timer or batching delay is on the path, and a commit has two concurrent fsyncs on each replica. P3 forbids sending the weights before the commit.
+With a processor for each client, the floor of this code is about 18 ms: 13 ms to train, update and commit, 2 ms for a client's two passes,
+and the gateway's work.
+
+A client costs its host about 1.1 ms a step. Encoding and masking are 0.15 ms of that, and key agreement 0.04 ms in the first 300 steps. The
+rest is flat: no line has more than 6%. **With 900 clients on 8 cores, a step is still about 1.5 times as long as in release 0.1.0**, which had no masks,
+half the upload, and fewer checks of each pass. A real client pays that as a fraction of a millisecond beside two round trips.
+
+| Change | Result | Kept |
+| --- | --- | --- |
+| Clients of one process share the check of a neighbor's certificate | A new neighbor takes 0.14 ms instead of 0.64, partly by a quieter host | Yes |
+| The chain link and the forward request in one TLS write | With the row above, 12.4 → 14.4 steps/s with 900 clients in one pair; no clear gain with 16 | Yes |
+| 8 or 16 hosts for 16 clients instead of 4, on 32 cores | 34.4, 32.7 → 36.8, 41.0 or 42.6, 43.8 steps/s | 8: each host imports PyTorch |
+| Replicating the server half of a 270 KB state early (`large-state-commit.md`) | 26.1, 34.1 → 29.4, 31.7: within the noise | Yes: large states need it |
+| Keeping the last pass's graph instead of repeating the forward pass | Not built. It would save a ResNet client 6 of its 12 ms in the backward phase, but the repetition is what detects a client model with hidden state. | No |
+| One fsync for a deployed client's chain link and its record | Not built or measured; simulated clients do not sync | No |

@@ -39,6 +39,17 @@ Its inventory round already overlaps the last windows. Its head may not be drawn
 committed, so its forward pass cannot be prefetched. Prefetching only the tail would still leave about 100 of 167
 clients to wait for, and was not built. If the client layers have finished, it has one round trip instead of two.
 
+On the reference's stall traces (8 seeds, 4,000 draws), that round trip takes 1.5 s on average, 0.4 s in the median, and over 7 s in 5% of the
+epochs. With a backward phase the mean is 2.0 s, and with a prefetched tail it would be 1.0 s. Nothing else can overlap under the sampling rule,
+and dropping the backward phase would make an exact run inexact. So half a second an epoch is left.
+
+## The burst after a stall
+
+The reference without stalls at 523 x 8, with its largest client paused for 8 s, four times. From the last gradient to the next forward request
+takes 120 to 170 ms: the coordinator proposes and then applies up to 7 commits, and each time selects the window's 134,000 samples again, in 6 ms.
+In the next 3.5 s the trainer was idle for 0, 0, 0.6 and 0.7 s, as the client hosts caught up. A shortcut in the selection for a pool without
+departures gained a tenth of its time, and was dropped. The burst costs an epoch about 0.1 s a round in the coordinator.
+
 ## What went wrong
 
 - The leader kept the weights that the committed or the proposed state listed. When the depth shrank while several
