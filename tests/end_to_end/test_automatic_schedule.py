@@ -12,8 +12,13 @@ from tests.end_to_end.command import Simulation
 
 STEP_COUNT = 100_000
 AUTOMATIC = {"window_steps": None, "pipeline_depth": None}
-RETURNING_TASK = {"sample_counts": [2000] * CLIENT_COUNT, "variant": "wide_server", "optimizer": "adamw"}
-"""In a run of 7 epochs, its schedule gains staleness and then returns to exact training."""
+RETURNING_TASK = {
+    "sample_counts": [2000] * CLIENT_COUNT,
+    "variant": "wide_server",
+    "optimizer": "adamw",
+    "learning_rate": 0.001,
+}
+"""In a run of 7 epochs, it learns so slowly that its trial fails, and it returns to exact training."""
 
 
 def run_synthetic_task(directory, faults=(), replica_count=1):
@@ -104,6 +109,7 @@ def test_kills_during_the_return_to_exact_training_leave_the_state_identical(clu
 def test_faults_under_load_until_the_return_to_exact_training_leave_the_weights_identical(cluster, tmp_path):
     run = cluster.start_run(RETURNING_TASK, pause_step=1, epochs=7, **AUTOMATIC).run
     while "much to learn" not in run.schedule.reason:
+        assert run.committed_steps < run.total_steps / 5, run.schedule
         run = cluster.resume_run(run.committed_steps + 100).run
     last_step = cluster.resume_run(run.committed_steps + 100).run.committed_steps
     expected, expected_schedules = stop_paused_run(cluster)
