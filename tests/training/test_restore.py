@@ -167,6 +167,13 @@ def scale_by_history(head, inputs):
     return inputs / np.mean(head.history)
 
 
+def add_members(head, inputs):
+    if not hasattr(head, "activation"):
+        head.activation = nn.Tanh()
+        head.handle = head.inner.register_forward_hook(lambda _, __, outputs: 2 * outputs)
+    return head.activation(head.inner(inputs))
+
+
 def build_head_with_closure():
     state = types.SimpleNamespace(history=[])
     return Head(lambda _, inputs: scale_by_history(state, inputs))
@@ -202,7 +209,9 @@ VALID_CASES = {
     "late_buffer": describe_case(lambda: Head(register_cache)),
     "counter": describe_case(lambda: Head(lambda head, inputs: inputs * (1 + head.call_count // 8))),
     "tensor_attribute": describe_case(lambda: Head(center_inputs, center=torch.zeros(CUT))),
-    "list_attribute": describe_case(lambda: Head(scale_by_history, history=[])),
+    "list_attribute": describe_case(lambda: nn.Sequential(Head(scale_by_history, history=[]))),
+    "lazy_submodule_and_hook": describe_case(lambda: nn.Sequential(Head(add_members, inner=nn.Identity()))),
+    "unencodable_constant": describe_case(lambda: Head(lambda _, inputs: inputs, file_names=["\udc80"])),
     "optimizer_attribute": describe_case(optimizer=HiddenMomentumSGD),
     "extra_state": describe_case(lambda: ExtraStateHead(scale_by_history, history=[])),
     "torchscript": describe_case(lambda: torch.jit.script(nn.BatchNorm1d(CUT))),

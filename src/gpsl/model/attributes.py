@@ -24,6 +24,7 @@ CHECKED_BYTES_PER_SAVE = 2**22
 """Constants of n times this size are checked at every n-th save."""
 
 _MISSING = object()
+_EMPTY_DICT = encode_tree({})
 _NUMBER_TYPES = int | float | np.number | torch.Tensor | None
 _Path = tuple[str, str]
 """A namespace and a name."""
@@ -48,14 +49,14 @@ class AttributeStore:
         self._initial_values = _flatten_namespaces(namespaces)
         self._copies: dict[_Path, bytes] = {}
         self._constants: dict[_Path, _Constant] = {}
-        self._aliases: set[_Path] = set()
+        self._ignored_paths: set[_Path] = set()
         constant_bytes = 0
         for path, value in self._initial_values.items():
             if not is_plain_data(value):
                 continue
-            if model_storages & _list_storages(tree_leaves(value)):
-                self._aliases.add(path)
-            elif len(content := encode_tree(value)) <= MAX_COPIED_BYTES:
+            if model_storages & _list_storages(tree_leaves(value)) or not (content := _try_encode(value)):
+                self._ignored_paths.add(path)
+            elif len(content) <= MAX_COPIED_BYTES:
                 self._copies[path] = content
             else:
                 self._constants[path] = _Constant(value, zlib.crc32(content))
@@ -94,14 +95,11 @@ class AttributeStore:
                         flags[name] = is_initial_object, self._is_off_device(value)
                 else:
                     objects[key, name] = value
-            if self._restored_values is None or key in self._restored_keys:
-                saved[key] = (
-                    values,
-                    flags,
-                    sorted(self._initial_names.get(key, set()) - namespace.values.keys()),
-                )
-            else:
+            deleted_names = sorted(self._initial_names.get(key, set()) - namespace.values.keys())
+            if self._restored_values is not None and key not in self._restored_keys:
                 self._check_late_namespace(key, namespace.values, values)
+            elif values or deleted_names:
+                saved[key] = values, flags, deleted_names
         self._check_assigned_objects(objects)
         return saved, self._assigned_objects
 
@@ -115,7 +113,7 @@ class AttributeStore:
     def _is_omitted(self, path: _Path, value: Any) -> bool:
         """Numbers and small tensors are always saved, because a constructor may draw them without a seed."""
         if path not in self._copies:
-            return path in self._constants or path in self._aliases
+            return path in self._constants or path in self._ignored_paths
         return not isinstance(value, _NUMBER_TYPES) and _is_encoded_as(value, self._copies[path])
 
     def _is_off_device(self, value: Any) -> bool:
@@ -174,7 +172,17 @@ def load_attributes(namespaces: Namespaces, saved: dict[str, Any], device: torch
                 namespace.values[name] = value
 
 
+def _try_encode(value: object) -> bytes | None:
+    """Return None for a rare kind of value, such as a float8 tensor or a file name that is not UTF-8."""
+    try:
+        return encode_tree(value)
+    except (TypeError, ValueError):
+        return None
+
+
 def _is_encoded_as(value: object, content: bytes) -> bool:
+    if content == _EMPTY_DICT:  # Each module has three, for its hooks.
+        return isinstance(value, dict) and not value
     return is_plain_data(value) and encode_tree(value) == content
 
 

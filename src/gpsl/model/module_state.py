@@ -6,7 +6,7 @@ from typing import Any
 import torch
 
 from gpsl.model.attributes import load_attributes
-from gpsl.model.namespaces import list_namespaces
+from gpsl.model.namespaces import list_model_namespaces
 from gpsl.model.splitting import ModelPart
 
 
@@ -24,7 +24,7 @@ def load_model_state(
     model: torch.nn.Module, tree: dict[str, Any], task: object, device: torch.device
 ) -> None:
     """Load a half's saved state. A buffer may have been created or resized since it was saved."""
-    load_attributes(list_namespaces({"": model}, task, [model]), tree.get("attributes", {}), device)
+    load_attributes(list_model_namespaces(model, task), tree.get("attributes", {}), device)
     for key in sorted(tree["buffers"].keys() - _list_buffers(model).keys()):
         module_name, _, name = key.rpartition(".")
         model.get_submodule(module_name).register_buffer(name, None, persistent=False)

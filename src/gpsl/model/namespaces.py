@@ -17,9 +17,13 @@ from torch.optim.lr_scheduler import LRScheduler
 MAX_SEARCHED_ITEMS = 1000
 """A longer container holds samples, not helper objects."""
 
-_MODULE_NAMES = frozenset(vars(torch.nn.Module())) - {"training"}
+_WATCHED_MODULE_NAMES = {"training", "_forward_hooks", "_forward_pre_hooks", "_backward_hooks"}
+_MODULE_NAMES = frozenset(vars(torch.nn.Module())) - _WATCHED_MODULE_NAMES
 _OPTIMIZER_NAMES = frozenset({"defaults", "state", "param_groups", *Optimizer.__annotations__})
 _SCALAR_TYPES = frozenset({types.NoneType, bool, float, str, bytes, torch.dtype})
+_NUMPY_SCALAR_TYPES = np.floating | np.integer | np.bool_
+_SEQUENCE_TYPES = (list, tuple, set, deque)
+_SEARCHED_CONTAINER_TYPES = (dict, list, tuple)
 _LIBRARY_DIRECTORIES = tuple(map(sysconfig.get_path, ("stdlib", "purelib", "platlib")))
 
 
@@ -38,7 +42,7 @@ Namespaces = dict[str, Namespace]
 
 def is_plain_data(value: object, is_item: bool = False) -> bool:
     """Return whether `state_codec` can encode `value`. A parameter in a container is a reference instead."""
-    if type(value) in _SCALAR_TYPES or isinstance(value, np.floating | np.integer | np.bool_):
+    if type(value) in _SCALAR_TYPES or isinstance(value, _NUMPY_SCALAR_TYPES):
         return True
     if type(value) is int:
         return abs(value) < 2**63
@@ -49,11 +53,11 @@ def is_plain_data(value: object, is_item: bool = False) -> bool:
         return value.dtype.kind in "biufc" and value.dtype.isnative
     if isinstance(value, dict):
         value = [*value, *value.values()]
-    return isinstance(value, list | tuple | set | deque) and all(is_plain_data(item, True) for item in value)
+    return isinstance(value, _SEQUENCE_TYPES) and all(is_plain_data(item, True) for item in value)
 
 
 def list_namespaces(roots: dict[str, object], task: object, halves: Iterable[torch.nn.Module]) -> Namespaces:
-    """Return what `roots` reach. The search enters `task` and `halves` only if they are roots."""
+    """Return what `roots` reach. `task` and the modules of `halves` count only as roots."""
     namespaces: Namespaces = {}
     own_modules = {id(module) for half in halves for module in half.modules()}
     visited, task_package = {id(task), *own_modules}, _get_package(type(task))
@@ -62,12 +66,13 @@ def list_namespaces(roots: dict[str, object], task: object, halves: Iterable[tor
         path, owner = queue.popleft()
         if isinstance(owner, torch.nn.Module):
             namespaces[path] = Namespace(vars(owner), _MODULE_NAMES)
-            if id(owner) not in own_modules and not isinstance(owner, torch.jit.ScriptModule):
-                namespaces[f"{path}._buffers"] = Namespace(owner._buffers)
-                namespaces[f"{path}._parameters"] = Namespace(owner._parameters)
+            kinds = ["_modules"] if id(owner) in own_modules else ["_modules", "_buffers", "_parameters"]
+            for kind in kinds:
+                if isinstance(members := vars(owner).get(kind), dict):  # TorchScript has wrappers instead.
+                    namespaces[f"{path}.{kind}"] = Namespace(members)
         elif isinstance(owner, Optimizer):
             namespaces[path] = Namespace(vars(owner), _OPTIMIZER_NAMES)
-        elif not isinstance(owner, dict | list | tuple):
+        elif not isinstance(owner, _SEARCHED_CONTAINER_TYPES):
             namespaces[path] = Namespace(vars(owner))
         elif isinstance(owner, dict) and all(isinstance(key, str) for key in owner):
             namespaces[path] = Namespace(owner)
@@ -76,6 +81,10 @@ def list_namespaces(roots: dict[str, object], task: object, halves: Iterable[tor
                 visited.add(id(child))
                 queue.append((f"{path}.{name}" if path else str(name), child))
     return namespaces
+
+
+def list_model_namespaces(model: torch.nn.Module, task: object) -> Namespaces:
+    return list_namespaces(dict(model.named_modules()), task, [model])
 
 
 def _iterate_children(owner: Any, namespace: Namespace | None) -> Iterator[tuple[int | str, object]]:
@@ -88,8 +97,8 @@ def _iterate_children(owner: Any, namespace: Namespace | None) -> Iterator[tuple
 
 
 def _is_searched(value: object, task_package: str) -> bool:
-    if isinstance(value, dict | list | tuple):
-        return len(value) <= MAX_SEARCHED_ITEMS and not is_plain_data(value)
+    if isinstance(value, _SEARCHED_CONTAINER_TYPES):
+        return 0 < len(value) <= MAX_SEARCHED_ITEMS and not is_plain_data(value)
     return _is_helper_class(type(value), task_package)  # type: ignore[arg-type]
 
 

@@ -18,7 +18,7 @@ from gpsl.model.loading import (
     get_trainable_parameters,
 )
 from gpsl.model.module_state import load_model_state, save_model_state
-from gpsl.model.namespaces import Namespaces, list_namespaces
+from gpsl.model.namespaces import Namespaces, list_model_namespaces, list_namespaces
 from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.state_codec import Snapshot, decode_state
 from gpsl.model.task import Task
@@ -63,9 +63,7 @@ class ModelHalf:
         self._halves = halves
         tensors = tree_leaves([(half.state_dict(), list(half.buffers())) for half in halves])
         self.attribute_stores = {
-            "attributes": AttributeStore(
-                lambda: list_namespaces({"": model}, task, [model]), tensors, device
-            ),
+            "attributes": AttributeStore(lambda: list_model_namespaces(model, task), tensors, device),
             "other_attributes": AttributeStore(self._list_other_namespaces, tensors, device),
         }
         self._has_moving_average = bool(task.training_settings.ema_decay and self.parameters)
