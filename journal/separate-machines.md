@@ -149,9 +149,83 @@ disks, and hangs long enough for a restart. The last 5-replica run was stopped a
 Three of the four automatic runs fell back to 1 x 1 in mid-run, at the same step with and without faults. They then ran at
 about 25 steps/s instead of about 400. A further run at 3 replicas ended before the first fault, and is not counted.
 
+### With timeouts, the drop guard and full disks
+
+**Method.** A cluster of 3 replicas and one of 5 got the same timetable of 490 s at once. Each replica had a 3-core machine. Each
+cluster had 36 `gpsl client` processes on three more, with 1,100,003 samples, 10 of them unreadable. It trained one run after
+another: automatic with 12,891 steps, automatic with the horizon of 103,126, 16 x 4, and a wide model at 8 x 3 and 1 x 1. The wide
+model has a state of 8 MB, and its 55 MB windows are paced. Slow runs were stopped after a fixed time. `departure_timeout_s` was 9
+in runs that began in the first 300 s, and an operator accepted any loss that the guard had held for 10 s.
+
+Meanwhile an undisturbed single replica repeated each run, with an operator's drops and returns at the same steps. Each sample's
+identity also passed through the client model into a checksum buffer of the server model. So the exported model itself states which
+samples it was trained on, and in which order: until now, only the clients' records did.
+
+| Promise | Check, by a program that imports nothing from gpsl |
+| --- | --- |
+| P1 | All logs are equal and intact, and hold every commit that a client saw. Each slot has one recorded sample. The model's checksum is that of the records. |
+| P2 | No sample twice in an epoch. A closed epoch lacks only unreadable samples and those of departed clients. |
+| P3 | Windows have no gaps. A client's weights were in its chain before it used them. |
+| P4 | The slots follow the logged draws. Each departure states its count, no departed client is used, returns are within 1%, and status reports the true loss. |
+| P5 | Counts by client and class have the hypergeometric variance. A returned client is spread over the rest of its epoch. |
+| P6 | Samples, weights, state, schedule and loss of every window, the evaluations and the exported model equal the undisturbed run's. |
+| Drop guard | No loss above the limits without an operator. No timeout without an injected outage of that length. |
+| Operator reads | None is stale, and each agrees with the ledger. Every replica returns the whole ledger and every checkpoint. |
+| Recovery | No traceback and no paused run. A replica exits only after a kill or a corrupt file. |
+
+After each series, 14 errors are planted in copies of its files, from a lost commit to a bypassed guard. The checker found each one
+in every series below. A series also fails to count if a required fault or event did not occur.
+
+| Faults at `eb4d6cb` | 3 replicas | 5 replicas |
+| --- | --- | --- |
+| Power loss: a minority / a majority / all / a client machine | 3 / 1 / 4 / 1 | 3 / 1 / 4 / 1 |
+| Partitions; of these, one-way and from clients | 8; 2 and 2 | 8; 2 and 2 |
+| A disk at 10 IOPS / 15% packet loss | 1 / 1 | 1 / 1 |
+| SIGSTOP / SIGKILL of one process of the leader | 7 / 4 | 7 / 4 |
+| Disks wiped / rolled back | 6 / 4 | 9 / 4 |
+| Corrupt log records, most with a corrupt blob, some with a corrupt chain or snapshot | 24 | 40 |
+| Full disks of replicas / of client machines | 11 / 2 | 14 / 2 |
+| Clients stopped / killed / wiped | 7 / 6 / 7 | 7 / 6 / 7 |
+
+| Result, at 3 and at 5 replicas | `56c91f8` | `eb4d6cb`, with the schedule's trial |
+| --- | --- | --- |
+| Steps | 40,655 and 49,289 | 34,008 and 33,763 |
+| Terms | 30 and 33 | 38 and 35 |
+| Departures: announced / by timeout / accepted | 11 / 2 / 1 and 11 / 3 / 1 | 11 / 1 / 1 and 10 / 2 / 3 |
+| Returns within the epoch | 11 and 12 | 11 and 10 |
+| Holds of the drop guard | 4 and 4 | 4 and 4 |
+| Schedules in the first automatic run, which finished | 48 and 33 | 13 and 13 |
+| Violations, by the checker or `gpsl audit` | 0 | 0 |
+| Windows that differ from the undisturbed run | 0 of 2,539 and 0 of 3,961 | 0 of 1,560 and 0 of 1,544 |
+| A later term's commit after a hung trainer, gateway or coordinator | 7.3 s at most | 7.9 s at most |
+| Longest commit gap, during a hold of the guard | 22 s and 23 s | 23 s and 30 s |
+
+A trainer that stayed stopped was replaced after 120 s. Both columns include a return to exact training. The other gaps that were
+examined, of 14 to 23 s, spanned several faults in a row. Not exercised: early stopping, continued runs, training hours, changes of
+the replicas, malformed replies and the recovery override.
+
+Two earlier series, at `87ea6a3` and `39a0079`, had no differing window among 13,189. They showed three errors in the check itself. It
+counted the samples of a client that left before it had reported any. It took a replica's restart for a corrupt blob, which the
+guarantees allow, for a crash. And it could not replay a departure between the first epoch's opening and the first step, so one run
+was not compared.
+
+**Reading the code found what the faults did not:**
+
+- **Early stopping depended on timing.** An evaluation gave up on a disconnected client after 45 s, without a departure, and its partial
+  score counted. With one small client killed for 50 s, a run on real processes ended at step 180 instead of 200.
+- **A client's full disk was reported as uncommitted weights,** if it struck the chain file. That also barred the client's return
+  within the epoch. Fixed in `5162fc5`.
+- **Evaluations bypassed the pacing.** Fixed in `bc4d900`.
+
+**Two changed tests were weaker than their predecessors.** The test of the return to exact training killed one paused replica, where
+the old one had killed the leader, three replicas and all clients under load. A second test does that again. And after its port to the arena,
+four of five detections of the planted obsolete gradient came from a rescaled window, without any fault. It now needs a repeated window
+with the same units, and is detected in 4 of 100 seeds, against 8 at `263f9ca`. The other two ported bugs are detected in 9 and 18, against 22
+and 16. Removing the masks, which all three need, causes no violation by itself in 30 seeds.
+
 ### What failed
 
-No promise did. In the first series, two defects cost time:
+No promise did in these series. In the first series, two defects cost time:
 
 - **A power loss discarded the snapshot.** The snapshot was fsynced and the chain file that it depends on was not, so
   61 restarts replayed the whole log, after 62 power losses of a replica. With the chain fsynced first, 0 of 37 did.
