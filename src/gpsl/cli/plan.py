@@ -118,7 +118,7 @@ def _format_plan(plan: "Plan") -> list[str]:
         ["Leader's memory:", f"{format_bytes(plan.in_flight_bytes)} in flight, beside its processes"],
     ]
     if plan.simulation_s is not None:
-        summary.append(["gpsl simulate:", f"{format_duration(plan.simulation_s)} on this machine"])
+        summary.insert(1, ["gpsl simulate:", f"{format_duration(plan.simulation_s)} on this machine"])
     bounds = [[name, format_duration(seconds)] for name, seconds in plan.lower_bounds_s.items()]
     groups = {
         "smallest": clients[:1],

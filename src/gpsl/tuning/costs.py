@@ -28,8 +28,10 @@ from gpsl.trainer.local_trainer import LocalTrainer
 from gpsl.tuning.timing import Costs
 
 MEASUREMENT_S = 1.0
+MAX_MEASUREMENT_S = 10.0
+MIN_CALL_COUNT = 5
 MAX_WINDOW_STEPS = 256
-MAX_WINDOW_BYTES = 2**26
+MAX_WINDOW_BYTES = 2**30
 TOTAL_STEPS = 10**6
 REQUEST_S = 40e-6
 COMMIT_S = 0.002
@@ -137,9 +139,9 @@ def _measure_client(
 def _measure_median_s(
     function: Callable[[], object], read_clock: Callable[[], float] = time.perf_counter
 ) -> float:
-    """Call `function` for MEASUREMENT_S, and at least once."""
+    """The first calls fault in their memory, so the median needs MIN_CALL_COUNT, unless they take long."""
     times_s = [read_clock()]
-    while times_s[-1] < times_s[0] + MEASUREMENT_S or len(times_s) == 1:
+    while times_s[-1] - times_s[0] < (MEASUREMENT_S if len(times_s) > MIN_CALL_COUNT else MAX_MEASUREMENT_S):
         function()
         times_s.append(read_clock())
     return statistics.median(end - start for start, end in itertools.pairwise(times_s))

@@ -13,6 +13,7 @@ from typing import Any, Self, TypeVar
 import msgspec
 
 from gpsl.errors import GpslError
+from gpsl.heap import retain_freed_memory
 from gpsl.processes import Child, start_child
 
 Request = TypeVar("Request", bound=msgspec.Struct)
@@ -69,6 +70,7 @@ class WorkerPool:
 def serve_call(config: WorkerConfig, parent_socket: socket.socket) -> None:
     from gpsl.trainer.sgemm import load_native_sgemm
 
+    retain_freed_memory()
     load_native_sgemm()
     import torch
 
