@@ -52,4 +52,10 @@ still verified before a blob gets its name.
 
 The first version passed a descriptor for every 8 MiB, for every window. A 4 GiB state would have held 1,024 in the consensus process, and a hung one
 would have filled its socket and blocked the coordinator. There are now at most 17 steps, and only while no entry is uncommitted. It also queued a
-window's last bytes behind the hashes of later windows. Both were found by reading, not by a test.
+window's last bytes behind the hashes of later windows. And it sealed the file while the consensus process read its prefix, which the kernel refuses
+if a page stays referenced, so read-only descriptors have replaced the seal. All three were found by reading, not by a test.
+
+## A state of 2.2 GB
+
+Six exact steps on 3 replicas, one run each: 0.06 steps/s against 0.05 before, without an election. A run with a leader kill gave the same weights. Why
+the gain is so small at this size was not traced.

@@ -36,7 +36,7 @@ def test_large_values_travel_beside_the_frame_and_are_freed_with_their_last_refe
     blobs = decoder.decode(frame).blobs
     assert [bytes(blob.content) for blob in blobs] == contents
     assert [blob.digest for blob in blobs] == [hashlib.sha256(content).digest() for content in contents]
-    with pytest.raises(PermissionError):
+    with pytest.raises(OSError, match="Bad file descriptor"):
         os.pwrite(blobs[0].content.descriptor, b"x", 0)
 
     assert count_blob_descriptors() > initial_count

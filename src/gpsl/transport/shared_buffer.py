@@ -1,12 +1,11 @@
 """Large immutable values that move between the processes of one machine without a copy.
 
-Such a value is a sealed file without a name. A frame holds only a placeholder, and the file's descriptor
+Such a value is a file without a name. A frame holds only a placeholder, and a read-only descriptor
 travels ahead of it on a second socket. The kernel frees the value when the last process drops it.
 """
 
 import _thread
 import contextlib
-import fcntl
 import hashlib
 import mmap
 import os
@@ -95,9 +94,7 @@ class BlobBuilder:
         if self._file is None:
             return Blob(self._hash.digest(), b"".join(self._inline_parts))
         with self._file:
-            self._file.flush()
-            fcntl.fcntl(self._file, fcntl.F_ADD_SEALS, fcntl.F_SEAL_WRITE | fcntl.F_SEAL_SHRINK)
-            return Blob(self._hash.digest(), SharedBuffer(os.dup(self._file.fileno())))
+            return Blob(self._hash.digest(), _share_file(self._file))
 
     def _wait_for_jobs(self) -> None:
         while self._jobs:
@@ -115,17 +112,20 @@ class BlobBuilder:
             if on_prefix:
                 on_prefix(b"".join(self._inline_parts), self.byte_count)
             return
-        file = self._file = self._file or os.fdopen(os.memfd_create("gpsl-blob", os.MFD_ALLOW_SEALING), "wb")
+        file = self._file = self._file or os.fdopen(os.memfd_create("gpsl-blob"), "wb")
         step_bytes = max(MIN_PREFIX_STEP_BYTES, self.byte_count // MAX_PREFIX_STEPS)
         for part in self._inline_parts:
             for start in range(0, len(part), step_bytes):
                 written_bytes = file.write(memoryview(part)[start : start + step_bytes])
                 if on_prefix and (written_bytes == step_bytes or file.tell() == self.byte_count):
-                    file.flush()
-                    # A mapping of the writable descriptor would prevent the seal.
-                    descriptor = os.open(f"/proc/self/fd/{file.fileno()}", os.O_RDONLY)
-                    on_prefix(SharedBuffer(descriptor), file.tell())
+                    on_prefix(_share_file(file), file.tell())
         self._inline_parts.clear()
+
+
+def _share_file(file: IO[bytes]) -> SharedBuffer:
+    """Reopen `file` read-only. A seal could fail with EBUSY while another process reads a prefix."""
+    file.flush()
+    return SharedBuffer(os.open(f"/proc/self/fd/{file.fileno()}", os.O_RDONLY))
 
 
 def build_blob(parts: Iterable[bytes | memoryview]) -> Blob:
