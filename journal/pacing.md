@@ -1,0 +1,60 @@
+# Pacing the leader's link
+
+With `workloads/resnet_size.toml`'s 900 clients on separate machines and default settings, nothing committed
+(`separate-machines.md`). All runs here used three replicas with 8 cores and 4 gateways, 16 client machines, the workload's simulated
+delays and stalls, 32 x 4, and the machines' own TCP settings: BBR, an MTU of 60,000 and buffers of up to 4 MiB. The traffic is tunnelled
+on the machines' cores, and its speed varied by 40% within the hour. Each figure is from one run.
+
+## The cause
+
+Sampled once a second on the leader, without pacing:
+
+| Phase | Time | Link | Dropped by the interface | TCP memory |
+| --- | --- | --- | --- | --- |
+| Uploads of all four windows at once | 46 s | 2.4 Gbit/s in | None | Up to 153 MiB |
+| The Task check and the first window | 11 s | Idle | | |
+| The gradients | About 1 s, then an election | | 8,000 to 11,000 packets | 240 to 385 MiB, as a mean over 6 s |
+
+This repeated on each of the three replicas. The interface queues 2,000 packets, which is 120 MB or 0.4 s of the link, and 900
+connections start with 10 packets each. So heartbeats were lost or later than the election timeout. The 570 MB of client weights that
+open an attempt also caused elections, twice. Plain sockets show the same without gpsl: 16 connections lose nothing, and 896 lose 2,600
+packets a second and move 15% less.
+
+The slow first commit had the same root. Connections share a link equally, so the largest client finishes the first window only when
+the others have nearly finished all four.
+
+## Options that were not built
+
+| Option | Why not |
+| --- | --- |
+| `SO_SNDBUF`, `SO_MAX_PACING_RATE` | A value that protects 1 Gbit/s among 900 clients limits one clinic to about 1 Mbit/s. |
+| `SO_PRIORITY` or DSCP for consensus | It acts only in a queue that honours it. The drops were behind the host's queueing discipline, whose counter stayed at 0. It orders no windows. |
+| The followers' round trip as the signal | It misses a bottleneck that only the clients cross, which is the usual place of one. |
+| Raising the limit while the throughput rises | A gateway also gains by taking the share of another, so all would rise. |
+| Strict order of windows | The link idles while the slow clients of each window finish. |
+
+## What was tried
+
+A model of the shared link and each client's own (`tests/coordinator/test_pacing.py`) ran beside the machines.
+
+| Design | First commit | What it showed |
+| --- | --- | --- |
+| 1. A byte counts until a later ping has returned from any client. `TCP_NOTSENT_LOWAT` holds back the rest. (3fd4770) | 86 s, 68 s | No election and no drop. But the tunnel queues for each machine, and the fastest pings bypassed those queues: 255 MB a gateway piled up, and parts took 5 s. In the model, 10 Mbit/s clients oscillated, with 0.9 s of queue. |
+| 2. A part is charged its size over its connection's best latency, so the limit is a rate | Model only | A newcomer's best latency includes the queue, which lowers its charge and lengthens the queue: up to 2.9 s. |
+| 3. A part counts until it is acknowledged, or stalled; a window for each connection | Over 47 s for the uploads alone | The limit still rose to 90 MB, with 1 to 2 s for a part. |
+| 4. Half of the pings visit all idle connections in turn (bc4d900) | 66 s | 0.35 s for a part. One gateway finished its share 10 s after another. |
+| 5. More delay for the gateway that the next commit waits for (56c91f8) | 92 s | Two clients crawled for 30 s after losses. At most 3 parts for each connection: 93 s. |
+| 6. The smallest transfer first, with CUBIC; the same with BBR and pongs that admit computing (eb4d6cb) | 64 s; 52 s | |
+| 7. Less delay for gateways that are two windows ahead | See below | |
+
+- **Largest first was a wrong guess.** It suits slow links, but leaves 500 clients for the last seconds of a phase, and one of them is
+  then always in a long stall. A large client on a slow link is usually in an older window, and so goes first anyway.
+- **Shares that follow each gateway's rows** (in 4) vanished in the limit's noise, and were removed.
+- **A computing client looks like a full link**, because it answers only between two chunks. This came from reading, not from a run.
+- **Waiting for the budget must suspend a client's progress timer.** Otherwise the only request of a small client in the last window
+  would time out behind 15 others. Restarting the timer instead kept a faulty client for 49 s, in seed 62 of the paced simulation.
+- **Each direction's acknowledgments queue behind the other's parts.** With a window for each direction, a 10 Mbit/s uplink was 75% used.
+  One window for both fills it. It also brought a bug that only the machines found: a download widened the window while the full uplink
+  was out of the queue, and two uploads waited for good.
+- The simulation found a request without weights that overtook the request with them.
+
