@@ -2,6 +2,7 @@
 
 import heapq
 import itertools
+import math
 from random import Random
 
 import pytest
@@ -15,12 +16,14 @@ from gpsl.settings import ClusterSettings
 
 MBIT_S = 125_000
 SEGMENT_S = 0.04
+RETRANSMISSION_TIMEOUT_S = 0.25
 PART = memoryview(bytes(400_000))
 MAX_DELAY_S = ClusterSettings().election_timeout_ms / 2000
 
 
 class Link:
-    def __init__(self, mbit_s):
+    def __init__(self, mbit_s, buffer_s=math.inf):
+        self.buffer_s, self.losses, self.last_arrival = buffer_s, [], 0.0
         self.bytes_per_s, self.free_at, self.max_delay_s = mbit_s * MBIT_S, 0.0, 0.0
 
     def add_bytes(self, now, byte_count):
@@ -31,11 +34,9 @@ class Link:
 
 
 class Network:
-    """The leader's link queues without limit."""
-
-    def __init__(self, mbit_s, gateway_count):
+    def __init__(self, mbit_s, gateway_count, buffer_s=math.inf):
         self.now, self._events, self._event_numbers = 1.0, [], itertools.count()
-        self.downlink, self.uplink = Link(mbit_s), Link(mbit_s)
+        self.downlink, self.uplink = Link(mbit_s, buffer_s), Link(mbit_s, buffer_s)
         self.pacers = [Pacer(lambda: self.now, self.call_later) for _ in range(gateway_count)]
         self.clients, self.arrivals = [], []
 
@@ -94,9 +95,15 @@ class Client:
         delays_s = (self.delay_s, 0.0) if own_link is self.uplink else (0.0, self.delay_s)
 
         def enter_shared_link(is_last):
-            passed_at = shared_link.add_bytes(network.now, byte_count / segment_count)
+            """A lost segment holds its connection back for a retransmission timeout."""
+            shared_link.losses.append(is_lost := shared_link.free_at - network.now > shared_link.buffer_s)
+            if is_lost:
+                passed_at = network.now + RETRANSMISSION_TIMEOUT_S
+            else:
+                passed_at = shared_link.add_bytes(network.now, byte_count / segment_count)
+            own_link.last_arrival = max(own_link.last_arrival, passed_at + delays_s[1])
             if is_last:
-                network.call_at(passed_at + delays_s[1], on_arrival, message)
+                network.call_at(own_link.last_arrival, on_arrival, message)
 
         for index in range(segment_count):
             passed_at = own_link.add_bytes(network.now, byte_count / segment_count)
@@ -145,6 +152,15 @@ def test_narrowest_link_is_full_and_heartbeats_pass(
     network.run_for(10 if client_mbit_s == 10 else 3)
     assert min(network.run_for(4)) > 0.9 * min(leader_mbit_s, client_count * client_mbit_s)
     assert max(network.downlink.max_delay_s, network.uplink.max_delay_s) < MAX_DELAY_S
+
+
+def test_shallow_buffer_loses_few_heartbeats():
+    network = Network(1_000, 4, buffer_s=0.03)
+    add_windows(network.add_clients(200, 100), 10, 10)
+    network.run_for(5)
+    losses = network.downlink.losses = network.uplink.losses = []
+    assert min(network.run_for(5)) > 850
+    assert sum(losses) < 0.02 * len(losses)
 
 
 def test_stalled_clients_do_not_block_the_others():

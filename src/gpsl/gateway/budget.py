@@ -3,7 +3,8 @@
 Rules:
 - The limit follows two signals, as in TCP Vegas: the queueing delay of pings, which heartbeats suffer too,
   and the parts' latency over what their connections need alone, which also shows losses and fair queueing.
-- Its increase is concave, so the gateways of a replica converge to equal shares. One that the next commit
+- A buffer may overflow below the target delay. A lost ping lowers the limit, its increase and the target.
+- The increase is concave, so the gateways of a replica converge to equal shares. One that the next commit
   waits for accepts more delay, and so takes the link over from those that are ahead.
 - A limit that suits slow clients is a burst for fast ones. So an unused limit is regained by a slow start,
   and nothing is released while the pings are overdue.
@@ -28,6 +29,13 @@ TARGET_LATENCY_RATIO = 3.0
 TARGET_DELAYS_S = (0.08, 0.04, 0.02)
 """By the number of windows that the waiting parts are ahead of the next commit."""
 MAX_DELAY_S = 0.12
+LOSS_DELAY_S = 0.15
+"""A ping this much later than most was retransmitted: TCP waits at least 0.2 s."""
+LOSS_LIMIT_FACTOR = 0.9
+LOSS_GAIN_FACTOR = 0.75
+GAIN_RECOVERY_FACTOR = 1.015
+"""For each update. It balances the loss of one ping in 100."""
+MIN_GAIN = 0.1
 DELAY_SAMPLE_COUNT = 16
 DELAY_QUANTILE = 0.8
 """High, because half of the pings go to the fastest connections."""
@@ -57,6 +65,7 @@ class Budget:
     def __init__(self) -> None:
         self.limit_bytes = float(INITIAL_LIMIT_BYTES)
         self._slow_start_bytes = self.limit_bytes
+        self._gain = 1.0
         self._delays_s = deque([0.0], maxlen=DELAY_SAMPLE_COUNT)
         self._pings: deque[tuple[float, float]] = deque()
         """The send time and the due time of each one after the last that has returned."""
@@ -80,7 +89,10 @@ class Budget:
     def add_ping(self, now: float, min_round_trip_s: float) -> None:
         self._pings.append((now, now + min_round_trip_s))
 
-    def add_pong(self, sent_at: float, delay_s: float) -> None:
+    def add_pong(self, sent_at: float, delay_s: float, detects_loss: bool) -> None:
+        if detects_loss and delay_s > statistics.median_low(self._delays_s) + LOSS_DELAY_S:
+            self.limit_bytes = max(self.limit_bytes * LOSS_LIMIT_FACTOR, MIN_LIMIT_BYTES)
+            self._gain = max(self._gain * LOSS_GAIN_FACTOR, MIN_GAIN)
         self._delays_s.append(delay_s)
         while self._pings and self._pings[0][0] <= sent_at:
             self._pings.popleft()
@@ -101,12 +113,13 @@ class Budget:
 
     def _update_limit(self, target_delay_s: float) -> None:
         latency_ratio, latency_s = statistics.median_low(self._latencies or [(1.0, UPDATE_INTERVAL_S)])
-        delay_s = self.get_delay()
+        self._gain = min(self._gain * GAIN_RECOVERY_FACTOR, 1.0)
+        delay_s, target_delay_s = self.get_delay(), target_delay_s * math.sqrt(self._gain)
         # By Little's law, the latency on a full link is proportional to the limit.
         excess = max(1 - TARGET_LATENCY_RATIO / latency_ratio, (delay_s - target_delay_s) / latency_s)
         change = -DECREASE_GAIN * max(excess, 0.0)
         if self._was_exhausted:
             headroom = min((TARGET_LATENCY_RATIO - latency_ratio) / 2, 1 - delay_s / target_delay_s)
-            change += MAX_INCREASE_FRACTION * max(headroom, 0.0)
-            change += math.sqrt(INCREASE_BYTES / self.limit_bytes)
+            change += self._gain * MAX_INCREASE_FRACTION * max(headroom, 0.0)
+            change += math.sqrt(self._gain * INCREASE_BYTES / self.limit_bytes)
         self.limit_bytes = max(self.limit_bytes * (1 + max(change, -MAX_DECREASE_FRACTION)), MIN_LIMIT_BYTES)

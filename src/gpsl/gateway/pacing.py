@@ -129,8 +129,9 @@ class Pacer:
         if idle_flows:
             next_flow, fastest_flow = idle_flows[0], min(idle_flows, key=lambda flow: flow.last_round_trip_s)
             self.flows[next_flow] = self.flows.pop(next_flow)
-            for flow in dict.fromkeys((next_flow, fastest_flow)):
-                flow.send_ping(now)
+            fastest_flow.send_ping(now, detects_loss=True)
+            if next_flow is not fastest_flow:
+                next_flow.send_ping(now)
         self.schedule_release()
 
 
@@ -183,6 +184,7 @@ class Flow:
         self._offers: list[tuple[Priority, wire.UploadOffer]] = []
         self._ping_time: float | None = None
         """That of a ping without a part. It precedes all parts in transit."""
+        self._detects_loss = False
         self._unacknowledged_lanes: deque[_Lane] = deque()
         """One for each part in transit, in the order of their pongs."""
         self._round_trip = RecentMinimum(DRAIN_PERIOD_S)
@@ -242,8 +244,8 @@ class Flow:
         is_first, self.last_round_trip_s = not self.last_round_trip_s, now - sent_at
         self._round_trip.add_sample(now, self.last_round_trip_s)
         if not is_first:
-            delay_s = self.last_round_trip_s - self._round_trip.get_value(0.0)
-            self.pacer.budget.add_pong(sent_at, 0.0 if pong.is_delayed else delay_s)
+            delay_s = 0.0 if pong.is_delayed else self.last_round_trip_s - self._round_trip.get_value(0.0)
+            self.pacer.budget.add_pong(sent_at, delay_s, self._detects_loss)
 
     def get_download_priority(self) -> Priority | None:
         return self._downloads[0][0] if self._downloads and not self._is_full(self._down) else None
@@ -266,8 +268,9 @@ class Flow:
         self._add_part(now, offer.part_bytes, self._up, self._down)
         self._channel.send(wire.UploadGrant(offer.upload_id))
 
-    def send_ping(self, now: float) -> None:
-        self._ping_time = now
+    def send_ping(self, now: float, detects_loss: bool = False) -> None:
+        """Only on a connection that has just answered is a late ping more likely lost than stalled."""
+        self._ping_time, self._detects_loss = now, detects_loss
         if self.last_round_trip_s:
             self.pacer.budget.add_ping(now, self._round_trip.get_value(0.0))
         self._channel.send(wire.Ping())
