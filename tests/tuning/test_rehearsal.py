@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from benchmarks.accuracy.measure_random_task import measure_random_task
 from gpsl.simulation.workload_files import load_workload
 from gpsl.tuning.rehearsal import rehearse_run
 
@@ -37,10 +38,14 @@ def test_sequence_model_keeps_the_accuracy_that_a_fixed_staleness_loses():
 
 
 @pytest.mark.slow
-def test_high_rate_keeps_its_accuracy():
-    """Centralized training reaches 96.2%, and an undamped update reached 91%."""
-    overrides = (
-        "training.task=benchmarks.accuracy.small_tasks:HighRateTask",
-        "population.total_samples=2560000",
-    )
-    assert rehearse_workload("docs_4000", *overrides).metrics["accuracy"] > 0.955
+@pytest.mark.parametrize(
+    ("index", "expected_reason", "max_round_count"),
+    [(149, "finish training", 20), (132, "exact training", 40_000), (146, "finish training", 1000)],
+    ids=["settled", "much_to_learn", "more_rounds"],
+)
+def test_trial_keeps_the_accuracy_of_exact_training(index, expected_reason, max_round_count):
+    """On the fast schedule, Task 132 would lose 3 points."""
+    automatic, exact = (measure_random_task(index, list(overrides)) for overrides in ((), EXACT))
+    assert expected_reason in automatic["last_schedule"]
+    assert automatic["inexact_steps"] > 0 and automatic["rounds"] <= max_round_count
+    assert automatic["metrics"]["accuracy"] > exact["metrics"]["accuracy"] - 0.005
