@@ -104,6 +104,10 @@ def test_client_half_with_over_a_third_of_the_parameters_gets_no_staleness():
         assert (choose_settings(sizes=sizes).max_staleness_steps == 1) == is_exact
 
 
+def test_run_that_may_stop_early_gets_no_staleness():
+    assert choose_settings(early_stopping_metric="loss").max_staleness_steps == 1
+
+
 def test_no_staleness_is_spent_beyond_the_longest_stall():
     sizes = TensorSizes(2**20, 1000, 1000, 1000, 1000)  # A step takes at least 0.2 s at 10 Gbit/s.
     assert 100 < choose_settings(sizes=sizes, max_in_flight_bytes=2**50).max_staleness_steps <= 140
@@ -138,7 +142,8 @@ def test_only_memory_limits_the_prefetch_after_the_client_layers_finish():
 
 @pytest.mark.parametrize("shape", [(1, 1), (3, 2), (8, 2)])
 def test_memory_limit_reduces_depth_before_window_length(shape):
-    limit = estimate_in_flight_bytes(*shape, 256, SAMPLE_COUNTS, RESNET_SIZES)
+    trial_sizes = TensorSizes(802_824, 38_000, 38_000, 130_000_000 + 44_038_000)  # With the initial weights.
+    limit = estimate_in_flight_bytes(*shape, 256, SAMPLE_COUNTS, trial_sizes)
     settings = choose_settings(sizes=RESNET_SIZES, max_in_flight_bytes=limit)
     assert (settings.window_steps, settings.pipeline_depth) == shape
 

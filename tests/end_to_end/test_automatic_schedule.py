@@ -19,6 +19,8 @@ RETURNING_TASK = {
     "learning_rate": 0.001,
 }
 """In a run of 7 epochs, it learns so slowly that its trial fails, and it returns to exact training."""
+CAUTIOUS_TASK = RETURNING_TASK | {"learning_rate": 0.02}
+"""Its trial ends with more rounds."""
 
 
 def run_synthetic_task(directory, faults=(), replica_count=1):
@@ -106,16 +108,21 @@ def test_kills_during_the_return_to_exact_training_leave_the_state_identical(clu
 
 @pytest.mark.slow
 @pytest.mark.timeout(900)
-def test_faults_under_load_until_the_return_to_exact_training_leave_the_weights_identical(cluster, tmp_path):
-    run = cluster.start_run(RETURNING_TASK, pause_step=1, epochs=7, **AUTOMATIC).run
-    while "much to learn" not in run.schedule.reason:
+@pytest.mark.parametrize(
+    ("task", "reason"),
+    [(RETURNING_TASK, "much to learn"), (CAUTIOUS_TASK, "need more rounds")],
+    ids=["exact", "cautious"],
+)
+def test_faults_under_load_through_the_trial_leave_the_weights_identical(cluster, tmp_path, task, reason):
+    run = cluster.start_run(task, pause_step=1, epochs=7, **AUTOMATIC).run
+    while reason not in run.schedule.reason:
         assert run.committed_steps < run.total_steps / 5, run.schedule
         run = cluster.resume_run(run.committed_steps + 100).run
     last_step = cluster.resume_run(run.committed_steps + 100).run.committed_steps
     expected, expected_schedules = stop_paused_run(cluster)
     assert max(schedule.pipeline_depth for schedule in expected_schedules.values()) > 1
     with Cluster(tmp_path, replica_count=3, round_trip_ms=20) as disturbed:
-        disturbed.start_run(RETURNING_TASK, pause_step=last_step, is_awaited=False, epochs=7, **AUTOMATIC)
+        disturbed.start_run(task, pause_step=last_step, is_awaited=False, epochs=7, **AUTOMATIC)
         for step, target in zip(expected_schedules, itertools.cycle(("leader", "replicas", "clients"))):
             assert disturbed.run(disturbed.operator.wait_for_step(step)).run.phase == "training"
             restart_processes(disturbed, target)

@@ -9,6 +9,7 @@ from torch import optim
 from gpsl.errors import TaskError
 from gpsl.model.state_codec import Snapshot, decode_state
 from gpsl.settings import PipelineSettings
+from gpsl.trainer import schedule_controller
 from gpsl.trainer.client_update import ClientUpdater, WindowPosition
 from gpsl.trainer.halves import SplitModel
 from tests.training.reference import assert_weights_close, split_into_windows, train_pipelined
@@ -97,21 +98,17 @@ def test_unsupported_optimizer_trains_exactly_or_is_refused(build_optimizer):
         build_updater(build_optimizer, NATURAL)
 
 
-def test_failed_trial_is_followed_by_ordinary_steps_from_its_weights():
-    half, updater = build_updater(optim.AdamW, AUTOMATIC, 100_000)
-    step = 0
-    while "exact training" not in updater.get_schedule(step).reason:
-        assert step < 10_000
-        updater.apply_window(WindowPosition(step, 64, 7), draw_gradients(half, 1), 1.0)
-        step += 64
-    exact_half, exact_updater = build_updater(optim.AdamW, PipelineSettings(), 100_000)
-    assert not flatten_weights(half).equal(flatten_weights(exact_half))
-    exact_half.model.load_state_dict(half.model.state_dict())
-    updater.apply_window(WindowPosition(step, 64, 7), draw_gradients(half, 1), 1.0)
-    for index in range(3):
-        updater.apply_window(WindowPosition(step + 64 + index, 1, 0), draw_gradients(half, index), 1.0)
-        exact_updater.apply_window(WindowPosition(index, 1, 0), draw_gradients(half, index), 1.0)
-    assert flatten_weights(half).equal(flatten_weights(exact_half))
+@pytest.mark.parametrize("before_window", [lambda run: None, fail_over], ids=["undisturbed", "failovers"])
+def test_failed_trial_is_followed_by_ordinary_training_from_the_initial_state(monkeypatch, before_window):
+    monkeypatch.setattr(schedule_controller, "LAST_FAILURE_FRACTION", 1)
+    monkeypatch.setattr(schedule_controller, "MAX_RISK", -1)
+    config = {"variant": "cnn", "optimizer": "adamw"}
+    run = SplitRun(config, PipelineSettings(4, 1, is_automatic=True, client_update="natural"))
+    weights = run.train_windows([2, 2, *[1] * 8], before_window)
+    exact_run = SplitRun(config)
+    exact_run.batches = run.batches[4:]
+    assert_weights_close(weights, exact_run.train_windows([1] * 8), 0)
+    assert not decode_state(run.state)["client_update"]["initial_state"]
 
 
 def test_updater_continues_identically_from_any_saved_state():
@@ -119,6 +116,7 @@ def test_updater_continues_identically_from_any_saved_state():
         model = build_model(optim.AdamW)
         model.reset_optimizers(AUTOMATIC, 10_000)
         updater, schedules = ClientUpdater(model.client, AUTOMATIC, 10_000, 256), []
+        updater.keep_initial_state(model)
         for index in range(48):
             if is_restored:
                 snapshot = Snapshot()

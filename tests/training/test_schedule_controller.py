@@ -82,6 +82,15 @@ def test_late_high_risk_cancels_the_early_finish_without_exact_training():
     assert schedule.trains_client and 1 < get_staleness(schedule) < 250
 
 
+def test_longer_run_does_not_reopen_the_trial():
+    controller = ScheduleController(AUTOMATIC, TOTAL_STEPS)
+    controller.handle_measurement(*SETTLED, 50_000)
+    continued = ScheduleController(AUTOMATIC, 10 * TOTAL_STEPS)
+    continued.state = controller.state
+    continued.handle_measurement(5.0, 0.5, 1.0, 70_000)
+    assert not continued.is_exact
+
+
 def test_trial_ends_at_a_low_rate():
     controller = ScheduleController(AUTOMATIC, TOTAL_STEPS)
     assert [controller.get_rate_limit(step) for step in (0, 3500, 10_000, 70_000)] == [1, 0.15, 0.7, 0]

@@ -80,16 +80,21 @@ def choose_pipeline_settings(
         parameter_count = sizes.client_gradient_bytes // 4
         if (
             total_steps < MIN_AUTOMATIC_STEPS
+            or training.early_stopping_metric  # The schedule is planned for the whole run.
             or epoch_steps * training.batch_size < MIN_SAMPLES_PER_PARAMETER * parameter_count
             or sizes.server_parameter_count < MIN_SERVER_PARAMETER_RATIO * parameter_count
         ):
             staleness = 1
         max_depth = max(1, min(MAX_AUTOMATIC_DEPTH, staleness))
+        initial_state_bytes = sizes.client_weight_bytes + 4 * sizes.server_parameter_count
+        trial_sizes = msgspec.structs.replace(sizes, state_bytes=sizes.state_bytes + initial_state_bytes)
         min_depth = _find_largest(
-            min(max_depth, MIN_OVERLAPPING_DEPTH), lambda depth: is_within_limit(1, depth)
+            min(max_depth, MIN_OVERLAPPING_DEPTH), lambda depth: is_within_limit(1, depth, trial_sizes)
         )
-        window_steps = _find_largest(staleness // max_depth, lambda steps: is_within_limit(steps, min_depth))
-        depth = _find_largest(max_depth, lambda depth: is_within_limit(window_steps, depth))
+        window_steps = _find_largest(
+            staleness // max_depth, lambda steps: is_within_limit(steps, min_depth, trial_sizes)
+        )
+        depth = _find_largest(max_depth, lambda depth: is_within_limit(window_steps, depth, trial_sizes))
     fraction = training.client_training_fraction or (AUTOMATIC_TRAINING_FRACTION if is_automatic else None)
     lr_power = training.client_lr_power
     return PipelineSettings(

@@ -10,8 +10,9 @@ import msgspec
 import torch
 
 from gpsl.errors import TaskError
+from gpsl.model.state_codec import decode_state
 from gpsl.settings import PipelineSettings, RateChange, WindowSchedule
-from gpsl.trainer.halves import ModelHalf
+from gpsl.trainer.halves import ModelHalf, SplitModel
 from gpsl.trainer.natural_update import Gradients, NaturalUpdate, StepSettings
 from gpsl.trainer.residual_meter import ResidualMeter
 from gpsl.trainer.schedule_controller import ControllerState, ScheduleController
@@ -40,6 +41,8 @@ class ClientUpdater:
         self._controller = ScheduleController(pipeline, total_steps)
         self._meter = ResidualMeter()
         self._peak_rates: list[float] = []
+        self._initial_state = b""
+        """Both halves from before the trial, until it has passed or the model has restarted."""
         self._is_replanned = False
         self._natural_update: NaturalUpdate | None = None
         if half.optimizer and pipeline.client_update == "natural":
@@ -52,6 +55,21 @@ class ClientUpdater:
                 raise TaskError(
                     f"{problem}; use Adam, AdamW or SGD without hooks, or remove training.client_update"
                 )
+
+    def keep_initial_state(self, model: SplitModel) -> None:
+        """Call this before the first window."""
+        if self._controller.may_restart:
+            self._initial_state = bytes(model.encode_state())
+
+    def pop_restart_state(self, delay_windows: int) -> memoryview | None:
+        """Return the state to load before the first window that follows all those of a failed trial.
+
+        The Task's optimizer can be slow or unstable at the weights that a natural gradient has reached.
+        """
+        if delay_windows or not (self._initial_state and self._controller.is_exact):
+            return None
+        state, self._initial_state = self._initial_state, b""
+        return memoryview(state)
 
     def get_schedule(self, completed_steps: int) -> WindowSchedule | None:
         """Return None for a frozen half, whose schedule follows from the run's settings."""
@@ -84,13 +102,14 @@ class ClientUpdater:
             "controller": msgspec.to_builtins(self._controller.state),
             "meter": vars(self._meter),
             "peak_rates": self._peak_rates,
+            "initial_state": self._initial_state,
             "natural_update": self._natural_update.save_state() if self._natural_update else {},
         }
 
     def load_state(self, tree: dict[str, Any]) -> None:
         self._controller.state = msgspec.convert(tree["controller"], ControllerState)
         self._meter = ResidualMeter(**tree["meter"])
-        self._peak_rates = tree["peak_rates"]
+        self._peak_rates, self._initial_state = tree["peak_rates"], tree["initial_state"]
         if self._natural_update:
             self._natural_update.load_state(tree["natural_update"])
 
@@ -119,6 +138,10 @@ class ClientUpdater:
                 )
         if controller.is_exact:
             self._natural_update.load_state({})
+            # The first exact window's activations must already come from the initial weights.
+            self._half.load_weights(decode_state(self._initial_state)["client"])
+        elif not controller.may_restart:
+            self._initial_state = b""
         if not controller.is_measuring:
             self._meter = ResidualMeter()
 

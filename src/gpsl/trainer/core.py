@@ -7,7 +7,7 @@ commit never waits for a whole window. `Restore` discards everything that is que
 import statistics
 from collections import deque
 from collections.abc import Callable, Iterator
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import torch
 
@@ -179,22 +179,29 @@ class Trainer:
         snapshot = Snapshot()
         model.server.save_state(snapshot)
         self._reset_client_updater(request.total_steps)
+        self._client_updater.keep_initial_state(model)
         schedule = self._client_updater.get_schedule(0)
         build_blobs = self._complete_state(_begin_state(snapshot))
         self._send(lambda: messages.Initialized(request.attempt, *build_blobs(), schedule))
 
     def _restore_state(self, request: messages.Restore) -> None:
-        model, change, factor = self._model, request.rate_change, request.learning_rate_factor
-        self._restore_request = request
-        model.reset_optimizers(request.pipeline, request.total_steps, resets_attributes=True)
+        self._restore_request, change = request, request.rate_change
         state = memoryview(self._read_blob(request.state_digest))
-        trees = model.load_state(state, factor, change.completed_steps if change else None)
-        self._server_trainer = ServerTrainer(model, self._settings.training, request.layout, self._device)
-        self._reset_client_updater(request.total_steps)
-        if tree := trees.get("client_update"):
-            self._client_updater.load_state(tree)
+        self._load_state(state, change.completed_steps if change else None)
         if change:
             self._client_updater.apply_rate_change(change)
+
+    def _load_state(
+        self, state: memoryview, replanned_steps: int | None, update_tree: dict[str, Any] | None = None
+    ) -> None:
+        """`update_tree` replaces the client updater's tree of `state`."""
+        model, request = self._model, self._restore_request
+        model.reset_optimizers(request.pipeline, request.total_steps, resets_attributes=True)
+        trees = model.load_state(state, request.learning_rate_factor, replanned_steps)
+        self._server_trainer = ServerTrainer(model, self._settings.training, request.layout, self._device)
+        self._reset_client_updater(request.total_steps)
+        if tree := update_tree or trees.get("client_update"):
+            self._client_updater.load_state(tree)
 
     def _reset_client_updater(self, total_steps: int) -> None:
         model, batch_size = self._model, self._settings.training.batch_size
@@ -215,6 +222,9 @@ class Trainer:
         activations, labels = buffer.activations.reshape(-1).data, buffer.labels.reshape(-1).data
         if request.completed_steps == 0 and not self._is_task_checked:
             yield from self._check_task(activations, labels)
+        delay_windows = request.window - request.weights_version
+        if initial_state := self._client_updater.pop_restart_state(delay_windows):
+            self._load_state(initial_state, 0, self._client_updater.save_state())
         self._model.seed_private_generators(request.window)
         losses = yield from self._server_trainer.train_window(
             request.window,
@@ -227,9 +237,7 @@ class Trainer:
         self._model.server.update_average(len(losses))
         snapshot = Snapshot()
         self._model.server.save_state(snapshot)
-        position = WindowPosition(
-            request.completed_steps, len(losses), request.window - request.weights_version
-        )
+        position = WindowPosition(request.completed_steps, len(losses), delay_windows)
         if request.weights is not None and not position.is_exact:
             self._model.save_paired_weights(snapshot, request.weights, request.weights_version)
 

@@ -149,7 +149,7 @@ class ModelHalf:
         self._rate_factor = rate_factor
         if replanned_steps is not None:
             tree = self._replan_rates(tree, replanned_steps)
-        load_model_state(self.model, tree, self._task, self._device)
+        self.load_weights(tree)
         self._scheduler_steps_left = tree["scheduler_steps_left"]
         self._average.step_count = tree.get("average_steps", 0)
         self._average.tensors = tree["average"] if self._average.step_count else {}
@@ -160,6 +160,9 @@ class ModelHalf:
         load_attributes(self._list_other_namespaces(), tree.get("other_attributes", {}), self._device)
         for key, store in self.attribute_stores.items():
             store.begin_attempt(tree.get(f"{key}_objects"))
+
+    def load_weights(self, tree: dict[str, Any]) -> None:
+        load_model_state(self.model, tree, self._task, self._device)
 
     def _replan_rates(self, tree: dict[str, Any], completed_steps: int) -> dict[str, Any]:
         if self.optimizer is None:

@@ -5,7 +5,7 @@ Rules of the automatic schedule:
 - From then on, each round's *risk* says how much the client layers still have to learn. At most 1, it allows
   long windows and an early finish of the client layers.
 - Above 1, the rest of the run gets more rounds, the more the higher the risk is.
-- Above `MAX_RISK`, the trial has failed, and the rest of the run is exact.
+- Above `MAX_RISK`, the trial has failed: the model restarts from its initial state, and trains exactly.
 
 Under any schedule with a last client-side step, the client-side rate falls to 0 there, and later windows have
 no backward phase. The constants were measured in journal/automatic-schedule.md.
@@ -58,6 +58,8 @@ class ControllerState(msgspec.Struct):
     mode: Literal["fast", "cautious", "exact"] = "fast"
     staleness: int = 1
     reason: str = "a trial measures what the client layers tolerate"
+    is_trial_final: bool = False
+    """Whether it is too late to restart. That stays so if the run becomes longer."""
 
 
 class ScheduleController:
@@ -71,7 +73,7 @@ class ScheduleController:
             return
         if pipeline.max_staleness_steps < MIN_STALENESS:
             self.choose_exact_training(
-                "the run has too few steps, too little memory or too large a client half for staleness"
+                "a trial needs more steps, more memory, a smaller client half or no early stopping"
             )
         elif last_step := pipeline.client_training_steps:
             self.state.client_training_steps = min(last_step, round(EARLY_FINISH_FRACTION * total_steps))
@@ -83,6 +85,10 @@ class ScheduleController:
     @property
     def is_measuring(self) -> bool:
         return self._pipeline.is_automatic and self.state.mode == "fast"
+
+    @property
+    def may_restart(self) -> bool:
+        return self.is_measuring and not self.state.is_trial_final
 
     @property
     def depth(self) -> int:
@@ -119,8 +125,11 @@ class ScheduleController:
         state, progress = self.state, completed_steps / self._total_steps
         risk = _compute_risk(residual_loss, drift, mean_loss, progress)
         reason = f"the risk was {risk:.2g} at step {completed_steps:,}"
-        if risk > MAX_RISK and progress < LAST_FAILURE_FRACTION:
-            self.choose_exact_training(f"the client layers have much to learn; {reason}")
+        state.is_trial_final |= progress >= LAST_FAILURE_FRACTION
+        if risk > MAX_RISK and self.may_restart:
+            self.choose_exact_training(
+                f"the client layers have much to learn, so the model restarted; {reason}"
+            )
         elif risk > 1 and progress >= TRIAL_FRACTION:
             round_count = CAUTIOUS_ROUND_COUNT * min(risk, MAX_RISK) ** 2
             staleness = max(1, round((self._total_steps - completed_steps) / round_count))

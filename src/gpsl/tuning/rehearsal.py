@@ -66,6 +66,7 @@ class _LocalRun:
         self._model = model = SplitModel(load_task(settings), training.seed, device)
         model.reset_optimizers(pipeline, total_steps)
         self._updater = ClientUpdater(model.client, pipeline, total_steps, training.batch_size)
+        self._updater.keep_initial_state(model)
         self._client_model = build_client_model(load_task(settings), training.seed, device)
         self._client_codec = WeightsCodec(self._client_model)
         self._versions = {0: model.encode_client_weights()}
@@ -77,7 +78,9 @@ class _LocalRun:
         return self._updater.get_schedule(completed_steps) or frozen_schedule
 
     def train_window(self, index: int, window: WindowPlan, batches: Iterator[Batch]) -> None:
-        server = self._model.server
+        server, delay_windows = self._model.server, index - window.weights_version
+        if initial_state := self._updater.pop_restart_state(delay_windows):
+            self._model.load_state(initial_state)
         self._versions = {
             key: value for key, value in self._versions.items() if key >= window.weights_version
         }
@@ -101,7 +104,7 @@ class _LocalRun:
             None if parameter.grad is None else parameter.grad.to_dense() / window.step_count
             for parameter in get_trainable_parameters(self._client_model)
         ]
-        position = WindowPosition(self._completed_steps, window.step_count, index - window.weights_version)
+        position = WindowPosition(self._completed_steps, window.step_count, delay_windows)
         self._updater.apply_window(
             position, gradients if window.trains_client else None, loss_sum / window.step_count
         )
