@@ -40,10 +40,16 @@ def start_run(deployment, metric, *options, exit_code=0):
     )
 
 
-def find_best_step(losses, kept_steps):
+def find_best_step(losses, kept_steps, partial_steps=(), departure_steps=()):
     run = mock.Mock(checkpoints=[mock.Mock(step=step) for step in kept_steps])
     run.settings.training.keep_checkpoints = len(kept_steps)
-    evaluations = [RecordEvaluation(step, 8, {"loss": loss}, [], []) for step, loss in losses.items()]
+    missing_clients = {step: [1] for step in (*partial_steps, *departure_steps)}
+    evaluations = [
+        RecordEvaluation(
+            step, 8, {"loss": loss}, [], missing_clients.get(step, []), is_partial=step in partial_steps
+        )
+        for step, loss in losses.items()
+    ]
     with (
         mock.patch.object(export, "call_leader", return_value=mock.Mock(runs=[run])),
         mock.patch.object(export, "fetch_evaluations", return_value=evaluations),
@@ -121,6 +127,21 @@ def test_export_refuses_a_best_checkpoint_that_was_deleted(losses, expected_mess
 
 def test_export_prefers_the_earliest_kept_checkpoint_of_equal_ones():
     assert find_best_step({10: 0.1, 20: 0.1, 30: 0.1}, kept_steps=[20, 30]) == 20
+
+
+@pytest.mark.parametrize(
+    ("omissions", "expected_step", "expected_message"),
+    [
+        ({"partial_steps": [20]}, 10, "did not answer in time: the results of steps 20"),
+        ({"partial_steps": [10, 20]}, 20, "this result omits 1 clients"),
+        ({"departure_steps": [20]}, 20, "this result omits 1 clients"),
+    ],
+)
+def test_export_skips_or_reports_a_result_with_missing_clients(
+    omissions, expected_step, expected_message, capsys
+):
+    assert find_best_step({10: 0.2, 20: 0.1}, [10, 20], **omissions) == expected_step
+    assert expected_message in capsys.readouterr().err
 
 
 def test_metric_of_a_task_needs_a_direction():

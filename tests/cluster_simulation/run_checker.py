@@ -337,4 +337,10 @@ class RunChecker:
                 result.metrics == {"hash": model.compute_metric(server_weight, activations, labels)},
                 f"the evaluation of step {command.step} is wrong for client {result.client}",
             )
+        if self._training.early_stopping_metric and not self.is_finished:
+            require(
+                command.missing_clients == sorted(self.departures),
+                f"P6: the evaluation of step {command.step} omits {command.missing_clients}, "
+                f"but the departed clients are {sorted(self.departures)}",
+            )
         self.evaluated_step = command.step

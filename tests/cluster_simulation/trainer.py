@@ -131,5 +131,6 @@ class HashTrainer:
             if client not in request.missing_clients
         ]
         sample_count = sum(client.sample_count for client in clients)
-        result = RecordEvaluation(request.step, sample_count, {}, clients, request.missing_clients)
+        metrics = {"loss": float(sample_count)}  # Improves only if a client is missing.
+        result = RecordEvaluation(request.step, sample_count, metrics, clients, request.missing_clients)
         self._send(messages.EvaluationFinished(request.evaluation_id, result))

@@ -1,10 +1,14 @@
-"""How long an evaluation waits for a client."""
+"""How long an evaluation waits for a client, and which results count for early stopping."""
 
 import pytest
+from msgspec.structs import replace
 
 from gpsl.coordinator.evaluation import DISCONNECTED_TIMEOUT_S, Evaluation
+from gpsl.ledger import commands
+from gpsl.ledger.early_stopping import EarlyStopping
+from gpsl.protocol import client_messages as wire
 from gpsl.protocol import trainer_messages as trainer
-from tests.coordinator.test_pipeline import CLIENTS, Leader
+from tests.coordinator.test_pipeline import CLIENTS, STEP_COUNT, Leader
 
 
 @pytest.mark.parametrize("is_connected", [False, True])
@@ -20,3 +24,82 @@ def test_connected_client_gets_the_departure_timeout_for_its_reply(is_connected)
     for leader.now, is_finished in ((timeout_s - 1, False), (timeout_s + 1, True)):
         evaluation.check_completion()
         assert (trainer.FinishEvaluation(7, 0, list(CLIENTS)) in leader.trainer_requests) is is_finished
+
+
+DEPARTURE = commands.DepartClients([commands.Departure(1, "no_contact", 0, STEP_COUNT, True)])
+
+
+def begin_required_evaluation():
+    """Return the leader and an evaluation that client 0 has completed."""
+    leader = Leader(depth=1)
+    leader.run.early_stopping = EarlyStopping("loss", 2)
+    leader.run.checkpoints.append(leader.run.latest_checkpoint)
+    evaluation = Evaluation(7, leader.run, leader.run.latest_checkpoint, leader, leader.sessions)
+    evaluation.handle_trainer_reply(trainer.EvaluationBegun(7, memoryview(leader.weights)))
+    send_reply(evaluation, 0)
+    return leader, evaluation
+
+
+def send_reply(evaluation, client, error=""):
+    empty = memoryview(b"")
+    return evaluation.handle_client_reply(client, wire.ValidationReply(7, 0, 0, empty, empty, error))
+
+
+def finish_evaluation(leader, evaluation):
+    """Return the result, or None if the evaluation still waits."""
+    evaluation.check_completion()
+    if not isinstance(request := leader.trainer_requests[-1], trainer.FinishEvaluation):
+        return None
+    result = commands.RecordEvaluation(request.step, 1, {"loss": 1.0}, [], request.missing_clients)
+    return evaluation.handle_trainer_reply(trainer.EvaluationFinished(7, result))
+
+
+def test_required_evaluation_waits_until_the_client_departs():
+    leader, evaluation = begin_required_evaluation()
+    leader.now = 10 * leader.run.settings.cluster.departure_timeout_s
+    assert finish_evaluation(leader, evaluation) is None and evaluation.get_awaited_clients() == {1}
+    leader.run.apply_command(DEPARTURE, b"")
+    result = finish_evaluation(leader, evaluation)
+    assert result.missing_clients == [1] and not result.is_partial and not evaluation.is_outdated(result)
+    leader.run.apply_command(result, b"")
+    assert leader.run.early_stopping.best_missing_count == 1
+
+
+def test_result_is_outdated_after_a_membership_change():
+    leader, evaluation = begin_required_evaluation()
+    send_reply(evaluation, 1)
+    result = finish_evaluation(leader, evaluation)
+    leader.run.apply_command(DEPARTURE, b"")
+    assert evaluation.is_outdated(result)
+
+
+def test_required_evaluation_repeats_a_failed_request():
+    leader, evaluation = begin_required_evaluation()
+    leader.sessions.open_session(1, 0)
+    assert "OSError" in send_reply(evaluation, 1, "OSError")
+    leader.now = wire.get_heartbeat_interval_s(leader.run.settings.cluster.departure_timeout_s)
+    assert finish_evaluation(leader, evaluation) is None
+    assert isinstance(leader.last_gateway_command.request, wire.ValidationRequest)
+    send_reply(evaluation, 1)
+    assert finish_evaluation(leader, evaluation).missing_clients == []
+
+
+def test_partial_final_evaluation_is_not_the_best_and_is_repeated_after_a_continuation():
+    leader, evaluation = begin_required_evaluation()
+    run, leader.now = leader.run, DISCONNECTED_TIMEOUT_S + 1
+    run.settings = replace(run.settings, training=replace(run.settings.training, max_steps=0))
+    result = finish_evaluation(leader, evaluation)
+    run.apply_command(result, b"")
+    assert result.is_partial and run.early_stopping.best_step is None and not run.awaits_evaluation
+    run.apply_command(commands.ContinueRun(b"id", 1, None, STEP_COUNT, 1.0, False), b"")
+    assert run.awaits_evaluation
+
+
+@pytest.mark.parametrize("is_evaluated_first", [False, True])
+def test_evaluation_of_the_continued_step_is_not_counted_in_either_order(is_evaluated_first):
+    stopping = EarlyStopping("loss", 2, best_score=0.0, best_step=10)
+    result = commands.RecordEvaluation(20, 1, {"loss": 1.0}, [], [])
+    actions = [lambda: stopping.restart_count(20), lambda: stopping.add_evaluation(result)]
+    for action in reversed(actions) if is_evaluated_first else actions:
+        action()
+    assert stopping.unimproved_count == 0

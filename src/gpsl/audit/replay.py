@@ -94,7 +94,7 @@ class _RunReplay:
                 self.history.settings = command.update_settings(self.history.settings)
                 self.history.continuations.append((self.history.step_count, command))
                 if self._early_stopping:
-                    self._early_stopping.unimproved_count = 0
+                    self._early_stopping.restart_count(self.history.step_count)
 
     def finish_run(self, has_successor: bool) -> None:
         self._replay_pending_windows()

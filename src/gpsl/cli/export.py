@@ -104,6 +104,14 @@ def _find_best_step(operator: "Operator", run_prefix: str, metric: str) -> tuple
     if not scores:
         names = ", ".join({name: None for e in evaluations.values() for name in e.metrics}) or "none"
         raise GpslError(f"no checkpoint has a validation result for {goal.name!r}; the metrics are: {names}")
+    partial_steps = [step for step in scores if evaluations[step].is_partial]
+    if 0 < len(partial_steps) < len(scores):
+        scores = {step: score for step, score in scores.items() if step not in partial_steps}
+        print_lines(
+            "Skipped, because a client failed or did not answer in time: the results of steps "
+            + "; ".join(f"{step:,}" for step in partial_steps),
+            to_stderr=True,
+        )
     ranked_steps = sorted(scores, key=lambda step: (-scores[step], step not in kept_steps, step))
     best = evaluations[ranked_steps[0]]
     if best.step not in kept_steps:
@@ -121,6 +129,12 @@ def _find_best_step(operator: "Operator", run_prefix: str, metric: str) -> tuple
         f"Of {len(scores):,} evaluated checkpoints, step {best.step:,} has the best {goal.name}: "
         f"{best.metrics[goal.name]:.4f} on {best.sample_count:,} samples"
     )
+    if best.missing_clients:
+        print_lines(
+            f"Warning: this result omits {len(best.missing_clients):,} clients, so the others may cover "
+            "different samples; see `gpsl run metrics --history`",
+            to_stderr=True,
+        )
     return run.run_id.hex(), best.step
 
 

@@ -205,6 +205,8 @@ def _format_run(run: "RunStatus") -> Iterator[str]:
             f"Early stopping: {stopping.metric} was best at step {stopping.best_step:,}, and has not "
             f"improved in {stopping.unimproved_count} of {stopping.max_unimproved_count} allowed evaluations"
         )
+        if stopping.best_missing_count:
+            yield f"  The best result omits {stopping.best_missing_count:,} departed clients."
     if run.checkpoint_steps:
         yield f"Checkpoints: {len(run.checkpoint_steps):,}, the latest at step {run.checkpoint_steps[-1]:,}"
     if evaluation := run.evaluation:

@@ -1,8 +1,14 @@
-"""One evaluation of a committed state on the clients' validation sets. Training never waits for it.
+"""One evaluation of a committed state on the clients' validation sets.
 
-Each client has one request in flight, and gets the next after the trainer has consumed the reply. Clients
-that make no progress are listed as missing instead of holding the result back.
+Each client has one request in flight, and gets the next after the trainer has consumed the reply.
+
+An evaluation is required while training waits for it, which only early stopping causes. It then covers
+exactly the clients that the ledger has as present: it repeats failed requests and has no timeout of its own,
+so only a departure ends the wait for a client. Any other evaluation lists the clients that fail or make no
+progress as missing, and its result is partial.
 """
+
+from collections.abc import Iterator, Set
 
 import msgspec
 
@@ -12,7 +18,12 @@ from gpsl.ledger.commands import RecordEvaluation
 from gpsl.ledger.layout import is_finite
 from gpsl.ledger.run_state import Checkpoint, RunState
 from gpsl.protocol import trainer_messages as trainer
-from gpsl.protocol.client_messages import ValidationReply, ValidationRequest, needs_pacing
+from gpsl.protocol.client_messages import (
+    ValidationReply,
+    ValidationRequest,
+    get_heartbeat_interval_s,
+    needs_pacing,
+)
 
 MAX_REPLY_BYTES = 16 * 2**20
 MAX_REPLY_ROWS = 4096
@@ -31,17 +42,20 @@ class Evaluation:
         environment: Environment,
         sessions: Sessions,
     ) -> None:
+        """`run` is the proposed state, which the caller keeps up to date."""
         assert run.initialization and run.epoch
         self.evaluation_id = evaluation_id
         self.checkpoint = checkpoint
+        self._run = run
         self._environment = environment
         self._sessions = sessions
         self._layout = run.initialization.layout
         self._timeout_s = run.settings.cluster.departure_timeout_s
-        self._last_progress_at = environment.get_time()
+        self.started_at = self._last_progress_at = environment.get_time()
         members = [client for client, allocation in enumerate(run.epoch.allocations) if allocation]
-        self._missing_clients = list(run.departures)
-        self._next_rows = {client: 0 for client in members if client not in run.departures}
+        self._initial_departures = set(run.departures)
+        self._next_rows = dict.fromkeys(members, 0)
+        self._failure_times: dict[int, float] = {}
         self._total_rows: dict[int, int] = {}
         self._clients_at_trainer: set[int] = set()
         self._weights: memoryview | None = None
@@ -56,8 +70,16 @@ class Evaluation:
             trainer.BeginEvaluation(evaluation_id, self._layout, checkpoint.state_digest)
         )
 
+    @property
+    def is_required(self) -> bool:
+        return self._run.awaits_evaluation and not self._run.is_finished
+
+    def get_awaited_clients(self) -> set[int]:
+        """Return the clients that owe a reply."""
+        return set(filter(self._is_awaited, self._next_rows))
+
     def request_rows(self, client: int) -> None:
-        if self._weights is not None and client in self._next_rows and client not in self._clients_at_trainer:
+        if self._weights is not None and self._is_awaited(client):
             client_count, reply_bytes = len(self._next_rows), self._max_rows * self._row_bytes
             request = ValidationRequest(
                 self.evaluation_id,
@@ -69,27 +91,19 @@ class Evaluation:
             )
             self._sessions.send_request(client, request, reply_bytes)
 
+    def expects_reply(self, client: int, reply: ValidationReply) -> bool:
+        return reply.evaluation_id == self.evaluation_id and reply.first_row == self._next_rows.get(client)
+
     def handle_client_reply(self, client: int, reply: ValidationReply) -> str:
-        """Return what is wrong with `reply`, or an empty string."""
-        if reply.evaluation_id != self.evaluation_id or reply.first_row != self._next_rows.get(client):
-            return ""
-        if reply.error:
-            return self._exclude_client(
-                client, f"its validation failed with {reply.error}; see the client's log"
-            )
-        activation, label = self._layout.activation, self._layout.label
-        row_count = len(reply.labels) // label.row_bytes
-        if (len(reply.activations), len(reply.labels)) != (
-            row_count * activation.row_bytes,
-            row_count * label.row_bytes,
-        ):
-            return self._exclude_client(client, "its validation samples have the wrong shape")
-        if not (is_finite(reply.activations, activation) and is_finite(reply.labels, label)):
-            return self._exclude_client(client, "its validation samples contain NaN or infinity")
+        """Return what is wrong with the expected `reply`, or an empty string."""
+        if problem := self._check_reply(reply):
+            self._failure_times[client] = self._environment.get_time()
+            return problem
+        self._failure_times.pop(client, None)
         self._last_progress_at = self._environment.get_time()
         self._next_rows[client] += self._max_rows
         self._total_rows[client] = reply.total_rows
-        if row_count:
+        if len(reply.labels):
             self._clients_at_trainer.add(client)
             self._environment.send_to_trainer(
                 trainer.EvaluateRows(self.evaluation_id, client, reply.activations, reply.labels)
@@ -114,25 +128,79 @@ class Evaluation:
                 self._clients_at_trainer.discard(reply.client)
                 self._continue_client(reply.client)
             case trainer.EvaluationFinished():
-                unreadable_samples = self._count_unreadable_samples(reply.result)
-                return msgspec.structs.replace(reply.result, unreadable_samples=unreadable_samples)
+                return msgspec.structs.replace(
+                    reply.result,
+                    unreadable_samples=self._count_unreadable_samples(reply.result),
+                    is_partial=not self._get_departed_clients() >= set(reply.result.missing_clients),
+                )
             case trainer.EvaluationFailed():
                 return RecordEvaluation(self.checkpoint.step, 0, {}, [], [], reply.detail)
         return None
 
-    def check_completion(self) -> None:
-        idle_s = self._environment.get_time() - self._last_progress_at
-        is_expired = idle_s > self._timeout_s or (
-            idle_s > DISCONNECTED_TIMEOUT_S
-            and not any(client in self._sessions for client in self._next_rows)
+    def is_outdated(self, result: RecordEvaluation) -> bool:
+        """Return whether the membership changed, or the run continued, while the trainer built `result`."""
+        return (
+            self.is_required and not result.error and result.missing_clients != sorted(self._run.departures)
         )
-        if self._weights is not None and not self._is_finishing and (is_expired or not self._next_rows):
+
+    def check_completion(self) -> None:
+        if self._weights is None or self._is_finishing:
+            return
+        if self.is_required:
+            self._repeat_failed_requests()
+        if next(self._iterate_pending_clients(), None) is None or self._is_expired():
             self._is_finishing = True
-            missing_clients = sorted([*self._missing_clients, *self._next_rows])
+            missing_clients = sorted({*self._get_departed_clients(), *self._next_rows})
             self._next_rows.clear()
             self._environment.send_to_trainer(
                 trainer.FinishEvaluation(self.evaluation_id, self.checkpoint.step, missing_clients)
             )
+
+    def _get_departed_clients(self) -> Set[int]:
+        """Without early stopping, training goes on, and later departures do not concern the checkpoint."""
+        return self._run.departures.keys() if self._run.early_stopping else self._initial_departures
+
+    def _is_awaited(self, client: int) -> bool:
+        return (
+            self._weights is not None
+            and client in self._next_rows
+            and client not in self._clients_at_trainer
+            and client not in self._get_departed_clients()
+        )
+
+    def _iterate_pending_clients(self) -> Iterator[int]:
+        departed_clients = self._get_departed_clients()
+        failed_clients = () if self.is_required else self._failure_times.keys()
+        return (c for c in self._next_rows if c not in departed_clients and c not in failed_clients)
+
+    def _is_expired(self) -> bool:
+        if self.is_required:
+            return False
+        idle_s = self._environment.get_time() - self._last_progress_at
+        return idle_s > self._timeout_s or (
+            idle_s > DISCONNECTED_TIMEOUT_S
+            and not any(client in self._sessions for client in self._iterate_pending_clients())
+        )
+
+    def _repeat_failed_requests(self) -> None:
+        now, interval_s = self._environment.get_time(), get_heartbeat_interval_s(self._timeout_s)
+        for client in [c for c, failed_at in self._failure_times.items() if now >= failed_at + interval_s]:
+            del self._failure_times[client]
+            self.request_rows(client)
+
+    def _check_reply(self, reply: ValidationReply) -> str:
+        if reply.error:
+            return f"its validation failed with {reply.error}; see the client's log"
+        activation, label = self._layout.activation, self._layout.label
+        row_count = len(reply.labels) // label.row_bytes
+        if (len(reply.activations), len(reply.labels)) != (
+            row_count * activation.row_bytes,
+            row_count * label.row_bytes,
+        ):
+            return "its validation samples have the wrong shape"
+        if not (is_finite(reply.activations, activation) and is_finite(reply.labels, label)):
+            return "its validation samples contain NaN or infinity"
+        return ""
 
     def _count_unreadable_samples(self, result: RecordEvaluation) -> dict[int, int]:
         counts = {c: self._total_rows[c] for c in sorted(self._total_rows.keys() - result.missing_clients)}
@@ -144,11 +212,6 @@ class Evaluation:
         if self._next_rows.get(client, 0) >= self._total_rows[client]:
             self._next_rows.pop(client, None)
         self.request_rows(client)
-
-    def _exclude_client(self, client: int, problem: str) -> str:
-        del self._next_rows[client]
-        self._missing_clients.append(client)
-        return problem
 
 
 def find_unevaluated_checkpoint(run: RunState) -> Checkpoint | None:

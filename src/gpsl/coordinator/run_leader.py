@@ -107,6 +107,8 @@ class RunLeader:
         now = self._environment.get_time()
         if self.pipeline and (window := self.pipeline.get_blocking_window()):
             return window.missing_clients, now - window.phase_started_at
+        if evaluation := self._get_blocking_evaluation():
+            return evaluation.get_awaited_clients(), now - evaluation.started_at
         if (inventory := self.opener.inventory) and not self.pipeline:
             return inventory.get_awaited_clients(), now - inventory.started_at
         return set(), 0.0
@@ -189,8 +191,9 @@ class RunLeader:
                     self.fail_run(reply.detail)
             case _ if isinstance(reply, trainer.EvaluationReply) and self.evaluation:
                 if result := self.evaluation.handle_trainer_reply(reply):
+                    if not self.evaluation.is_outdated(result):
+                        self._proposer.propose(result)
                     self.evaluation = None
-                    self._proposer.propose(result)
 
     def handle_tick(self) -> None:
         now = self._environment.get_time()
@@ -207,10 +210,9 @@ class RunLeader:
             return
         if self.pipeline:
             self.reports.handle_tick(self.pipeline, now)
-        awaited_clients, inventory = None, self.opener.inventory
-        if self.pipeline or inventory:
-            awaited_clients = self.pipeline.get_awaited_clients() if self.pipeline else set()
-            awaited_clients |= inventory.get_awaited_clients() if inventory else set()
+        operations = (self.pipeline, self.opener.inventory, self._get_blocking_evaluation())
+        client_sets = [work.get_awaited_clients() for work in operations if work]
+        awaited_clients = set[int]().union(*client_sets) if client_sets else None
         self.opener.handle_tick(now, self.membership.check_timeouts(now, awaited_clients))
 
     def process_changes(self) -> None:
@@ -253,8 +255,12 @@ class RunLeader:
         if not self.resumes_at:
             self._advance_evaluation()
 
+    def _get_blocking_evaluation(self) -> Evaluation | None:
+        evaluation = self.evaluation
+        return evaluation if evaluation and evaluation.is_required and not self._run.is_paused else None
+
     def _advance_evaluation(self) -> None:
-        run, now = self._committed, self._environment.get_time()
+        run, now = self._run, self._environment.get_time()
         if self.evaluation:
             self.evaluation.check_completion()
         elif (
@@ -299,11 +305,15 @@ class RunLeader:
                 self.membership.handle_leave(client, event, has_inventory)
             case wire.ReturnRequest():
                 self.membership.readmit_client(client)
+                if self.evaluation and self.evaluation.is_required:
+                    self.evaluation.request_rows(client)
             case wire.Problem():
                 self.membership.report_problem(client, event.detail, event.is_outage)
-            case wire.ValidationReply():
-                if self.evaluation and (problem := self.evaluation.handle_client_reply(client, event)):
+            case wire.ValidationReply() if self.evaluation and self.evaluation.expects_reply(client, event):
+                if problem := self.evaluation.handle_client_reply(client, event):
                     self.membership.report_problem(client, problem)
+                elif self.evaluation.is_required:
+                    self.membership.timers.record_progress(client)
 
 
 def _build_prefix_id(reply: trainer.StatePrefix | trainer.WindowFinished) -> bytes:

@@ -237,6 +237,8 @@ class RecordEvaluation(_Command, frozen=True, tag="RecordEvaluation"):
     error: str = ""
     unreadable_samples: dict[int, int] = {}
     """The count of skipped validation samples, by client. Optional in both formats."""
+    is_partial: bool = False
+    """Whether `missing_clients` has a client that had not departed, but failed or did not answer in time."""
 
 
 class Build(msgspec.Struct, frozen=True):

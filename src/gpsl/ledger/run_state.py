@@ -284,7 +284,9 @@ class RunState(msgspec.Struct):
             del self.planned_windows[1:]
         self.pause_step, self.error, self.last_epoch_counts = None, "", None
         if self.early_stopping:
-            self.early_stopping.unimproved_count = 0
+            self.early_stopping.restart_count(self.step_count)
+            if self.evaluation and self.evaluation.is_partial:
+                self.evaluation = None  # Training waits for a complete one.
 
     def _passes_checkpoint(self, completed_steps: int) -> bool:
         interval = self.settings.training.checkpoint_interval_steps

@@ -1,0 +1,71 @@
+"""With early stopping, only a departure removes a client from an evaluation. `RunChecker` checks each one."""
+
+from dataclasses import replace
+
+import msgspec
+import pytest
+
+from gpsl.ledger import commands
+from gpsl.settings import ClusterSettings, RunSettings, TrainingSettings
+from tests.cluster_simulation.faults import ClusterFaultInjector
+from tests.cluster_simulation.scenario import draw_scenario
+from tests.cluster_simulation.simulation import run_scenario
+from tests.cluster_simulation.test_liveness import SCENARIO, disable_logging  # noqa: F401
+
+EARLY_STOPPING = {"early_stopping_metric": "loss", "early_stopping_evaluations": 1000}
+"""`RunChecker` does not model the stop itself."""
+TIMEOUT_S = 60
+
+
+def run_with_outage(clients, duration_s):
+    """Kill `clients`, which no window needs. Return the commands, and the status after 50 s."""
+    statuses = []
+
+    class OutageInjector:
+        def __init__(self, simulation):
+            self._simulation = simulation
+
+        def handle_proposal(self, payload):
+            command, cluster = commands.decode_record(payload).command, self._simulation.cluster
+            if isinstance(command, commands.CommitWindow) and command.window == 0:
+                coordinator = cluster.get_leader().process.application.coordinator
+                cluster.scheduler.schedule(50, lambda: statuses.append(coordinator.get_status().leader))
+                for client in (self._simulation.clients[index] for index in clients):
+                    client.mark_disturbed(duration_s)
+                    cluster.scheduler.schedule(0.0, client.kill, True)
+                    cluster.scheduler.schedule(duration_s, client.start)
+
+        def heal(self):
+            pass
+
+    training = TrainingSettings(batch_size=4, checkpoint_interval_steps=4, window_steps=1, **EARLY_STOPPING)
+    settings = RunSettings(training, ClusterSettings(departure_timeout_s=TIMEOUT_S))
+    scenario = replace(SCENARIO, sample_counts=[24, 24, 0, 0], runs=[settings], has_validation=True)
+    entries = run_scenario(1, scenario, OutageInjector).cluster.checker.committed_entries
+    return [commands.decode_record(entry.payload).command for entry in entries if entry.payload], statuses[0]
+
+
+@pytest.mark.parametrize(
+    ("clients", "duration_s", "expected_missing_clients"),
+    [([3], 55, []), ([3], 75, [3]), ([2, 3], 75, [])],
+    ids=["shorter than the timeout", "departure", "drop guard"],
+)
+def test_evaluation_waits_for_a_client_like_a_window(clients, duration_s, expected_missing_clients):
+    ledger, status = run_with_outage(clients, duration_s)
+    evaluation = next(command for command in ledger if isinstance(command, commands.RecordEvaluation))
+    departures = [d for c in ledger if isinstance(c, commands.DepartClients) for d in c.departures]
+    assert evaluation.missing_clients == [d.client for d in departures] == expected_missing_clients
+    assert [int(awaited.client) for awaited in status.awaited] == clients and status.is_evaluating
+
+
+@pytest.mark.parametrize("seed", range(1, 5))
+def test_evaluations_omit_only_departed_clients_under_random_faults(seed):
+    scenario = draw_scenario(seed)
+    runs = [
+        RunSettings(
+            msgspec.structs.replace(run.training, checkpoint_interval_steps=3, **EARLY_STOPPING), run.cluster
+        )
+        for run in scenario.runs
+    ]
+    simulation = run_scenario(seed, replace(scenario, runs=runs, has_validation=True), ClusterFaultInjector)
+    assert simulation.coverage["entries: RecordEvaluation"]
