@@ -68,6 +68,12 @@ def test_depth_overlaps_the_two_directions_of_a_link():
     assert estimate(workload, WindowSchedule(1, 4), **costs).train_s == pytest.approx(100, rel=0.05)
 
 
+def test_gradient_does_not_wait_for_the_activations_of_later_windows():
+    workload = build_workload(bandwidth_mbit_s=8)
+    costs = {"activation_bytes": 10**5, "weight_gradient_bytes": 1, "commit_s": 0.9}
+    assert estimate(workload, WindowSchedule(1, 2), **costs).train_s == pytest.approx(100.9, rel=0.001)
+
+
 def test_stalls_are_those_of_the_simulation():
     workload = build_workload(round_trip_ms=100, stalls=[{"fraction": 0.3}])
     [link] = build_link_profiles(workload, build_population(workload.population, workload.training.seed))

@@ -57,6 +57,9 @@ class Costs:
     weight_gradient_bytes: int = 0
     state_bytes: int = 0
 
+    def get_client_s(self, is_backward: bool) -> float:
+        return self.client_backward_s if is_backward else self.client_forward_s
+
 
 class LinearCost(NamedTuple):
     fixed_s: float
@@ -153,6 +156,11 @@ class _Resource:
         self.busy_s[servers] += weight * duration_s
         return end_s
 
+    def serve_urgent_work(self, ready_s: Any, duration_s: Any, weight: float, servers: Indices) -> Any:
+        """The work ends as if the queue were empty, and delays what is queued later."""
+        self.serve_work(ready_s, duration_s, weight, servers)
+        return ready_s + duration_s
+
 
 class _Clients:
     """The clients' links, stalls and processors, as arrays."""
@@ -176,6 +184,7 @@ class _Clients:
         work_s: Any,
         reply_bytes: Any,
         weight: float,
+        is_backward: bool,
         scheduled_s: float = 0.0,
     ) -> float:
         """Return when the last reply arrives. A shared processor would end the work at `scheduled_s`."""
@@ -185,8 +194,10 @@ class _Clients:
         times_s = self.downlinks.serve_work(sent_s, request_bytes * s_per_byte, weight, clients) + delays_s
         times_s = self.processors.serve_work(self._skip_stalls(times_s, clients), work_s, weight, clients)
         times_s = np.maximum(times_s, scheduled_s + delays_s)
-        times_s = self._skip_stalls(np.maximum(times_s, self.uplinks.free_at_s[clients]), clients)
-        times_s = self.uplinks.serve_work(times_s, reply_bytes * s_per_byte, weight, clients)
+        if not is_backward:  # A gradient overtakes the activations of later windows.
+            times_s = np.maximum(times_s, self.uplinks.free_at_s[clients])
+        upload = self.uplinks.serve_urgent_work if is_backward else self.uplinks.serve_work
+        times_s = upload(self._skip_stalls(times_s, clients), reply_bytes * s_per_byte, weight, clients)
         return float((times_s + delays_s).max())
 
     def _skip_stalls(self, times_s: Floats, clients: Indices) -> Floats:
@@ -253,7 +264,7 @@ class _Simulation:
             weight_bytes = costs.weight_bytes * (self._held_versions[clients] != version)
             self._held_versions[clients] = version
             replied_s = self._exchange_messages(
-                time_s, window, weight_bytes, costs.client_forward_s, quotas * costs.activation_bytes
+                time_s, window, weight_bytes, quotas * costs.activation_bytes, is_backward=False
             )
             self._last_activations_s = max(self._last_activations_s, replied_s)
             heapq.heappush(self._events, (self._last_activations_s, window, self._train_window))
@@ -271,8 +282,8 @@ class _Simulation:
                 time_s,
                 window,
                 quotas * costs.activation_gradient_bytes,
-                costs.client_backward_s,
                 np.full(len(quotas), costs.weight_gradient_bytes),
+                is_backward=True,
             )
         del self._participants[window]
         self._last_gradients_s = max(self._last_gradients_s, time_s)
@@ -290,11 +301,11 @@ class _Simulation:
         self._request_windows(time_s)
 
     def _exchange_messages(
-        self, time_s: float, window: int, request_bytes: Indices, sample_s: float, reply_bytes: Indices
+        self, time_s: float, window: int, request_bytes: Indices, reply_bytes: Indices, is_backward: bool
     ) -> float:
         """Return when every participant has replied. The leader's and the clients' transfers overlap."""
         costs, weight, (clients, quotas) = self._costs, self._windows[window][1], self._participants[window]
-        overhead_s = len(clients) * costs.request_s
+        overhead_s, work_s = len(clients) * costs.request_s, quotas * costs.get_client_s(is_backward)
         start_s = max(time_s, float(self._egress.free_at_s[0]))
         return float(
             max(
@@ -305,7 +316,7 @@ class _Simulation:
                     start_s, overhead_s + reply_bytes.sum() * costs.leader_s_per_byte, weight
                 ),
                 self._clients.answer_requests(
-                    start_s, clients, request_bytes, quotas * sample_s, reply_bytes, weight
+                    start_s, clients, request_bytes, work_s, reply_bytes, weight, is_backward
                 ),
             )
         )
@@ -344,14 +355,11 @@ class _SharedMachineSimulation(_Simulation):
         heapq.heappush(self._events, (durable_s, window, self._commit_window))
 
     def _exchange_messages(
-        self, time_s: float, window: int, request_bytes: Indices, sample_s: float, reply_bytes: Indices
+        self, time_s: float, window: int, request_bytes: Indices, reply_bytes: Indices, is_backward: bool
     ) -> float:
-        machine, weight, (clients, quotas) = (
-            self._machine,
-            self._windows[window][1],
-            self._participants[window],
-        )
-        count, sample_count = len(clients), int(quotas.sum())
+        machine, weight = self._machine, self._windows[window][1]
+        clients, quotas = self._participants[window]
+        count, sample_count, sample_s = len(clients), int(quotas.sum()), self._costs.get_client_s(is_backward)
         share = sample_s / (self._costs.client_forward_s + self._costs.client_backward_s)
         host_s = share * machine.hosts.get_total_s(count, sample_count)
         gateway_s = machine.gateways.get_total_s(count, sample_count) / 2
@@ -362,5 +370,5 @@ class _SharedMachineSimulation(_Simulation):
         )
         scheduled_s = max(stage.serve_work(time_s, work_s, weight) for stage, work_s in stages)
         return self._clients.answer_requests(
-            time_s, clients, request_bytes, quotas * sample_s, reply_bytes, weight, scheduled_s
+            time_s, clients, request_bytes, quotas * sample_s, reply_bytes, weight, is_backward, scheduled_s
         )
