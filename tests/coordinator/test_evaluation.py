@@ -40,9 +40,11 @@ def begin_required_evaluation():
     return leader, evaluation
 
 
-def send_reply(evaluation, client, error=""):
+def send_reply(evaluation, client, error="", unreadable_count=0):
     empty = memoryview(b"")
-    return evaluation.handle_client_reply(client, wire.ValidationReply(7, 0, 0, empty, empty, error))
+    return evaluation.handle_client_reply(
+        client, wire.ValidationReply(7, 0, unreadable_count, empty, empty, error)
+    )
 
 
 def finish_evaluation(leader, evaluation):
@@ -76,12 +78,33 @@ def test_result_is_outdated_after_a_membership_change():
 def test_required_evaluation_repeats_a_failed_request():
     leader, evaluation = begin_required_evaluation()
     leader.sessions.open_session(1, 0)
-    assert "OSError" in send_reply(evaluation, 1, "OSError")
+    assert "OSError" in send_reply(evaluation, 1, "OSError").detail
     leader.now = wire.get_heartbeat_interval_s(leader.run.settings.cluster.departure_timeout_s)
     assert finish_evaluation(leader, evaluation) is None
     assert isinstance(leader.last_gateway_command.request, wire.ValidationRequest)
     send_reply(evaluation, 1)
     assert finish_evaluation(leader, evaluation).missing_clients == []
+
+
+@pytest.mark.parametrize("is_persistent", [False, True])
+def test_burst_of_unreadable_samples_is_retried_until_the_departure_timeout(is_persistent):
+    leader, evaluation = begin_required_evaluation()
+    timeout_s = leader.run.settings.cluster.departure_timeout_s
+    for leader.now in (0, timeout_s - 1):
+        assert send_reply(evaluation, 1, unreadable_count=6).is_outage
+        assert finish_evaluation(leader, evaluation) is None
+    leader.now = timeout_s
+    assert send_reply(evaluation, 1, unreadable_count=6 * is_persistent) is None
+    assert finish_evaluation(leader, evaluation).unreadable_samples == ({1: 6} if is_persistent else {})
+
+
+def test_samples_that_the_previous_evaluation_lacked_are_no_burst():
+    leader, evaluation = begin_required_evaluation()
+    leader.run.step_count = 10
+    leader.run.checkpoints.append(leader.run.latest_checkpoint)
+    leader.run.evaluation = commands.RecordEvaluation(0, 1, {"loss": 1.0}, [], [], "", {1: 20})
+    assert send_reply(evaluation, 1, unreadable_count=26).is_outage
+    assert send_reply(evaluation, 1, unreadable_count=25) is None
 
 
 def test_partial_final_evaluation_is_not_the_best_and_is_repeated_after_a_continuation():

@@ -6,12 +6,17 @@ An evaluation is required while training waits for it, which only early stopping
 exactly the clients that the ledger has as present: it repeats failed requests and has no timeout of its own,
 so only a departure ends the wait for a client. Any other evaluation lists the clients that fail or make no
 progress as missing, and its result is partial.
+
+As in training, a burst of unreadable samples may be an outage of the client's storage. A required evaluation
+repeats the request until `departure_timeout_s` has passed.
 """
 
+from collections import Counter
 from collections.abc import Iterator, Set
 
 import msgspec
 
+from gpsl.coordinator.drop_guard import ALLOWED_UNREADABLE_SAMPLES
 from gpsl.coordinator.environment import Environment
 from gpsl.coordinator.sessions import Sessions
 from gpsl.ledger.commands import RecordEvaluation
@@ -19,6 +24,7 @@ from gpsl.ledger.layout import is_finite
 from gpsl.ledger.run_state import Checkpoint, RunState
 from gpsl.protocol import trainer_messages as trainer
 from gpsl.protocol.client_messages import (
+    Problem,
     ValidationReply,
     ValidationRequest,
     get_heartbeat_interval_s,
@@ -56,6 +62,8 @@ class Evaluation:
         self._initial_departures = set(run.departures)
         self._next_rows = dict.fromkeys(members, 0)
         self._failure_times: dict[int, float] = {}
+        self._burst_start_times: dict[int, float] = {}
+        self._unreadable_counts: Counter[int] = Counter()
         self._total_rows: dict[int, int] = {}
         self._clients_at_trainer: set[int] = set()
         self._weights: memoryview | None = None
@@ -94,23 +102,27 @@ class Evaluation:
     def expects_reply(self, client: int, reply: ValidationReply) -> bool:
         return reply.evaluation_id == self.evaluation_id and reply.first_row == self._next_rows.get(client)
 
-    def handle_client_reply(self, client: int, reply: ValidationReply) -> str:
-        """Return what is wrong with the expected `reply`, or an empty string."""
-        if problem := self._check_reply(reply):
+    def handle_client_reply(self, client: int, reply: ValidationReply) -> Problem | None:
+        """Return what is wrong with the expected `reply`, if anything."""
+        row_count = len(reply.labels) // self._layout.label.row_bytes
+        unreadable_count = max(0, min(self._max_rows, reply.total_rows - reply.first_row) - row_count)
+        detail = self._check_reply(reply, row_count)
+        if problem := Problem(detail) if detail else self._check_burst(client, unreadable_count):
             self._failure_times[client] = self._environment.get_time()
             return problem
         self._failure_times.pop(client, None)
         self._last_progress_at = self._environment.get_time()
         self._next_rows[client] += self._max_rows
         self._total_rows[client] = reply.total_rows
-        if len(reply.labels):
+        self._unreadable_counts[client] += unreadable_count
+        if row_count:
             self._clients_at_trainer.add(client)
             self._environment.send_to_trainer(
                 trainer.EvaluateRows(self.evaluation_id, client, reply.activations, reply.labels)
             )
         else:
             self._continue_client(client)
-        return ""
+        return None
 
     def handle_trainer_reply(self, reply: trainer.EvaluationReply) -> RecordEvaluation | None:
         """Return the result once there is one."""
@@ -188,11 +200,10 @@ class Evaluation:
             del self._failure_times[client]
             self.request_rows(client)
 
-    def _check_reply(self, reply: ValidationReply) -> str:
+    def _check_reply(self, reply: ValidationReply, row_count: int) -> str:
         if reply.error:
             return f"its validation failed with {reply.error}; see the client's log"
         activation, label = self._layout.activation, self._layout.label
-        row_count = len(reply.labels) // label.row_bytes
         if (len(reply.activations), len(reply.labels)) != (
             row_count * activation.row_bytes,
             row_count * label.row_bytes,
@@ -202,11 +213,21 @@ class Evaluation:
             return "its validation samples contain NaN or infinity"
         return ""
 
+    def _check_burst(self, client: int, unreadable_count: int) -> Problem | None:
+        """The samples that the previous evaluation lacked are no burst, so they cost only one timeout."""
+        previous_count = self._run.evaluation.unreadable_samples.get(client, 0) if self._run.evaluation else 0
+        new_count = self._unreadable_counts[client] + unreadable_count - previous_count
+        if not self.is_required or new_count <= ALLOWED_UNREADABLE_SAMPLES:
+            self._burst_start_times.pop(client, None)
+            return None
+        now = self._environment.get_time()
+        if now >= self._burst_start_times.setdefault(client, now) + self._timeout_s:
+            return None
+        return Problem(f"at least {new_count} of its validation samples are unreadable; retrying", True)
+
     def _count_unreadable_samples(self, result: RecordEvaluation) -> dict[int, int]:
-        counts = {c: self._total_rows[c] for c in sorted(self._total_rows.keys() - result.missing_clients)}
-        for entry in result.clients:
-            counts[entry.client] -= entry.sample_count
-        return {client: count for client, count in counts.items() if count > 0}
+        counts = +self._unreadable_counts
+        return {client: counts[client] for client in sorted(counts.keys() - result.missing_clients)}
 
     def _continue_client(self, client: int) -> None:
         if self._next_rows.get(client, 0) >= self._total_rows[client]:
