@@ -213,6 +213,7 @@ was not compared.
 
 - **Early stopping depended on timing.** An evaluation gave up on a disconnected client after 45 s, without a departure, and its partial
   score counted. With one small client killed for 50 s, a run on real processes ended at step 180 instead of 200.
+  Fixed; see [early stopping](continuing-a-run.md#which-clients-an-evaluation-covers).
 - **A client's full disk was reported as uncommitted weights,** if it struck the chain file. That also barred the client's return
   within the epoch. Fixed in `5162fc5`.
 - **Evaluations bypassed the pacing.** Fixed in `bc4d900`.
