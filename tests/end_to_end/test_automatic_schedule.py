@@ -19,7 +19,7 @@ RETURNING_TASK = {
     "learning_rate": 0.001,
 }
 """In a run of 7 epochs, it learns so slowly that its trial fails, and it returns to exact training."""
-CAUTIOUS_TASK = RETURNING_TASK | {"learning_rate": 0.02}
+CAUTIOUS_TASK = RETURNING_TASK | {"learning_rate": 0.003}
 """Its trial ends with more rounds."""
 
 

@@ -104,11 +104,12 @@ def test_embedding_rows_without_a_gradient_stay_unchanged():
     assert (weight - layer.weight).sign().equal(gradient.sign())
 
 
-@pytest.mark.parametrize("scale", [0, 1e-30, 1e-20, 1e15])
-def test_extreme_gradients_leave_the_weights_finite(scale):
+@pytest.mark.parametrize("scale", [0, 1e-30, 1e-20, 1, 1e15])
+@pytest.mark.parametrize("optimizer_type", [optim.AdamW, optim.SGD])
+def test_extreme_and_vanishing_gradients_leave_the_weights_finite(scale, optimizer_type):
     layer = nn.Linear(5, 3)
-    update = NaturalUpdate(layer, optim.AdamW(layer.parameters()), BATCH_SIZE)
-    for factor in (1, 1, -1, 0):
+    update = NaturalUpdate(layer, optimizer_type(layer.parameters(), weight_decay=0.01), BATCH_SIZE)
+    for factor in (1, 1, -1, *[0] * (700 if scale == 1 else 1)):
         gradients = {
             parameter: torch.full_like(parameter, factor * scale) for parameter in layer.parameters()
         }

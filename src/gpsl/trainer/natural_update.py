@@ -24,6 +24,8 @@ MAX_GAIN_PER_SAMPLE_RATIO = 0.5
 MAX_RELATIVE_MOVEMENT = 1.0
 """The updates in flight move a layer by at most this many times its own magnitude."""
 MIN_WEIGHT_MAGNITUDE = 0.02
+MIN_FISHER_SCALE = 1e-30
+"""Below this, a layer counts as having no gradient, since its inverse would overflow."""
 
 Gradients = Mapping[nn.Parameter, torch.Tensor]
 
@@ -102,16 +104,15 @@ class NaturalUpdate:
         estimate = self._estimates[index]
         previous_gradient = estimate.previous_gradient
         basis, rows, columns = estimate.add_window(gradient, window.step_count)
-        if not (scale := estimate.variance * self._batch_size):
+        if (scale := estimate.variance * self._batch_size) < MIN_FISHER_SCALE:
             return torch.zeros_like(gradient), Score(torch.zeros_like(gradient), 0.0)
 
         # Decoupled weight decay has the same equilibrium as a penalty in units of the gradient's deviation.
         is_decoupled = isinstance(self._optimizer, AdamW) or group.get("decoupled_weight_decay")
         penalty = group["weight_decay"] * (estimate.get_deviations() if is_decoupled else torch.ones(()))
-        curvature = (rows + STEP_ROW_DAMPING) * (
-            columns + STEP_COLUMN_DAMPING
-        ) + penalty.mean().item() / scale
-        fisher = (rows + ROW_DAMPING) * (columns + COLUMN_DAMPING) + penalty.mean().item() / scale
+        penalty_curvature = penalty.mean().item() / scale
+        curvature = (rows + STEP_ROW_DAMPING) * (columns + STEP_COLUMN_DAMPING) + penalty_curvature
+        fisher = (rows + ROW_DAMPING) * (columns + COLUMN_DAMPING) + penalty_curvature
         whitening = curvature.rsqrt() / math.sqrt(scale)
         score, previous_score = (
             basis.rotate_into(values + penalty * weights) * whitening
