@@ -8,7 +8,69 @@ sequence model loses at 4, so only a measurement can tell them apart. It must us
 window's summed gradient, since the clients' own are masked. An exact step costs 1 s under the reference's stalls, so there is no
 time for exact probe windows.
 
-## Signals
+The [first design](#the-first-design) adjusted the staleness in every round. It was slow on the reference and still lost 3 points on
+some Tasks. The present one is a trial with three outcomes, on top of the [natural-gradient update](client-update.md).
+
+## Rounds are the cost, and steps the stake
+
+A round costs about 7 s under the reference's stalls, whatever its length. So the first 12 rounds are short, and together take 7% of the steps.
+They bring the reference's client layers near their optimum. Seven long rounds then refine them while the trainer, not the stalls, is the limit.
+A constant staleness with the same number of rounds loses about 1 point on the smallest clients.
+
+On 64 random Tasks with a large server half, that plan lost over 0.5 points on 15. The trial must reject those, and accept the reference.
+
+## What separates them
+
+| Signal | Result |
+| --- | --- |
+| The residual at the full rate | Useless. It measures the update's own noise and overshoot: 0.02 to 0.06 for the reference and for Tasks that lose 3 points. |
+| The drift at the full rate | Useless. It is negative for every Task once the windows are short. |
+| How much the loss still falls | Useless. The server half's annealing dominates it. |
+| The gradient along the last 4 rounds' movement, in nats | It separates the clear cases, and no more than the drift does. |
+| **Both, after three rounds at 15% of the rate** | The reference: a residual of 0.005 to 0.008, and a drift of 0.035 to 0.062 (18 seeds). The failing Tasks: above 0.02, or above 0.079. |
+
+The drift grows as the rate falls, for every Task: at 8% of the rate the reference read 0.18, and nothing separated. A verdict after the first
+slow round sent 1 of 8 reference runs to the cautious schedule. The reference's drift falls in the next round and a slow learner's rises, so the verdict
+waits for that one.
+
+No local signal sees a poorer local optimum. With a small server half, one Task ended 1.7 points low with a residual of 0.001. Such losses were
+common where the client half had most of the parameters, so those models get no trial.
+
+The hardest Tasks to see have two classes, noisy labels, and a few weak features among many inputs. They lose 1 to 2 points on the fast plan and
+nothing with 64 rounds. One of them (index 24) still passes the trial on 1 of 3 seeds.
+
+## After a failed trial
+
+23 Tasks that fail it, with runs of 40,000 steps or fewer, on 3 seeds:
+
+| Continuation | Median | Worse than −0.5 | The worst |
+| --- | --- | --- | --- |
+| The natural gradient, with 256 rounds | +0.38 | 3 | −2.0 |
+| Exact, from the trial's weights | −0.03 | 3 | −1.2 |
+| Exact, with the client half reset | −0.05 | 2 | −1.8 |
+| **Exact, with both halves and the scheduler reset** | −0.05 | 1 | −5.1, on a Task whose units die at random; then −0.46 |
+
+The first guess was to reset the client half. On a fresh Task it lost 34 points: the trained server half drove the new ReLUs inactive. The second was
+to keep the weights. On fresh Tasks, SGD then lost 17 points and Adam at a low rate 1.5, since a natural gradient reaches weights at which
+they are unstable or slow. A restart is the only choice that is harmless by construction: it is exact training with 3 to 7% fewer steps. With it, the
+same two runs lost 0.9 and 0.35.
+
+The first row is tempting, as it is 100 times faster under stalls and usually more accurate. But its losses repeat on every seed, so it is used only up to a
+risk of 2.2, and `gpsl tune` can verify it beyond that.
+
+RESULTS
+
+## What is not known
+
+- The limits were set between the reference and its nearest failing neighbours. A Task whose gain lies behind a plateau can pass the trial.
+- The verdict is final unless it is the fast plan. Under the cautious schedule nothing is measured, because its short windows' noise would trigger any limit.
+- Large client halves fail the trial through noise alone, even where staleness would be harmless.
+
+## The first design
+
+It used the polar factor. This section describes ddcf53f.
+
+### Signals
 
 All were logged on the same runs, with a staleness that grows to about 2,000 or more over 100,000 steps. The synthetic task ends as
 accurate as centralized training there. The two sequence Tasks are 30 to 90 points behind exact training at a fifth of the run.
@@ -29,7 +91,7 @@ With elementwise whitening it read 42 nats on a CNN whose loss was 2.3, because 
 factor, which the update computes anyway, gives 5. The drift remains as a second signal for client halves with few parameters, where
 the cap on ρ bounds the residual.
 
-## The rule
+### The rule
 
 At the start every model has much to learn, and the reference must reach a staleness of thousands within about 8 rounds. So the
 signal is multiplied by the share of the run that is over: steps that are lost early can be made up. With a limit of 0.025, the
@@ -40,7 +102,7 @@ up, and each new trial would cost steps.
 Even 42 inexact steps of 6,000 cost the sequence model 0.29 ± 0.12 points (6 seeds). With fewer than 20 samples for each
 client-side parameter, the statistical excess k / 2n alone is above the limit, so such runs now get no trial.
 
-## Rounds and the early finish
+### Rounds and the early finish
 
 Points against centralized training; 4 to 8 seeds, standard errors 0.1 to 0.25. Times are the reference's, modelled.
 
@@ -55,7 +117,7 @@ Points against centralized training; 4 to 8 seeds, standard errors 0.1 to 0.25. 
 The synthetic task passes in every row. With 1/32 and 65% for Adam, and 1/48 and 90% for SGD, the whole suite passed on fresh seeds
 (the CNN at −0.30 ± 0.10 and −0.27 ± 0.09), and the reference took 273, 209, 200, 292 and 319 s.
 
-## The suite was not enough
+### The suite was not enough
 
 A review then tried 21 small Tasks with noise-free labels, and five lost accuracy. Longer runs of them lost more. The main ones are in
 `benchmarks/accuracy/small_tasks.py`. Points against exact training at 100,000 steps; 2 or 3 seeds, so differences below 0.5 are noise.
@@ -84,13 +146,4 @@ At 6,000 steps these Tasks lost about 1 point even after a return to exact train
 the risk limit is now proportional to the run's length below 100,000 steps, and a run below 10,000 steps gets no trial. The price is
 that the CNN and the example of docs/tasks.md, which tolerate staleness, now train exactly for most of their steps.
 
-**This is why the automatic reference epoch misses 180 s**: it has about 46 rounds, and 180 s allows about 14.
-
-## What is not known
-
-- All five held-out Tasks train exactly from the first step, by the rule on samples or by their optimizer. They show that the
-  default is safe for them, and nothing about the measurement.
-- Large client halves get no speed by default, even where staleness would be harmless. With 158,000 parameters and the short windows
-  that memory allows, the residual's noise alone should exceed the limit within the first tenth of the run (calculated, not run).
-- The reference comes near the risk limit, and sometimes halves its staleness for a round. That costs time, not accuracy.
-- A plateau with no gradient at all would look converged. The recall Task's plateau shows a residual of 3 to 10.
+So the reference took 46 rounds, and 356 s.

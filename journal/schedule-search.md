@@ -19,3 +19,6 @@ and the result was exact training. Below 9 steps a window, both gains gave the s
 
 So the grid has both families, and one gain. On the reference, a gain of 4 at a staleness of 1/28 of the run passed with training
 fractions of 0.35 and 0.42 and failed with 0.3, and a gain of 8 was worse.
+
+The figures above are for the polar factor. With the natural gradient, those three candidates fail on the smallest clients (1.6, 1.4 and
+1.1 points), and the search prints the automatic schedule, whose growing windows no explicit setting can express.
