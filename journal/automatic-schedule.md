@@ -55,6 +55,9 @@ to keep the weights. On fresh Tasks, SGD then lost 17 points and Adam at a low r
 they are unstable or slow. A restart is the only choice that is harmless by construction: it is exact training with 3 to 7% fewer steps. With it, the
 same two runs lost 0.9 and 0.35.
 
+The restarted scheduler at first simply ended early. More seeds showed that this cost the SGD Task 2.4 ± 0.8 points: its linear decay stopped at 7% of a
+rate that is barely stable. The scheduler now skips steps evenly, so that it keeps both its warm-up and its end.
+
 The first row is tempting, as it is 100 times faster under stalls and usually more accurate. But its losses repeat on every seed, so it is used only up to a
 risk of 2.2, and `gpsl tune` can verify it beyond that.
 

@@ -111,6 +111,24 @@ def test_failed_trial_is_followed_by_ordinary_training_from_the_initial_state(mo
     assert not decode_state(run.state)["client_update"]["initial_state"]
 
 
+def test_shortened_schedule_keeps_its_start_and_its_end_through_restores():
+    def build_scheduler(optimizer, total_steps):
+        return optim.lr_scheduler.LambdaLR(optimizer, lambda step: 1 - step / total_steps)
+
+    model, rates = build_model(partial(optim.SGD, lr=1.0)), []
+    model.task.build_scheduler = build_scheduler
+    model.reset_optimizers(AUTOMATIC, 1000)
+    model.shorten_schedules(70)
+    for step in range(930):
+        if step % 100 == 1:
+            state = model.encode_state()
+            model.reset_optimizers(AUTOMATIC, 1000)
+            model.load_state(state)
+        rates.append(model.client.optimizer.param_groups[0]["lr"])
+        model.client.advance_scheduler(1)
+    assert rates == pytest.approx([1 - step / 930 for step in range(930)], abs=0.005)
+
+
 def test_updater_continues_identically_from_any_saved_state():
     def train_windows(is_restored):
         model = build_model(optim.AdamW)

@@ -225,6 +225,7 @@ class Trainer:
         delay_windows = request.window - request.weights_version
         if initial_state := self._client_updater.pop_restart_state(delay_windows):
             self._load_state(initial_state, 0, self._client_updater.save_state())
+            self._model.shorten_schedules(request.completed_steps)
         self._model.seed_private_generators(request.window)
         losses = yield from self._server_trainer.train_window(
             request.window,

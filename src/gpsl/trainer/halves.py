@@ -56,6 +56,8 @@ class ModelHalf:
         self.has_plain_optimizer = False
         """Whether the Task built an unmodified Adam, AdamW or SGD."""
         self._scheduler_steps_left = 0
+        self._skip_interval = 0
+        """If not 0, one of this many scheduler steps has no training step."""
         self._rate_factor = 1.0
         self._task = task
         self._build_optimizer = build_optimizer
@@ -72,7 +74,7 @@ class ModelHalf:
     def reset_optimizer(self, total_steps: int | None) -> None:
         """Build a new optimizer, and a scheduler unless `total_steps` is still unknown."""
         self._scheduler_steps_left = (total_steps or 1) - 1
-        self.scheduler = None
+        self.scheduler, self._skip_interval = None, 0
         if not self.parameters:
             return
         with convert_task_errors(f"building the {self.name}-side optimizer and scheduler"):
@@ -96,6 +98,8 @@ class ModelHalf:
 
     def advance_scheduler(self, step_count: int) -> None:
         """Stop at the last planned step's rate. Clients or samples that enter later lengthen a run."""
+        if self._skip_interval and self._scheduler_steps_left % self._skip_interval == 0:
+            step_count *= 2  # Only exact training skips, so `step_count` is 0 or 1.
         step_count = min(step_count, self._scheduler_steps_left)
         self._scheduler_steps_left -= step_count
         if self.scheduler:
@@ -103,6 +107,10 @@ class ModelHalf:
                 self._scale_rates(1 / self._rate_factor)  # A scheduler may derive a rate from the last one.
                 self.scheduler.step()
                 self._scale_rates(self._rate_factor)
+
+    def shorten_schedule(self, lost_steps: int) -> None:
+        """Let the scheduler reach its last rate about `lost_steps` earlier, by skipping steps evenly."""
+        self._skip_interval = max(2, round(self._scheduler_steps_left / lost_steps))
 
     def _scale_rates(self, factor: float) -> None:
         for group in self.optimizer.param_groups if self.optimizer and factor != 1 else ():
@@ -135,6 +143,7 @@ class ModelHalf:
             "optimizer": optimizer_state,
             "scheduler": self.scheduler.state_dict() if self.scheduler else None,
             "scheduler_steps_left": self._scheduler_steps_left,
+            "skip_interval": self._skip_interval,
             "average": self.read_average(),
             "average_steps": self._average.step_count,
         }
@@ -151,6 +160,7 @@ class ModelHalf:
             tree = self._replan_rates(tree, replanned_steps)
         self.load_weights(tree)
         self._scheduler_steps_left = tree["scheduler_steps_left"]
+        self._skip_interval = tree.get("skip_interval", 0)
         self._average.step_count = tree.get("average_steps", 0)
         self._average.tensors = tree["average"] if self._average.step_count else {}
         if self.optimizer:
@@ -175,6 +185,7 @@ class ModelHalf:
             | {"param_groups": [old | {"lr": new["lr"]} for old, new in groups]},
             "scheduler": self.scheduler.state_dict() if self.scheduler else None,
             "scheduler_steps_left": self._scheduler_steps_left,
+            "skip_interval": 0,
         }
 
     def _list_other_namespaces(self) -> Namespaces:
@@ -212,6 +223,10 @@ class SplitModel:
         self.task.pipeline = pipeline
         self.client.reset_optimizer(total_steps)
         self.server.reset_optimizer(total_steps)
+
+    def shorten_schedules(self, lost_steps: int) -> None:
+        self.client.shorten_schedule(lost_steps)
+        self.server.shorten_schedule(lost_steps)
 
     def load_initial_weights(self, content: bytes) -> None:
         load_weights_file(content, self.task, self.client.model, self.server.model)

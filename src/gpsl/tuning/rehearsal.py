@@ -81,6 +81,7 @@ class _LocalRun:
         server, delay_windows = self._model.server, index - window.weights_version
         if initial_state := self._updater.pop_restart_state(delay_windows):
             self._model.load_state(initial_state)
+            self._model.shorten_schedules(self._completed_steps)
         self._versions = {
             key: value for key, value in self._versions.items() if key >= window.weights_version
         }
