@@ -45,7 +45,8 @@ A model of the shared link and each client's own (`tests/coordinator/test_pacing
 | 4. Half of the pings visit all idle connections in turn (bc4d900) | 66 s | 0.35 s for a part. One gateway finished its share 10 s after another. |
 | 5. More delay for the gateway that the next commit waits for (56c91f8) | 92 s | Two clients crawled for 30 s after losses. At most 3 parts for each connection: 93 s. |
 | 6. The smallest transfer first, with CUBIC; the same with BBR and pongs that admit computing (eb4d6cb) | 64 s; 52 s | |
-| 7. Less delay for gateways that are two windows ahead | See below | |
+| 7. Less delay for gateways that are two windows ahead (cc17c71) | 106 s at 1 Gbit/s | With the replicas capped at 1 Gbit/s, the link was 98% used, but its buffer of about 50 ms overflowed below the delay target. A tenth of the pings were lost, and four elections followed in 4 minutes. |
+| 8. A lost ping lowers the limit, its increase and the target (f347763) | 41, 41, 63 s; 119 s at 1 Gbit/s | No election or pre-vote without a fault, capped or not. A part takes about 80 ms. The capped link is 70% used. |
 
 - **Largest first was a wrong guess.** It suits slow links, but leaves 500 clients for the last seconds of a phase, and one of them is
   then always in a long stall. A large client on a slow link is usually in an older window, and so goes first anyway.
@@ -57,4 +58,31 @@ A model of the shared link and each client's own (`tests/coordinator/test_pacing
   One window for both fills it. It also brought a bug that only the machines found: a download widened the window while the full uplink
   was out of the queue, and two uploads waited for good.
 - The simulation found a request without weights that overtook the request with them.
+- **Only the fastest connection's pings show loss.** Another is late whenever its client is stalled, and a long queue makes all late:
+  counting every ping over 150 ms left 44% of the model's link used with 10 Mbit/s clients, against 84%.
+- An evaluation sends the weights to every client at once, so it is paced too. It goes first, or it would time out behind the pipeline.
 
+The rows differ in the machines' speed as well: plain sockets carried 1.5 Gbit/s each way around rows 5 and 6, and 2.1 around row 8. So
+only the elections, the drops and the parts' latency can be attributed to a design.
+
+## Result
+
+`docs/performance.md` has the final runs, at a084f5c. One first commit of 41 s, sampled every 6 s at f347763:
+
+| Phase | Time | Bound |
+| --- | --- | --- |
+| Weights out, and the first window's rows in | About 14 s | The link: 3.3 GB at 2.9 Gbit/s take 9 s, and later windows fill the gaps |
+| The Task check, which runs once in a run, and 32 steps | About 7 s | The trainer |
+| Gradients out | About 13 s | The link, which the later uploads share in this tunnel |
+| One stalled client, the update and the commit | About 7 s | The stall |
+
+In the model, with fast or 100 Mbit/s clients, the narrowest link is 92 to 100% used from 1 to 25 Gbit/s, and the queue stays under 0.14 s.
+
+## What is left
+
+- Hundreds of 10 Mbit/s clients behind 1 Gbit/s with an unlimited buffer oscillate in the model: 85% used, and up to 0.5 s of queue. The
+  queue changes slowly, so heartbeats have no gap, and the model has no TCP window. It was not run on machines.
+- A gateway that has lost more pings than the others keeps a small share for tens of seconds. One budget for all would be exact, but needs
+  shared state.
+- Stalls of the fastest connection count as losses, which probably explains part of the 30% that the capped link idles.
+- No run had a physical network, an MTU of 1,500 or more than 4.4 Gbit/s.

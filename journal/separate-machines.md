@@ -289,7 +289,7 @@ At `4d4ab96`, `workloads/resnet_size.toml`'s Task and its 900 clients, with thei
 came 1 to 3 s after the trainer began the first window. The gateways then send 3.3 GB of gradients on 900 connections at once. The leader's
 interface, with a queue of 2,000 packets, dropped 28,964, and its kernel counted 2,351 retransmission timeouts, so the heartbeats
 were probably lost with them. One client's upload also stood still for over 120 s, probably in TCP's backoff. This is
-the opening burst above in the other direction, and **gpsl does not pace it yet**.
+the opening burst above in the other direction, and gpsl did not pace it yet. It does now: see `pacing.md`.
 
 With `net.ipv4.tcp_wmem` limited to 128 KiB on all machines, and `election_timeout_ms = 2000`:
 
