@@ -254,6 +254,16 @@ def test_ordinary_model_is_replayed(monkeypatch, name, has_gradients):
     assert count_replayed_steps(monkeypatch, CAPTURED_MODELS[name], has_gradients=has_gradients) >= 20
 
 
+@pytest.mark.parametrize("name", ["mse_loss", "huber_loss", "smooth_l1_loss", "binary_cross_entropy"])
+def test_replayed_regression_loss_prints_no_warning(capfd, recwarn, name):
+    operator, values = getattr(torch.ops.aten, name).default, torch.rand(2, 4, 3).unbind()
+    result = torch.zeros(())
+    (call,) = operator_tape._bind_call(operator, values, {}, [result])
+    call()
+    assert result == operator(*values)
+    assert (capfd.readouterr().err, len(recwarn)) == ("", 0)
+
+
 @pytest.mark.parametrize("name", EAGER_MODELS)
 def test_model_with_state_or_data_dependent_operations_runs_eagerly(monkeypatch, name):
     assert count_replayed_steps(monkeypatch, EAGER_MODELS[name]) == 0

@@ -36,6 +36,14 @@ _REPLAYABLE_NAMES = frozenset(
 )
 """With pointwise operators and views: those whose shapes and gradient formulas do not depend on values."""
 _NAME_SUFFIXES = ("_", "_forward", "_backward", "_backward_data")
+_RESIZING_OPERATORS = {
+    aten.binary_cross_entropy.default,
+    aten.huber_loss.default,
+    aten.mse_loss.default,
+    aten.smooth_l1_loss.default,
+    aten.soft_margin_loss.default,
+}
+"""Their out variants resize a scalar result to hold the elementwise losses, and warn at every call."""
 _PYTHON_FUNCTIONS = {
     aten.addmm.out: torch.addmm,
     aten.bmm.out: torch.bmm,
@@ -175,7 +183,8 @@ def _bind_call(
         return [functools.partial(results[0].copy_, args[0])]
     if operator is aten.ones_like.default:  # Every backward pass begins with it.
         return [functools.partial(results[0].fill_, 1)]
-    if all(result is not None for result in results) and (found := _find_out_variant(operator)):
+    has_results = all(result is not None for result in results)
+    if has_results and operator not in _RESIZING_OPERATORS and (found := _find_out_variant(operator)):
         variant, names = found
         function: Any = _PYTHON_FUNCTIONS.get(variant, variant._op)
         return [functools.partial(function, *args, **kwargs, **dict(zip(names, results, strict=True)))]
