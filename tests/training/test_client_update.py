@@ -129,6 +129,44 @@ def test_shortened_schedule_keeps_its_start_and_its_end_through_restores():
     assert rates == pytest.approx([1 - step / 930 for step in range(930)], abs=0.005)
 
 
+def test_continued_run_keeps_the_shortened_schedule():
+    model = build_model(partial(optim.SGD, lr=1.0))
+    model.task.build_scheduler = lambda optimizer, _: optim.lr_scheduler.LambdaLR(
+        optimizer, lambda step: step
+    )
+    model.reset_optimizers(AUTOMATIC, 1000)
+    model.shorten_schedules(70)
+    model.client.advance_scheduler(30)
+    state, rate = model.encode_state(), model.client.optimizer.param_groups[0]["lr"]
+    model.reset_optimizers(AUTOMATIC, 1000)
+    model.load_state(state, 0.5, 100)
+    assert model.client.optimizer.param_groups[0]["lr"] == rate / 2
+
+
+def test_layers_that_a_scheduler_unfreezes_later_train_exactly():
+    model = build_model(optim.Adam)
+    model.task.build_scheduler = lambda optimizer, total_steps: optim.lr_scheduler.LambdaLR(
+        optimizer, lambda step: float(step > total_steps / 2)
+    )
+    model.reset_optimizers(AUTOMATIC, 100_000)
+    updater = ClientUpdater(model.client, AUTOMATIC, 100_000, 8)
+    updater.keep_initial_state(model)
+    for index in range(2):
+        updater.apply_window(WindowPosition(32 * index, 32, index), draw_gradients(model.client, index), 1.0)
+    assert "learning rate is still 0" in updater.get_schedule(64).reason
+
+
+@pytest.mark.parametrize(("last_rate", "trains_client"), [(1.0, True), (0.0, False)])
+def test_finished_client_layers_resume_in_a_longer_run_unless_their_rate_is_0(last_rate, trains_client):
+    half, updater = build_updater(partial(optim.SGD, lr=1.0), AUTOMATIC, 100_000)
+    updater.apply_window(WindowPosition(0, 32, 0), draw_gradients(half, 0), 1.0)
+    half.optimizer.param_groups[0]["lr"] = last_rate
+    updater.apply_window(WindowPosition(99_968, 32, 0), None, 1.0)
+    assert not updater.get_schedule(100_000).trains_client
+    updater.apply_window(WindowPosition(100_000, 32, 0), None, 1.0)
+    assert updater.get_schedule(100_032).trains_client == trains_client
+
+
 def test_updater_continues_identically_from_any_saved_state():
     def train_windows(is_restored):
         model = build_model(optim.AdamW)

@@ -17,6 +17,9 @@ from gpsl.trainer.natural_update import Gradients, NaturalUpdate, StepSettings
 from gpsl.trainer.residual_meter import ResidualMeter
 from gpsl.trainer.schedule_controller import ControllerState, ScheduleController
 
+MIN_RESUMED_RATE = 0.01
+"""Finished client layers stay so if the scheduler ends below this share of its highest rate."""
+
 
 class WindowPosition(NamedTuple):
     completed_steps: int
@@ -94,7 +97,13 @@ class ClientUpdater:
                 self._step_naturally(window, used_gradients, mean_loss)
             else:
                 self._step_with_scaled_rate(window, used_gradients)
-        schedule = self.get_schedule(window.completed_steps + window.step_count)
+        completed_steps = window.completed_steps + window.step_count
+        if any(
+            rate > MIN_RESUMED_RATE * peak
+            for rate, peak in zip(self._read_rates(), self._peak_rates, strict=False)
+        ):
+            self._controller.handle_overrun(completed_steps)
+        schedule = self.get_schedule(completed_steps)
         return None if schedule == previous_schedule else schedule
 
     def save_state(self) -> dict[str, Any]:
@@ -130,6 +139,8 @@ class ClientUpdater:
                 step_count, window.delay_windows, round_windows, controller.gain, rates, self._peak_rates
             ),
         )
+        if controller.may_restart and window.completed_steps and not all(self._peak_rates):
+            controller.choose_exact_training("a trial cannot measure layers whose learning rate is still 0")
         if controller.is_measuring:
             self._meter.add_window(scores, mean_loss, step_count)
             if controller.is_round_complete(self._meter.window_count):
@@ -158,9 +169,12 @@ class ClientUpdater:
             self._step_optimizer(gradients, rates)
         self._half.advance_scheduler(1)
 
+    def _read_rates(self) -> list[float]:
+        optimizer = self._half.optimizer
+        return [float(group["lr"]) for group in optimizer.param_groups] if optimizer else []
+
     def _read_limited_rates(self, window: WindowPosition) -> list[float]:
-        assert self._half.optimizer
-        rates = [float(group["lr"]) for group in self._half.optimizer.param_groups]
+        rates = self._read_rates()
         self._peak_rates = list(map(max, rates, self._peak_rates or rates))
         limit = self._controller.get_rate_limit(window.completed_steps + window.step_count / 2)
         return [min(rate, limit * peak) for rate, peak in zip(rates, self._peak_rates, strict=True)]

@@ -56,8 +56,9 @@ class ModelHalf:
         self.has_plain_optimizer = False
         """Whether the Task built an unmodified Adam, AdamW or SGD."""
         self._scheduler_steps_left = 0
-        self._skip_interval = 0
-        """If not 0, one of this many scheduler steps has no training step."""
+        self._total_steps = 0
+        self._lost_steps = 0
+        """The steps before a restart. The scheduler skips as many, evenly, and so ends with the run."""
         self._rate_factor = 1.0
         self._task = task
         self._build_optimizer = build_optimizer
@@ -74,7 +75,7 @@ class ModelHalf:
     def reset_optimizer(self, total_steps: int | None) -> None:
         """Build a new optimizer, and a scheduler unless `total_steps` is still unknown."""
         self._scheduler_steps_left = (total_steps or 1) - 1
-        self.scheduler, self._skip_interval = None, 0
+        self.scheduler, self._total_steps, self._lost_steps = None, total_steps or 0, 0
         if not self.parameters:
             return
         with convert_task_errors(f"building the {self.name}-side optimizer and scheduler"):
@@ -98,19 +99,23 @@ class ModelHalf:
 
     def advance_scheduler(self, step_count: int) -> None:
         """Stop at the last planned step's rate. Clients or samples that enter later lengthen a run."""
-        if self._skip_interval and self._scheduler_steps_left % self._skip_interval == 0:
-            step_count *= 2  # Only exact training skips, so `step_count` is 0 or 1.
-        step_count = min(step_count, self._scheduler_steps_left)
-        self._scheduler_steps_left -= step_count
-        if self.scheduler:
-            for _ in range(step_count):
-                self._scale_rates(1 / self._rate_factor)  # A scheduler may derive a rate from the last one.
-                self.scheduler.step()
-                self._scale_rates(self._rate_factor)
+        skip_interval = self._lost_steps and max(2, round(self._total_steps / self._lost_steps))
+        for _ in range(step_count):
+            if skip_interval and self._scheduler_steps_left % skip_interval == 0:
+                self._step_scheduler()
+            self._step_scheduler()
 
     def shorten_schedule(self, lost_steps: int) -> None:
-        """Let the scheduler reach its last rate about `lost_steps` earlier, by skipping steps evenly."""
-        self._skip_interval = max(2, round(self._scheduler_steps_left / lost_steps))
+        self._lost_steps = lost_steps
+
+    def _step_scheduler(self) -> None:
+        if not self._scheduler_steps_left:
+            return
+        self._scheduler_steps_left -= 1
+        if self.scheduler:
+            self._scale_rates(1 / self._rate_factor)  # A scheduler may derive a rate from the last one.
+            self.scheduler.step()
+            self._scale_rates(self._rate_factor)
 
     def _scale_rates(self, factor: float) -> None:
         for group in self.optimizer.param_groups if self.optimizer and factor != 1 else ():
@@ -143,7 +148,7 @@ class ModelHalf:
             "optimizer": optimizer_state,
             "scheduler": self.scheduler.state_dict() if self.scheduler else None,
             "scheduler_steps_left": self._scheduler_steps_left,
-            "skip_interval": self._skip_interval,
+            "lost_steps": self._lost_steps,
             "average": self.read_average(),
             "average_steps": self._average.step_count,
         }
@@ -155,12 +160,11 @@ class ModelHalf:
         self, tree: dict[str, Any], rate_factor: float = 1.0, replanned_steps: int | None = None
     ) -> None:
         """With `replanned_steps`, the new scheduler advances that far instead of loading the saved one."""
-        self._rate_factor = rate_factor
+        self._rate_factor, self._lost_steps = rate_factor, tree.get("lost_steps", 0)
         if replanned_steps is not None:
             tree = self._replan_rates(tree, replanned_steps)
         self.load_weights(tree)
         self._scheduler_steps_left = tree["scheduler_steps_left"]
-        self._skip_interval = tree.get("skip_interval", 0)
         self._average.step_count = tree.get("average_steps", 0)
         self._average.tensors = tree["average"] if self._average.step_count else {}
         if self.optimizer:
@@ -178,14 +182,13 @@ class ModelHalf:
         if self.optimizer is None:
             return tree
         self._scale_rates(self._rate_factor)
-        self.advance_scheduler(completed_steps)
+        self.advance_scheduler(completed_steps - self._lost_steps)
         groups = zip(tree["optimizer"]["param_groups"], self.optimizer.param_groups, strict=True)
         return tree | {
             "optimizer": tree["optimizer"]
             | {"param_groups": [old | {"lr": new["lr"]} for old, new in groups]},
             "scheduler": self.scheduler.state_dict() if self.scheduler else None,
             "scheduler_steps_left": self._scheduler_steps_left,
-            "skip_interval": 0,
         }
 
     def _list_other_namespaces(self) -> Namespaces:

@@ -49,6 +49,7 @@ CAUTIOUS_ROUND_COUNT = 128
 """The rounds for the rest of the run are this many times the square of the risk."""
 CAUTIOUS_DEPTH = 2
 CAUTIOUS_GAIN_FACTOR = 0.3
+OVERRUN_FACTOR = 1.25
 MIN_STALENESS = 4
 
 
@@ -112,6 +113,14 @@ class ScheduleController:
         if last_step is not None and added_steps > 0:
             share = min(1.0, last_step / previous_total_steps)
             self.state.client_training_steps = max(last_step, completed_steps) + round(share * added_steps)
+
+    def handle_overrun(self, completed_steps: int) -> None:
+        """Let finished client layers train again in a run that new samples have made longer than planned."""
+        last_step = self.state.client_training_steps
+        if self._pipeline.is_automatic and last_step and completed_steps > max(last_step, self._total_steps):
+            last_step = round(OVERRUN_FACTOR * completed_steps)
+            staleness = max(1, (last_step - completed_steps) // CAUTIOUS_ROUND_COUNT)
+            self.state = ControllerState(last_step, "cautious", staleness, "the run is longer than planned")
 
     def get_rate_limit(self, step: float) -> float:
         """Return the limit on the client-side rate at `step`, as a fraction of the highest rate so far."""
