@@ -132,19 +132,7 @@ About half of a host and most of a gateway is TLS and the kernel's TCP. The syst
 
 ## Why memory rises slowly
 
-One replica and one gateway on `workloads/scale.toml` at 256 x 4, with `mallinfo2` read every 20 s. With 100 clients, over 244,000 steps:
-
-| Process | Private memory, MiB | Allocated | Free in the heap | Python objects |
-| --- | --- | --- | --- | --- |
-| Gateway | 89 to 107, still rising | 63 to 70 | 7 to 18 | +0.7% |
-| Consensus | 27 to 119, then level for 200 s | 7 to 22: the log's cache fills | 8 to 85 | +3% |
-| Coordinator | 42 to 44 | 14 | 8 to 9 | +2% |
-| Trainer | 230 to 237 | 118 to 119 | 4 to 9 | +0.1% |
-
-So Python objects do not accumulate. Under `tracemalloc`, a gateway's Python allocations stayed between 48 and 52 MiB while its heap in
-use rose from 82 to 89. The rest is native memory, most probably OpenSSL's two buffers for each connection, and fragmentation. With 1,000
-clients a gateway went from 410 to 454 MiB in 55,000 steps, or 45 KiB a client; the rise seen at 10,000 clients is 31 KiB a client.
-That run was not repeated. A `malloc_trim` every 10 s changed nothing in 140 s, and was dropped.
+The first guess, OpenSSL's buffers, was mostly wrong: see [gateway-memory.md](gateway-memory.md).
 
 ## Gateways for few clients
 

@@ -50,3 +50,16 @@ The last variant shortened the time from the first request to the commit from a 
 the noise, and is not kept. Each replica counted 4,000 to 7,000 TCP retransmission timeouts, which are the likely
 remainder. In its two kills the test script killed the successor as well, because the election is faster than the
 script's check for the leader. Those gaps, 7.3 and 8.8 s, are the cost of restarting two of three replicas.
+
+## Release 0.2.0 against 0.1.0
+
+`workloads/failover.toml` on three 8-core machines, one seed each, 0.2.0 first. The simulated clients saturate the cores.
+
+| Release | Kill | Pause | Partition | Steps/s |
+| --- | --- | --- | --- | --- |
+| 0.1.0 | 1.14, 1.07, 0.82 | 1.94, 2.39, 1.96 | 2.37, 2.40, 2.13 | 430, 453, 433 |
+| 0.2.0 | 1.46, 1.33, 1.67 | 1.40, 1.34, 1.32 | 2.02, 1.66, 2.10 | 288, 335, 373 |
+
+So a CPU-bound run with short windows is 14 to 33% slower than it was. A client host's profile has no dominant function: masking and
+its fixed-point encoding take 12%. The run of 10,000 clients is now bound by the hosts too: 1,088 s on a shared machine, against
+983 s for 0.1.0 on another day.
