@@ -17,7 +17,7 @@ Sampled once a second on the leader, without pacing:
 
 This repeated on each of the three replicas. The interface queues 2,000 packets, which is 120 MB or 0.4 s of the link, and 900
 connections start with 10 packets each. So heartbeats were lost or later than the election timeout. The 570 MB of client weights that
-open an attempt also caused elections, twice. Plain sockets show the same without gpsl: 16 connections lose nothing, and 896 lose 2,600
+open an attempt also caused one. Plain sockets show the same without gpsl: 16 connections lose nothing, and 896 lose 2,600
 packets a second and move 15% less.
 
 The slow first commit had the same root. Connections share a link equally, so the largest client finishes the first window only when
@@ -77,6 +77,18 @@ only the elections, the drops and the parts' latency can be attributed to a desi
 | One stalled client, the update and the commit | About 7 s | The stall |
 
 In the model, with fast or 100 Mbit/s clients, the narrowest link is 92 to 100% used from 1 to 25 Gbit/s, and the queue stays under 0.14 s.
+
+## What it costs elsewhere
+
+The reference workload without stalls, alternately:
+
+| | Without pacing | With it |
+| --- | --- | --- |
+| One machine with 8 cores, 6,000 steps at 128 x 16, 3fd4770 against its parent, 6 runs each | 15.0 s (13.2 to 17.3) | 15.1 s (13.5 to 16.7) |
+| Separate machines, 30,720 steps at 768 x 8, whose windows of 40 MB are paced | 20.7, 20.8, 18.1 s | 29.9, 18.6, 19.3 s |
+
+The 29.9 s were not explained; a run without pacing also had a pause of 3 s. All six runs had the same weights. Loopback is never paced,
+and neither are the reference's windows of 128 steps.
 
 ## What is left
 
