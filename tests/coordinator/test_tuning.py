@@ -142,7 +142,7 @@ def test_only_memory_limits_the_prefetch_after_the_client_layers_finish():
 
 @pytest.mark.parametrize("shape", [(1, 1), (3, 2), (8, 2)])
 def test_memory_limit_reduces_depth_before_window_length(shape):
-    trial_sizes = TensorSizes(802_824, 38_000, 38_000, 130_000_000 + 44_038_000)  # With the initial weights.
+    trial_sizes = TensorSizes(802_824, 38_000, 38_000, 130_000_000 + 42_000_000)  # With the initial weights.
     limit = estimate_in_flight_bytes(*shape, 256, SAMPLE_COUNTS, trial_sizes)
     settings = choose_settings(sizes=RESNET_SIZES, max_in_flight_bytes=limit)
     assert (settings.window_steps, settings.pipeline_depth) == shape

@@ -86,7 +86,8 @@ def choose_pipeline_settings(
         ):
             staleness = 1
         max_depth = max(1, min(MAX_AUTOMATIC_DEPTH, staleness))
-        initial_state_bytes = sizes.client_weight_bytes + 4 * sizes.server_parameter_count
+        # A trial keeps the initial state, which lacks the optimizer's two moments.
+        initial_state_bytes = max(0, sizes.state_bytes - 8 * sizes.server_parameter_count)
         trial_sizes = msgspec.structs.replace(sizes, state_bytes=sizes.state_bytes + initial_state_bytes)
         min_depth = _find_largest(
             min(max_depth, MIN_OVERLAPPING_DEPTH), lambda depth: is_within_limit(1, depth, trial_sizes)
