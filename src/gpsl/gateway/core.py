@@ -225,9 +225,7 @@ class Gateway:
                     if peer.is_silent or peer.channel.get_unsent_bytes() > MAX_OBSOLETE_BACKLOG_BYTES:
                         self._abort_peer(peer)
             case local.SendToClient():
-                if (session := self._sessions.get(command.client)) and session.is_silent:
-                    self._abort_peer(session)
-                elif session:
+                if session := self._find_responsive_session(command.client):
                     self._send_control_request(session, command)
             case local.CloseSession():
                 if (session := self._sessions.get(command.client)) and command.is_refused:
@@ -374,6 +372,13 @@ class Gateway:
             peer.link_count += link_count
         return updates
 
+    def _find_responsive_session(self, client: int) -> Peer | None:
+        """Abort a silent session. The coordinator repeats its requests in the next one."""
+        if (session := self._sessions.get(client)) and session.is_silent:
+            self._abort_peer(session)
+            return None
+        return session
+
     def _send_control_request(self, peer: Peer, command: local.SendToClient) -> None:
         self._allow_reply(peer, command.reply_bytes)
         if isinstance(request := command.request, wire.ValidationRequest) and request.is_paced:
@@ -395,7 +400,7 @@ class Gateway:
         )
         part_bytes = max(wire.MAX_PART_BYTES, activation_bytes, window.shape.sum_bytes)
         for client, positions, offsets in batch.assignments:
-            if (peer := self._sessions.get(client)) is None:
+            if (peer := self._find_responsive_session(client)) is None:
                 continue
             request_key = wire.RequestKey(
                 spec.attempt, spec.window, spec.weights_digest, memoryview(bytes(positions))
@@ -421,7 +426,7 @@ class Gateway:
 
     def _send_backward_requests(self, batch: local.BackwardBatch) -> None:
         for client in batch.clients:
-            peer = self._sessions.get(client)
+            peer = self._find_responsive_session(client)
             # A new session lacks the forward request. The coordinator repeats both after `SessionOpened`.
             if (
                 peer
