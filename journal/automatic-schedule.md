@@ -61,7 +61,18 @@ rate that is barely stable. The scheduler now skips steps evenly, so that it kee
 The first row is tempting, as it is 100 times faster under stalls and usually more accurate. But its losses repeat on every seed, so it is used only up to a
 risk of 2.2, and `gpsl tune` can verify it beyond that.
 
-RESULTS
+With that, the SGD Task loses 0.23 ± 0.12 (15 seeds). What remains is the price of the lost steps: 0.64 ± 0.14 on the worst of about 160 fresh Tasks (index
+431, 20,000 steps), and 0.40 ± 0.08 on the next. A minimum of 25,000 steps would avoid the first but not the second, and would make the suite's CNN four times
+slower. A shorter trial would not separate the reference. [Performance](../docs/performance.md#accuracy) has the results.
+
+## What a review found
+
+None of these showed in any accuracy sweep, because no random Task had the feature:
+
+- A scheduler that unfreezes the client layers at half the run made the trial measure nothing. It passed, and the run lost 40 points. A rate of 0 now fails it.
+- A layer whose gradient vanishes for 500 windows had a variance whose inverse overflowed.
+- A continued run forgot the restart's offset in the scheduler, and clients that joined late met client layers that had finished.
+- With early stopping, the run's length is unknown, and the restart looks like no improvement. Such a run gets no trial.
 
 ## What is not known
 

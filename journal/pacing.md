@@ -98,3 +98,9 @@ and neither are the reference's windows of 128 steps.
   shared state.
 - Stalls of the fastest connection count as losses, which probably explains part of the 30% that the capped link idles.
 - No run had a physical network, an MTU of 1,500 or more than 4.4 Gbit/s.
+
+## A window for a silent client
+
+One of 6,000 further paced seeds (20143) timed a healthy client out. Its uplink had failed silently, and the gateway rightly stopped its
+heartbeats so that the client would notice. But it still sent a window's gradients, and each paced part restarted the client's silence timer.
+A window request now closes a silent session, as a control request already did.
