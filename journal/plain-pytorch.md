@@ -83,4 +83,8 @@ No check of a fixed length sees a list that first matters at step 11, so the rul
 - A library's object is not searched: restoring a log writer's process id or descriptors would break it.
 
 Globals, class attributes and closures stay outside, since the check's second Task instance and the evaluator share them. Saving the
-synthetic task's state took 0.36 ms, against 0.50 ms before (the fastest of 300 calls, on a loaded machine).
+synthetic task's state takes 0.48 ms instead of 0.28 (the fastest of 300 calls), once for each window.
+
+The first version seemed to cost nothing, because it skipped a half's submodules; every test had its stateful layer at the top. It also
+kept a submodule or a hook that a step had added, while it reset the attributes beside them. On real processes, a Task with a list and a
+deque that first matter at steps 11 and 10 now writes the same weights with and without a leader kill, and did not before.

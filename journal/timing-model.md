@@ -22,7 +22,7 @@ Three constants are estimates, not measured for each Task: 2 ms for a commit, 60
 state cost 0.2 s a window), and 40 µs of the leader for each request. A synchronous step suggests 100 µs, but at that cost
 10,000 clients could not have reached their measured 1,192 steps/s.
 
-| Workload, on a loaded machine | Plan | Measured |
+| Workload, on a loaded machine | The first plan | Measured |
 | --- | --- | --- |
 | `wide.toml` | 86 s | 94 s |
 | `reference.toml`, 24,000 steps at 256 x 8, seed 11 | 67 s | 77 s |
@@ -30,6 +30,39 @@ state cost 0.2 s a window), and 40 µs of the leader for each request. A synchro
 
 One run each. The last misses by 26%. Its 900 simulated clients and 3 replicas shared the machine with other work, while the
 model gives each its own processor, and a single 23 s wait was a sixth of that short run.
+
+## A simulation shares one machine
+
+On quiet 8-core machines, that model was up to 37% short: `lan.toml` 75 s against 117, the tuned reference 81 against 123, and the short
+`resnet_size.toml` 129 against 204. The client hosts used 1.6 ms of CPU for each participant of a window, where the functions that the plan
+times take 0.15 ms. The rest is TLS, masks, records, the event loop and cold caches.
+
+| Option | Verdict |
+| --- | --- |
+| Constants for a request and a byte | They belong to one machine and one version. |
+| Time more functions alone | Not built: the masks' own timing had misled in that way. |
+| A pilot run of the real workload, at two window lengths | Chosen. Each kind of process gets a fixed and a per-sample CPU cost. |
+
+The model then queues each phase's CPU time on the hosts, the gateways and the cores. What the pilot's windows take beyond that is added as
+latency. Nothing is fitted to a full run. The figure for separate machines stays, since a deployment needs that one.
+
+| Change | Effect |
+| --- | --- |
+| The pilot's CPU costs | `lan.toml` -55% to +7%, the tuned reference -18% to +4%, the short `resnet_size.toml` -29% to -19% |
+| Spreading the replies over the busy period, or making the trainer wait for the cores | At most 2 s; dropped |
+| Slowing the trainer by its share of the runnable processes | Closer for the ResNet sizes, but it would also slow a trainer that runs alone; dropped |
+| Not following each commit | Each status request makes TLS connections, which had put a small Task at 1 x 1 at +37%. Then +2%. |
+| 4 s of warm-up instead of 2 windows | `wide.toml` at a depth of 1: +29% to +8% |
+| The trainer's allocator settings, and 5 calls for a median | One step had been timed at 624 ms instead of about 150: +49% to -11% |
+| A gradient overtakes queued activations, as in the client | `wide.toml` had jumped between 81 and 100 s with the step's time. Now 78 s, against 84. |
+
+The code under test changed between some of these pairs. Long stalls make a run's time a staircase: a window that is a second late can meet a
+20 s stall. So 10% in the costs can move a short run by 0 or by 15%.
+
+On 32 cores, the full `resnet_size.toml` first missed: 209 s against 284 for seed 1, whose virtual cores waited 379 s for their host. After
+the last two changes, the plan gave 213, 205 and 187 s for seeds 1 to 3, against the same runs' 284, 229 and 220. With the CPU times that
+those runs used, the model gives 233, 207 and 208 s. So it is still short by itself, and the pilot adds to that, probably because one
+window in flight does not saturate the memory bandwidth. A pilot with a full pipeline is the next thing to try.
 
 ## Reconstruction
 
