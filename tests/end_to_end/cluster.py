@@ -225,9 +225,9 @@ class Cluster:
         self.call_leader(api.AcceptLoss(loss))
         return loss
 
-    def finish_run(self):
+    def finish_run(self, expected_phase="finished"):
         """Wait for the end of the run, and assert that its audit passes."""
-        status = self.wait_until(lambda status: status.run.phase in ("finished", "stopped"))
+        status = self.wait_until(lambda status: status.run.phase == expected_phase)
         assert not status.run.error, status.run.error
         checkpoint = self.call_leader(api.ListRuns(), api.RunList).runs[-1].checkpoints[-1]
         state = self.call_leader(api.ReadBlob(checkpoint.state_digest), api.Blob).content

@@ -52,7 +52,7 @@ def stop_paused_run(cluster):
     """Return the `RunResult`, and the new schedules by step."""
     cluster.wait_for_pause()
     cluster.call_leader(api.StopRun())
-    result, step, schedules = cluster.finish_run(), 0, {}
+    result, step, schedules = cluster.finish_run("stopped"), 0, {}
     for commit in result.list_commands(CommitWindow):
         step += commit.step_count
         if commit.schedule:

@@ -213,6 +213,9 @@ VALID_CASES = {
     "lazy_submodule_and_hook": describe_case(lambda: nn.Sequential(Head(add_members, inner=nn.Identity()))),
     "unencodable_constant": describe_case(lambda: Head(lambda _, inputs: inputs, file_names=["\udc80"])),
     "optimizer_attribute": describe_case(optimizer=HiddenMomentumSGD),
+    "client_optimizer_attribute": describe_case(
+        optimizer=HiddenMomentumSGD, variant=VARIANTS["frozen_server"]
+    ),
     "extra_state": describe_case(lambda: ExtraStateHead(scale_by_history, history=[])),
     "torchscript": describe_case(lambda: torch.jit.script(nn.BatchNorm1d(CUT))),
     "unused_with_weight_decay": describe_case(variant=Variant(PartlyUsedLayer)),

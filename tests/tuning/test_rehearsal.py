@@ -49,3 +49,13 @@ def test_trial_keeps_the_accuracy_of_exact_training(index, expected_reason, max_
     assert expected_reason in automatic["last_schedule"]
     assert automatic["inexact_steps"] > 0 and automatic["rounds"] <= max_round_count
     assert automatic["metrics"]["accuracy"] > exact["metrics"]["accuracy"] - 0.005
+
+
+@pytest.mark.slow
+def test_high_rate_keeps_its_accuracy():
+    """Centralized training reaches 96.2%, and an undamped update reached 91%."""
+    overrides = (
+        "training.task=benchmarks.accuracy.small_tasks:HighRateTask",
+        "population.total_samples=2560000",
+    )
+    assert rehearse_workload("docs_4000", *overrides).metrics["accuracy"] > 0.955
