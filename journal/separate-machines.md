@@ -224,6 +224,31 @@ four of five detections of the planted obsolete gradient came from a rescaled wi
 with the same units, and is detected in 4 of 100 seeds, against 8 at `263f9ca`. The other two ported bugs are detected in 9 and 18, against 22
 and 16. Removing the masks, which all three need, causes no violation by itself in 30 seeds.
 
+### With the restart after a failed trial
+
+The same timetable ran once more at `f8703ed`. **The checker failed both clusters,** each with one violation: the exported model's
+checksum was not that of the records. That check predated the restart, which also resets the checksum buffer. In both runs with a failed
+trial, the checksum and the row count are exactly those of the steps from 6,039, the first exact window. The check was changed to start
+there, and the same files were evaluated again. The planted change of the sample order had at first counted as missed, because its message was
+that of the violation.
+
+| Result | 3 replicas | 5 replicas |
+| --- | --- | --- |
+| Steps, terms | 32,609, 39 | 45,981, 33 |
+| Departures: announced / by timeout / accepted | 10 / 2 / 0 | 11 / 3 / 1 |
+| Hung processes of the leader, corrupt log records | 7, 21 | 7, 35 |
+| Automatic runs: finished at a depth of 2 / restarted, then stopped | 1 / 1 | 2 / 1 |
+| Violations: before and after the change | 1, 0 | 1, 0 |
+| Planted errors detected, of 14: before and after | 13, 14 | 13, 14 |
+| Windows that differ from the undisturbed run | 0 of 1,537 | 0 of 2,177 |
+| Wide model at 1 x 1 | 30 steps in 4 terms | 21 steps in 2 terms, not compared |
+| Longest commit gap | 18.5 s | 23.2 s |
+
+The 3-replica series is incomplete, because no loss was accepted in it. One run of each cluster was not compared (280 and 21 steps): a
+client left and returned before the first step, and the replay initialized the run without it. Both restarted runs had a failover after
+the restart, but none between the trial's failure and the restart. No automatic run kept its longest staleness to the end. The earlier
+list of what was not exercised still applies.
+
 ### What failed
 
 No promise did in these series. In the first series, two defects cost time:
