@@ -65,6 +65,15 @@ With that, the SGD Task loses 0.23 ± 0.12 (15 seeds). What remains is the price
 431, 20,000 steps), and 0.40 ± 0.08 on the next. A minimum of 25,000 steps would avoid the first but not the second, and would make the suite's CNN four times
 slower. A shorter trial would not separate the reference. [Performance](../docs/performance.md#accuracy) has the results.
 
+## The time
+
+The reference's median fell from 356 s to 181 s (six seeds; the goal is 180). The model put three further cuts at 3 to 8 s: faster growth after the trial, a finish
+at 55%, and one round fewer at the start. The last would need the limits measured again, and none was taken.
+
+**`gpsl tune` lost something.** With the polar factor and its bias gain, it found 12 constant rounds that took 142 s on other seeds, at −0.26 and −0.11 points. The natural
+gradient fails the gate on that schedule, so the search now prints the automatic one. Keeping both updates would have won that back, but only the synthetic task was seen to gain from the polar factor. A
+candidate with the automatic schedule's growing windows and no probe had 16 rounds in the prototype and passed; it is the next thing to add.
+
 ## What a review found
 
 None of these showed in any accuracy sweep, because no random Task had the feature:

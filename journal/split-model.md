@@ -42,3 +42,6 @@ The first version sent the averaged client half for validation. Unit tests passe
 refuses weights whose digest is not in its chain. Relaxing that check was rejected. The released weights now carry the average
 behind the trained values, which doubles their size while `ema_decay` is set. The average advances once per window, so both
 halves are sampled at the same steps, and the server-side step costs nothing more.
+
+The example's learning test takes 10 steps with timm's ResNet, where the former one took 6. After 6, the loss was 0.374 against the
+unchanged limit of 0.322.
