@@ -249,6 +249,24 @@ client left and returned before the first step, and the replay initialized the r
 the restart, but none between the trial's failure and the restart. No automatic run kept its longest staleness to the end. The earlier
 list of what was not exercised still applies.
 
+**That change had weakened the check.** No checksum covered the 6,039 steps before the restart, and any automatic run that ended at 1 x 1
+was taken to have restarted. Now the restart's step follows from the ledger's schedules and their reason alone, and the checksum of every
+checkpoint is compared too. One checkpoint is at step 6,039, so every step is covered. With this check, the timetable ran once at `e8297da`,
+with one more fault: a SIGKILL of the leader at the trial's failure (step 5,101). Each cluster had two failovers between it and the restart.
+
+| Result | 3 replicas | 5 replicas |
+| --- | --- | --- |
+| Verdict | Passed | **Incomplete:** no loss was accepted |
+| Steps, terms | 32,634, 34 | 32,685, 35 |
+| Departures: announced / by timeout / accepted | 10 / 3 / 4 | 11 / 2 / 0 |
+| Violations | 0 | 0 |
+| Planted errors detected | 17 of 17 | 17 of 17 |
+| Windows that differ from the undisturbed run | 0 of 1,567 | 0 of 1,582; a run of 392 steps was not compared |
+| Longest commit gap | 47.9 s, in overlapping client outages with two holds of the drop guard | 22.2 s |
+
+Three planted errors are new: swapped samples before the restart, the same after it, and a restart that the ledger does not state. A bug
+in the checker skipped them at first, so the same files were evaluated again, with the same verdicts.
+
 ### What failed
 
 No promise did in these series. In the first series, two defects cost time:
