@@ -18,7 +18,7 @@ REPLACEMENTS = {
     "extrapolation": (UPDATE_CLASS, rivals.ExtrapolatedUpdate),
     "norm-preservation": (UPDATE_CLASS, rivals.NormPreservingUpdate),
     "separate-bias": (UPDATE_CLASS, rivals.SeparateBiasUpdate),
-    "averaging": ("gpsl.tuning.rehearsal.ClientUpdater", rivals.AveragingUpdater),
+    "averaging": ("gpsl.trainer.engine.ClientUpdater", rivals.AveragingUpdater),
     "centralized": ("gpsl.trainer.schedule_controller.ScheduleController.is_exact", False),
 }
 """For each rival, the product's attribute that it replaces, and the new value."""

@@ -4,48 +4,36 @@ Windows train in the order of their requests. A client-side update runs between 
 commit never waits for a whole window. `Restore` discards everything that is queued or running.
 """
 
-import statistics
 from collections import deque
 from collections.abc import Callable, Iterator
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import torch
 
 from gpsl.model.gradients import split_gradients
-from gpsl.model.loading import compute_fingerprint, describe_exception, load_task
-from gpsl.model.randomness import derive_seed, seed_torch
+from gpsl.model.loading import describe_exception
 from gpsl.model.state_codec import Snapshot
-from gpsl.model.task import Task
-from gpsl.model.tensors import get_state_tensors
 from gpsl.protocol import trainer_messages as messages
 from gpsl.protocol.fixed_point import GradientRangeError, add_partial_sums, decode_mean_gradient
 from gpsl.protocol.window_buffer import WindowBuffer
-from gpsl.settings import PipelineSettings, RunSettings
+from gpsl.settings import RunSettings
 from gpsl.storage.blobs import BlobError
-from gpsl.trainer.client_update import ClientUpdater, WindowPosition
+from gpsl.trainer.engine import CLIENT_TREE_COUNT, RunPlan, TrainedWindow, TrainingEngine, Window
 from gpsl.trainer.evaluator import Evaluator
-from gpsl.trainer.fisher import count_factor_elements
-from gpsl.trainer.halves import SplitModel
-from gpsl.trainer.server_step import ServerTrainer
-from gpsl.trainer.sgemm import set_thread_count
+from gpsl.trainer.model_description import describe_model
 from gpsl.trainer.task_check import TaskCheck
 from gpsl.transport.arena import Bytes, SharedMemory
 from gpsl.transport.shared_buffer import Blob, BlobBuilder, Content, PrefixCallback, build_blob
-
-_STATE_COPIES_PER_PARAMETER = 2
-"""Adam's two moments. Used only to estimate the state's size before the first step creates them."""
-_UPDATE_COPIES_PER_CLIENT_PARAMETER = 3
-"""The update's two tensors, the meter's two, and the paired weights, less the optimizer's two."""
-
 
 DeferredReply = Callable[[], messages.TrainerReply]
 """Finishes the hash and the copy of a state, which another thread can do while training continues."""
 
 
-class _TrainedWindow(NamedTuple):
+class _PendingWindow(NamedTuple):
+    """A window that waits for its client-side update."""
+
+    trained: TrainedWindow
     state: BlobBuilder
-    position: WindowPosition
-    mean_loss: float
     trains_client: bool
     gradient_sums: Bytes
 
@@ -65,12 +53,10 @@ class Trainer:
         self._send = send
         self._attempt: int | None = None
         self._jobs: deque[Iterator[None]] = deque()
-        self._trained: dict[int, _TrainedWindow] = {}
+        self._pending: dict[int, _PendingWindow] = {}
         self._settings: RunSettings
-        self._model: SplitModel
+        self._engine: TrainingEngine
         self._evaluator: Evaluator
-        self._server_trainer: ServerTrainer
-        self._client_updater: ClientUpdater
         self._restore_request: messages.Restore
         self._is_task_checked = False
 
@@ -101,7 +87,7 @@ class Trainer:
                     if request.attempt == self._attempt:
                         self._finish_window(request)
                 case _:
-                    self._send(self._evaluator.handle_request(request))
+                    self._send(self._evaluator.handle_request(request, self._read_blob))
         except BlobError as error:
             assert self._attempt is not None
             self._send(messages.StateUnreadable(self._attempt, str(error)))
@@ -124,7 +110,7 @@ class Trainer:
     def _begin_attempt(self, attempt: int | None) -> None:
         self._attempt = attempt
         self._jobs.clear()
-        self._trained.clear()
+        self._pending.clear()
 
     def _fail_attempt(self, error: BaseException) -> None:
         is_device_error = not self._is_device_usable()
@@ -141,80 +127,35 @@ class Trainer:
 
     def _prepare(self, request: messages.Prepare) -> None:
         self._settings, self._is_task_checked = request.settings, False
-        training = request.settings.training
-        set_thread_count(training.trainer_threads)
-        task = load_task(request.settings)
-        self._model = model = SplitModel(task, training.seed, self._device)
-        self._evaluator = Evaluator(request.settings, model, self._device, self._read_blob)
-        model.reset_optimizers(PipelineSettings(), None)  # The first optimizer imports much of torch.
-        halves = (model.client, model.server)
-        model_bytes = sum(
-            tensor.nbytes for half in halves for tensor in get_state_tensors(half.model).values()
-        )
-        parameter_bytes = sum(parameter.nbytes for half in halves for parameter in half.parameters)
-        gradient_bytes = 4 * sum(parameter.numel() for parameter in model.client.parameters)
-        factor_bytes = 4 * sum(
-            count_factor_elements(parameter.shape) for parameter in model.client.parameters
-        )
-        prepared = messages.Prepared(
-            request.run_id,
-            compute_fingerprint(training.task, model.client.model),
-            weights_bytes=len(model.encode_client_weights()),
-            gradient_bytes=gradient_bytes,
-            state_bytes=(2 if training.ema_decay else 1) * model_bytes
-            + _STATE_COPIES_PER_PARAMETER * parameter_bytes
-            + _UPDATE_COPIES_PER_CLIENT_PARAMETER * gradient_bytes
-            + factor_bytes,
-            server_parameter_count=sum(map(torch.numel, model.server.parameters)),
-            gradient_sizes=tuple(filter(None, map(torch.numel, model.client.parameters))),
-            has_validation=type(task).load_validation_dataset is not Task.load_validation_dataset,
-        )
-        self._send(prepared)
+        self._engine = TrainingEngine(request.settings, self._device)
+        self._evaluator = Evaluator(request.settings, self._engine.model, self._device)
+        self._send(describe_model(self._engine.model, request.run_id))
 
     def _initialize(self, request: messages.Initialize) -> None:
-        self._model = model = SplitModel(self._model.task, self._settings.training.seed, self._device)
-        if request.initial_weights_digest is not None:
-            model.load_initial_weights(self._read_blob(request.initial_weights_digest))
-        model.reset_optimizers(request.pipeline, request.total_steps)
-        snapshot = Snapshot()
-        model.server.save_state(snapshot)
-        self._reset_client_updater(request.total_steps)
-        self._client_updater.keep_initial_state(model)
-        schedule = self._client_updater.get_schedule(0)
-        build_blobs = self._complete_state(_begin_state(snapshot))
+        digest = request.initial_weights_digest
+        initial_weights = None if digest is None else self._read_blob(digest)
+        self._engine.initialize_state(request.pipeline, request.total_steps, initial_weights)
+        schedule = self._engine.client_updater.get_schedule(0)
+        build_blobs = self._complete_state(self._begin_state())
         self._send(lambda: messages.Initialized(request.attempt, *build_blobs(), schedule))
 
     def _restore_state(self, request: messages.Restore) -> None:
-        self._restore_request, change = request, request.rate_change
-        state = memoryview(self._read_blob(request.state_digest))
-        self._load_state(state, change.completed_steps if change else None)
-        if change:
-            self._client_updater.apply_rate_change(change)
-
-    def _load_state(
-        self, state: memoryview, replanned_steps: int | None, update_tree: dict[str, Any] | None = None
-    ) -> None:
-        """`update_tree` replaces the client updater's tree of `state`."""
-        model, request = self._model, self._restore_request
-        model.reset_optimizers(request.pipeline, request.total_steps, resets_attributes=True)
-        trees = model.load_state(state, request.learning_rate_factor, replanned_steps)
-        self._server_trainer = ServerTrainer(model, self._settings.training, request.layout, self._device)
-        self._reset_client_updater(request.total_steps)
-        if tree := update_tree or trees.get("client_update"):
-            self._client_updater.load_state(tree)
-
-    def _reset_client_updater(self, total_steps: int) -> None:
-        model, batch_size = self._model, self._settings.training.batch_size
-        self._client_updater = ClientUpdater(model.client, model.task.pipeline, total_steps, batch_size)
+        self._restore_request = request
+        plan = RunPlan(
+            request.pipeline,
+            request.total_steps,
+            request.layout,
+            request.learning_rate_factor,
+            request.rate_change,
+        )
+        self._engine.restore_state(memoryview(self._read_blob(request.state_digest)), plan)
 
     def _check_task(self, activations: memoryview, labels: memoryview) -> Iterator[None]:
-        request = self._restore_request
-        check = TaskCheck(
-            self._settings, request.layout, request.total_steps, self._device, activations, labels
-        )
-        yield from check.run_check(self._model)
+        plan = self._engine.plan
+        check = TaskCheck(self._settings, plan.layout, plan.total_steps, self._device, activations, labels)
+        yield from check.run_check(self._engine.model)
         self._is_task_checked = True
-        self._restore_state(request)
+        self._restore_state(self._restore_request)
 
     def _train_window(self, request: messages.TrainWindow) -> Iterator[None]:
         buffer = WindowBuffer(self._arena, request.span)
@@ -222,71 +163,51 @@ class Trainer:
         activations, labels = buffer.activations.reshape(-1).data, buffer.labels.reshape(-1).data
         if request.completed_steps == 0 and not self._is_task_checked:
             yield from self._check_task(activations, labels)
-        delay_windows = request.window - request.weights_version
-        if initial_state := self._client_updater.pop_restart_state(delay_windows):
-            self._load_state(initial_state, 0, self._client_updater.save_state())
-            self._model.shorten_schedules(request.completed_steps)
-        self._model.seed_private_generators(request.window)
-        losses = yield from self._server_trainer.train_window(
-            request.window,
-            request.completed_steps,
+        batches = self._engine.server_trainer.decode_batches(
             activations,
             labels,
             (lambda _: self._send(reply)) if request.trains_client else None,
             buffer.activation_gradients.reshape(-1).data,
         )
-        self._model.server.update_average(len(losses))
-        snapshot = Snapshot()
-        self._model.server.save_state(snapshot)
-        position = WindowPosition(request.completed_steps, len(losses), delay_windows)
-        if request.weights is not None and not position.is_exact:
-            self._model.save_paired_weights(snapshot, request.weights, request.weights_version)
+        window = Window(request.window, request.completed_steps, request.weights_version, request.weights)
+        trained = yield from self._engine.train_server_half(window, batches)
 
         def send_prefix(content: Content, byte_count: int) -> None:
             self._send(messages.StatePrefix(request.attempt, request.window, content, byte_count))
 
         # The replicas keep one prefix, so only the next window to commit sends its own.
-        is_next = request.trains_client and not self._trained
-        self._trained[request.window] = _TrainedWindow(
-            _begin_state(snapshot, send_prefix if is_next else None),
-            position,
-            statistics.fmean(losses),
-            request.trains_client,
-            buffer.gradient_sums,
+        is_next = request.trains_client and not self._pending
+        state = self._begin_state(send_prefix if is_next else None)
+        self._pending[request.window] = _PendingWindow(
+            trained, state, request.trains_client, buffer.gradient_sums
         )
         if not request.trains_client:
             self._send(reply)
 
     def _finish_window(self, request: messages.ApplyGradient) -> None:
-        trained = self._trained.pop(request.window)
-        position, updater, gradients = trained.position, self._client_updater, None
-        if trained.trains_client:
-            words = add_partial_sums(trained.gradient_sums[request.sum_indices], request.gradient_format)
-            seed_torch(
-                self._device, derive_seed(self._settings.training.seed, "client update", request.window)
-            )
+        pending, gradients = self._pending.pop(request.window), None
+        if pending.trains_client:
+            words = add_partial_sums(pending.gradient_sums[request.sum_indices], request.gradient_format)
             gradient = torch.from_numpy(decode_mean_gradient(words, request.gradient_format))
-            gradients = split_gradients(gradient, self._model.client.parameters)
-        schedule = updater.apply_window(position, gradients, trained.mean_loss)
-        self._model.client.update_average(position.step_count)
-        build_blobs, mean_loss = self._complete_state(trained.state), trained.mean_loss
+            gradients = split_gradients(gradient, self._engine.model.client.parameters)
+        schedule = self._engine.update_client_half(pending.trained, gradients)
+        build_blobs, mean_loss = self._complete_state(pending.state), pending.trained.mean_loss
         self._send(
             lambda: messages.WindowFinished(
                 request.attempt, request.window, mean_loss, *build_blobs(), schedule
             )
         )
 
+    def _begin_state(self, on_prefix: PrefixCallback | None = None) -> BlobBuilder:
+        """Hash and copy the server half during the backward phase."""
+        snapshot, state = Snapshot(), BlobBuilder()
+        self._engine.save_server_state(snapshot)
+        state.begin_blob(snapshot.list_parts(CLIENT_TREE_COUNT), on_prefix)
+        return state
+
     def _complete_state(self, state: BlobBuilder) -> Callable[[], tuple[Blob, Blob]]:
         """Add the client half. Return a function that builds the blobs of its weights and of the state."""
         snapshot = Snapshot()
-        self._model.client.save_state(snapshot)
-        snapshot.add_tree("client_update", self._client_updater.save_state())
-        weights = self._model.encode_client_weights()
+        self._engine.save_client_state(snapshot)
+        weights = self._engine.model.encode_client_weights()
         return lambda: (build_blob([weights]), state.finish_blob(snapshot.list_tree_parts()))
-
-
-def _begin_state(snapshot: Snapshot, on_prefix: PrefixCallback | None = None) -> BlobBuilder:
-    """Hash and copy the server half during the backward phase. `_complete_state` adds two trees."""
-    state = BlobBuilder()
-    state.begin_blob(snapshot.list_parts(later_tree_count=2), on_prefix)
-    return state

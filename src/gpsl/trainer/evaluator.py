@@ -4,7 +4,7 @@ import functools
 import logging
 import math
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import torch
 
@@ -37,14 +37,7 @@ _Rows = tuple[torch.Tensor, torch.Tensor]
 class Evaluator:
     """Holds the outputs and labels of one evaluation, because a pooled AUROC needs all of them."""
 
-    def __init__(
-        self,
-        settings: RunSettings,
-        trained: SplitModel,
-        device: torch.device,
-        read_blob: Callable[[bytes], bytes],
-    ) -> None:
-        self._read_blob = read_blob
+    def __init__(self, settings: RunSettings, trained: SplitModel, device: torch.device) -> None:
         self._settings = settings
         self._training = settings.training
         self._trained_model = torch.nn.ModuleList([trained.client.model, trained.server.model])
@@ -59,15 +52,17 @@ class Evaluator:
         return load_task(self._settings)
 
     def handle_request(
-        self, request: messages.EvaluationRequest
+        self, request: messages.EvaluationRequest, read_blob: Callable[[bytes], bytes]
     ) -> messages.EvaluationReply | messages.StateUnreadable:
         try:
-            with preserve_generators(), torch.no_grad():
+            with preserve_generators():
                 match request:
                     case messages.BeginEvaluation():
-                        return self._begin_evaluation(request)
+                        weights, version = self.load_state(read_blob(request.state_digest), request.layout)
+                        return messages.EvaluationBegun(request.evaluation_id, weights, version)
                     case messages.EvaluateRows():
-                        return self._evaluate_rows(request)
+                        self.add_rows(request.client, request.activations, request.labels)
+                        return messages.RowsEvaluated(request.evaluation_id, request.client)
                     case messages.FinishEvaluation():
                         return self._finish_evaluation(request)
         except BlobError as error:
@@ -75,10 +70,12 @@ class Evaluator:
         except (Exception, SystemExit) as error:
             return messages.EvaluationFailed(request.evaluation_id, describe_exception(error))
 
-    def _begin_evaluation(self, request: messages.BeginEvaluation) -> messages.EvaluationBegun:
+    @torch.no_grad()
+    def load_state(self, state: bytes | memoryview, layout: Layout) -> tuple[memoryview, int | None]:
+        """Begin an evaluation. Return its client-side weights, and their version unless it is the newest."""
         self._rows.clear()
-        self._layout = request.layout
-        trees = decode_state(self._read_blob(request.state_digest))
+        self._layout = layout
+        trees = decode_state(state)
         client_model = build_client_model(self._task, self._training.seed, self._device)
         self._model = build_server_model(self._task, self._training.seed, self._device)
         if find_shared_tensor(torch.nn.ModuleList([client_model, self._model]), self._trained_model):
@@ -90,26 +87,23 @@ class Evaluator:
         load_model_state(self._model, trees["server"], self._task, self._device)
         self._model.eval()
         weights = WeightsCodec(client_model).encode_weights(trees["client"].get("average"))
-        return messages.EvaluationBegun(
-            request.evaluation_id, memoryview(weights), paired_client.get("version")
-        )
+        return memoryview(weights), paired_client.get("version")
 
-    def _evaluate_rows(self, request: messages.EvaluateRows) -> messages.RowsEvaluated:
-        activations = decode_rows(request.activations, self._layout.activation)
+    @torch.no_grad()
+    def add_rows(self, client: int, activations: memoryview, labels: memoryview) -> None:
         dtype = get_torch_dtype(self._layout.compute_dtype)
-        batches = activations.split(self._training.batch_size)
+        batches = decode_rows(activations, self._layout.activation).split(self._training.batch_size)
         parts = [self._model(batch.to(self._device, dtype)) for batch in batches]
         if not isinstance(parts[0], torch.Tensor):
             raise TaskError("in evaluation mode, the server model must return one tensor")
         outputs = torch.cat(parts).cpu()
         if outputs.dtype in (torch.float16, torch.bfloat16):  # From autocast. NumPy has no bfloat16.
             outputs = outputs.float()
-        self._rows[request.client].append((outputs, decode_rows(request.labels, self._layout.label)))
-        return messages.RowsEvaluated(request.evaluation_id, request.client)
+        self._rows[client].append((outputs, decode_rows(labels, self._layout.label)))
 
     def _finish_evaluation(self, request: messages.FinishEvaluation) -> messages.EvaluationFinished:
         clients = sorted(self._rows.keys() - request.missing_clients)
-        pooled = self._compute_metrics([rows for client in clients for rows in self._rows[client]])
+        pooled = self.compute_metrics(clients)
         per_client = list(map(self._compute_client_metrics, clients))
         self._rows.clear()
         result = RecordEvaluation(request.step, *pooled, per_client, request.missing_clients)
@@ -118,13 +112,15 @@ class Evaluator:
     def _compute_client_metrics(self, client: int) -> ClientMetrics:
         """A metric may be undefined for one client, such as an AUROC without a positive sample."""
         try:
-            return ClientMetrics(client, *self._compute_metrics(self._rows[client]))
+            return ClientMetrics(client, *self.compute_metrics([client]))
         except Exception as error:
             logger.warning("the client with index %d has no metrics: %s", client, describe_exception(error))
             return ClientMetrics(client, sum(len(labels) for _, labels in self._rows[client]), {})
 
-    def _compute_metrics(self, parts: list[_Rows]) -> tuple[int, dict[str, float]]:
-        if not parts:
+    @torch.no_grad()
+    def compute_metrics(self, clients: Iterable[int]) -> tuple[int, dict[str, float]]:
+        """Return the number of rows of `clients`, and the finite metrics of all those rows together."""
+        if not (parts := [rows for client in clients for rows in self._rows[client]]):
             return 0, {}
         outputs, labels = (torch.cat(tensors) for tensors in zip(*parts, strict=True))
         metrics: dict[str, float | torch.Tensor] = {

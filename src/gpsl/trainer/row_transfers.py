@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import warnings
+from abc import ABC, abstractmethod
 from collections.abc import Sequence
 
 import torch
@@ -12,8 +13,30 @@ from gpsl.model.quantization import dequantize_rows, quantize_rows
 from gpsl.model.tensors import get_torch_dtype
 
 
-class RowTransfers:
+class RowSource(ABC):
     """Steps must be read and written in order. A step's gradients are written after its rows were read."""
+
+    allocates_batches = False
+    """Whether `read_activations` returns a new tensor in the server model's input format."""
+
+    @abstractmethod
+    def read_activations(self, step: int) -> torch.Tensor:
+        """Return the step's rows on the device."""
+
+    @abstractmethod
+    def write_gradients(self, step: int, rows: torch.Tensor) -> None:
+        """The window's gradients are complete when the call for its last step returns."""
+
+    def overlap_pass(self, step: int) -> contextlib.AbstractContextManager[None]:
+        """The block is the step's forward and backward pass."""
+        return contextlib.nullcontext()
+
+    def prefetch_activations(self, step: int) -> None:  # noqa: B027
+        """Called while the device computes the step before `step`, and before that step's update."""
+
+
+class RowTransfers(RowSource):
+    """Rows in the wire format. A step's tensor may share the memory of `activations`."""
 
     def __init__(
         self,
@@ -31,19 +54,10 @@ class RowTransfers:
         self._destinations = _view_rows(gradients, self._gradient_type).split(batch_size) if gradients else ()
 
     def read_activations(self, step: int) -> torch.Tensor:
-        """Return the step's rows on the device. They may share the memory of `activations`."""
         return self._decode_rows(self._upload_rows(step))
 
-    def overlap_pass(self, step: int) -> contextlib.AbstractContextManager[None]:
-        """The block is the step's forward and backward pass."""
-        return contextlib.nullcontext()
-
     def write_gradients(self, step: int, rows: torch.Tensor) -> None:
-        """The window's gradients are complete when the call for its last step returns."""
         self._download_rows(step, self._encode_rows(rows))
-
-    def prefetch_activations(self, step: int) -> None:
-        """Called while the device computes the step before `step`, and before that step's update."""
 
     def _decode_rows(self, rows: torch.Tensor) -> torch.Tensor:
         return dequantize_rows(rows, self._activation_type) if self._activation_type.is_quantized else rows

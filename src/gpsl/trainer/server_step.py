@@ -4,6 +4,7 @@ import contextlib
 import functools
 import math
 from collections.abc import Callable, Generator
+from typing import NamedTuple
 
 import numpy as np
 import torch
@@ -16,10 +17,20 @@ from gpsl.model.tensors import decode_rows, get_torch_dtype
 from gpsl.settings import TrainingSettings
 from gpsl.trainer.captured_step import CapturedPass, PassResult
 from gpsl.trainer.halves import SplitModel
-from gpsl.trainer.row_transfers import CudaRowTransfers, RowTransfers
+from gpsl.trainer.row_transfers import CudaRowTransfers, RowSource, RowTransfers
 from gpsl.trainer.threaded_transfers import ThreadedRowTransfers, needs_threads
 
 _CHANNELS_LAST_FORMATS = {4: torch.channels_last, 5: torch.channels_last_3d}
+
+
+class WindowBatches(NamedTuple):
+    step_count: int
+    rows: RowSource
+    read_labels: Callable[[int], torch.Tensor]
+    """Called with a step whose activations have just been read."""
+    needs_gradients: bool
+    on_gradients: Callable[[], None] = lambda: None
+    """Called when `rows` has all activation gradients, which is before the last optimizer step."""
 
 
 class ServerTrainer:
@@ -34,6 +45,7 @@ class ServerTrainer:
         self._layout = layout
         self._device = device
         self._has_threads = needs_threads(layout, training.batch_size, device)
+        self._are_batches_allocated = False
         self._passes = {
             needs_input_gradient: CapturedPass(
                 functools.partial(self._run_eager_pass, needs_input_gradient),
@@ -53,40 +65,56 @@ class ServerTrainer:
         send_gradients: Callable[[memoryview], None] | None,
         gradients: memoryview | None = None,
     ) -> Generator[None, None, list[float]]:
-        """Run the window's steps, yield between them, and return each step's loss.
+        """`run_steps` on rows in the wire format. Without `send_gradients`, no gradients are computed."""
+        batches = self.decode_batches(activations, labels, send_gradients, gradients)
+        return self.run_steps(window, completed_steps, batches)
 
-        `send_gradients` receives the activation gradients before the last optimizer step. With None, they are
-        not computed. They are written into `gradients`, each step's after its activations have been read.
-        """
-        training, layout, device = self._training, self._layout, self._device
-        label_rows = decode_rows(labels, layout.label).to(device)
-        assert len(label_rows) % training.batch_size == 0, "every step has exactly B samples"
+    def decode_batches(
+        self,
+        activations: memoryview,
+        labels: memoryview,
+        send_gradients: Callable[[memoryview], None] | None,
+        gradients: memoryview | None = None,
+    ) -> WindowBatches:
+        """Each step's gradients are written into `gradients` after its activations have been read."""
+        layout, batch_size = self._layout, self._training.batch_size
+        label_rows = decode_rows(labels, layout.label).to(self._device)
+        assert len(label_rows) % batch_size == 0, "every step has exactly B samples"
         assert len(activations) == len(label_rows) * layout.activation.row_bytes
         if send_gradients and gradients is None:
             gradients = np.empty(len(label_rows) * layout.activation_gradient.row_bytes, np.uint8).data
-        transfers = self._build_transfers(activations, gradients)
-        label_batches = label_rows.split(training.batch_size)
+        rows, label_batches = self._build_transfers(activations, gradients), label_rows.split(batch_size)
+        batches = WindowBatches(len(label_batches), rows, label_batches.__getitem__, bool(send_gradients))
+        if send_gradients and gradients:
+            return batches._replace(on_gradients=functools.partial(send_gradients, gradients))
+        return batches
+
+    def run_steps(
+        self, window: int, completed_steps: int, batches: WindowBatches
+    ) -> Generator[None, None, list[float]]:
+        """Run the window's steps, yield between them, and return each step's loss."""
+        training, device, transfers = self._training, self._device, batches.rows
+        self._are_batches_allocated = transfers.allocates_batches
         # Reading a loss would wait for the device.
-        losses = torch.empty(len(label_batches), dtype=torch.float64, device=device)
-        captured_pass = self._passes[send_gradients is not None]
+        losses = torch.empty(batches.step_count, dtype=torch.float64, device=device)
+        captured_pass = self._passes[batches.needs_gradients]
         seed_generators(device, training.seed, "server window", window)
         first_seed = derive_seed(training.seed, "server step") + completed_steps
-        for step, batch_labels in enumerate(label_batches):
+        for step in range(batches.step_count):
             if step:
                 yield
-            seed_torch(device, first_seed + step)
             rows = transfers.read_activations(step)
+            seed_torch(device, first_seed + step)
             with transfers.overlap_pass(step):
-                losses[step], input_gradient = captured_pass.run_pass(rows, batch_labels)
+                losses[step], input_gradient = captured_pass.run_pass(rows, batches.read_labels(step))
             if input_gradient is not None:
                 transfers.write_gradients(step, input_gradient)
             del rows, input_gradient  # Gradients that nothing else refers to can be written later.
-            if step < len(label_batches) - 1:
+            if step < batches.step_count - 1:
                 transfers.prefetch_activations(step + 1)
             else:
                 loss_values = _read_losses(losses, completed_steps)
-                if send_gradients and gradients:
-                    send_gradients(gradients)
+                batches.on_gradients()
             self._update_weights(captured_pass.is_replaying)
         return loss_values
 
@@ -99,7 +127,7 @@ class ServerTrainer:
 
     def _prepare_batch(self, rows: torch.Tensor, labels: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
         """Copy the rows even without a conversion: results of BLAS kernels depend on alignment."""
-        return rows if self._has_threads else self._allocate_batch().copy_(rows), labels
+        return rows if self._are_batches_allocated else self._allocate_batch().copy_(rows), labels
 
     def _allocate_batch(self) -> torch.Tensor:
         shape, memory_format = (

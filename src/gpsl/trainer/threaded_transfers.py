@@ -31,6 +31,8 @@ def needs_threads(layout: Layout, batch_size: int, device: torch.device) -> bool
 class ThreadedRowTransfers(RowTransfers):
     """`read_activations` returns a new tensor from `allocate_batch`."""
 
+    allocates_batches = True
+
     def __init__(
         self,
         layout: Layout,

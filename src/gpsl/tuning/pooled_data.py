@@ -49,7 +49,9 @@ class PooledData:
 
     def iterate_training_batches(self) -> Iterator[Batch]:
         training = self._training
-        batches = iterate_batches(self.sample_counts, training.batch_size, training.epochs, training.seed)
+        batches = iterate_batches(
+            self.sample_counts, training.batch_size, training.epochs, training.get_order_seed()
+        )
         block_steps = 1
         for block_index in itertools.count():
             if not (block := list(itertools.islice(batches, block_steps))):

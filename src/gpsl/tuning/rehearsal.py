@@ -1,29 +1,40 @@
-"""Trains a workload in one process, with the windows and the client-side update of an undisturbed cluster."""
+"""Trains a workload in one process, with the engine, the windows and the batches of an undisturbed cluster.
 
-import itertools
-import math
-from collections.abc import Iterator, Sequence
+One client model computes each whole batch. So the result differs from a cluster's only in the order of the
+sums, and in the random numbers of the client model and the datasets.
+"""
+
+from collections.abc import Generator, Iterator, Sequence
 from pathlib import Path
-from typing import Any
+from typing import cast
 
 import msgspec
 import torch
 from torch.utils._pytree import tree_map_only
 
 from gpsl.client.engine import ClientEngine
+from gpsl.coordinator.memory import derive_tensor_sizes
 from gpsl.coordinator.tuning import choose_pipeline_settings
-from gpsl.errors import TaskError
-from gpsl.model.loading import build_client_model, convert_task_errors, get_trainable_parameters, load_task
-from gpsl.model.randomness import seed_generators
-from gpsl.model.tensors import WeightsCodec
-from gpsl.settings import PipelineSettings, RunSettings, WindowSchedule
+from gpsl.ledger.layout import Layout, RowType
+from gpsl.model.export import read_state_dicts
+from gpsl.model.loading import (
+    build_client_model,
+    build_server_model,
+    convert_task_errors,
+    get_trainable_parameters,
+    load_task,
+)
+from gpsl.model.quantization import dequantize_rows, quantize_rows
+from gpsl.model.tensors import WeightsCodec, encode_tensor, get_torch_dtype
+from gpsl.settings import RunSettings, WindowSchedule
 from gpsl.simulation.synthetic import SyntheticTask, evaluate_accuracy
 from gpsl.simulation.workload import Workload
 from gpsl.simulation.workload_files import build_run_settings
-from gpsl.trainer.client_update import ClientUpdater, WindowPosition
-from gpsl.trainer.halves import SplitModel
-from gpsl.trainer.sgemm import set_thread_count
-from gpsl.tuning.costs import measure_tensor_sizes
+from gpsl.trainer.engine import RunPlan, TrainedWindow, TrainingEngine, Window
+from gpsl.trainer.evaluator import Evaluator
+from gpsl.trainer.model_description import describe_model
+from gpsl.trainer.row_transfers import RowSource
+from gpsl.trainer.server_step import WindowBatches
 from gpsl.tuning.pooled_data import Batch, PooledData
 from gpsl.tuning.timing import WindowPlan, count_total_steps, plan_windows
 
@@ -39,93 +50,120 @@ class Rehearsal(msgspec.Struct, frozen=True):
 def rehearse_run(
     workload: Workload, data_directories: Sequence[Path] = (), device: torch.device = CPU
 ) -> Rehearsal:
-    settings, training = build_run_settings(workload), workload.training
-    data = PooledData(workload, data_directories, ClientEngine(settings, device))
-    set_thread_count(training.trainer_threads)
-    total_steps = count_total_steps(workload)
-    sizes = measure_tensor_sizes(settings, device, data.layout)
-    pipeline = choose_pipeline_settings(training, total_steps, data.sample_counts, sizes)
-    run = _LocalRun(settings, pipeline, total_steps, device)
-    batches = data.iterate_training_batches()
-    windows: list[WindowPlan] = []
+    run = LocalRun(workload, data_directories, device)
     with convert_task_errors("training"):
-        for window in plan_windows(workload, run.get_schedule, pipeline):
-            run.train_window(len(windows), window, itertools.islice(batches, window.step_count))
-            windows.append(window)
+        windows = list(run.train_windows())
     with convert_task_errors("validation"):
-        metrics = run.compute_metrics(data.iterate_validation_batches())
-    return Rehearsal(metrics, windows, run.get_schedule(total_steps))
+        metrics = run.compute_metrics()
+    return Rehearsal(metrics, windows, run.get_schedule(run.engine.plan.total_steps))
 
 
-class _LocalRun:
+class LocalRun:
     def __init__(
-        self, settings: RunSettings, pipeline: PipelineSettings, total_steps: int, device: torch.device
+        self, workload: Workload, data_directories: Sequence[Path] = (), device: torch.device = CPU
     ) -> None:
-        training = settings.training
-        self._pipeline, self._device = pipeline, device
-        self._model = model = SplitModel(load_task(settings), training.seed, device)
-        model.reset_optimizers(pipeline, total_steps)
-        self._updater = ClientUpdater(model.client, pipeline, total_steps, training.batch_size)
-        self._updater.keep_initial_state(model)
-        self._client_model = build_client_model(load_task(settings), training.seed, device)
-        self._client_codec = WeightsCodec(self._client_model)
-        self._versions = {0: model.encode_client_weights()}
-        self._completed_steps = 0
-        seed_generators(device, training.seed, "rehearsal")
+        self._workload, self._device = workload, device
+        self._settings = settings = build_run_settings(workload)
+        self._client_engine = ClientEngine(settings, device)
+        self._data = data = PooledData(workload, data_directories, self._client_engine)
+        self.engine = engine = TrainingEngine(settings, device)
+        total_steps = count_total_steps(workload)
+        sizes = derive_tensor_sizes(data.layout, describe_model(engine.model))
+        pipeline = choose_pipeline_settings(settings.training, total_steps, data.sample_counts, sizes)
+        engine.initialize_state(pipeline, total_steps)
+        engine.restore_state(engine.encode_state(), RunPlan(pipeline, total_steps, data.layout))
 
     def get_schedule(self, completed_steps: int) -> WindowSchedule:
-        frozen_schedule = WindowSchedule(self._pipeline.window_steps, self._pipeline.pipeline_depth, False)
-        return self._updater.get_schedule(completed_steps) or frozen_schedule
+        pipeline = self.engine.plan.pipeline
+        frozen_schedule = WindowSchedule(pipeline.window_steps, pipeline.pipeline_depth, False)
+        return self.engine.client_updater.get_schedule(completed_steps) or frozen_schedule
 
-    def train_window(self, index: int, window: WindowPlan, batches: Iterator[Batch]) -> None:
-        server, delay_windows = self._model.server, index - window.weights_version
-        if initial_state := self._updater.pop_restart_state(delay_windows):
-            self._model.load_state(initial_state)
-            self._model.shorten_schedules(self._completed_steps)
-        self._versions = {
-            key: value for key, value in self._versions.items() if key >= window.weights_version
-        }
-        self._client_codec.load_weights(self._versions[window.weights_version])
-        self._client_model.zero_grad()
-        loss_sum = 0.0
-        for inputs, labels in map(self._copy_to_device, batches):
-            with torch.set_grad_enabled(window.trains_client):
-                activations = self._client_model(inputs)
-            loss = self._model.task.compute_loss(server.model(activations.clone()), labels)
-            loss_sum += loss.item()
-            if not math.isfinite(loss_sum):
-                raise TaskError(f"the loss is not finite after step {self._completed_steps}")
-            if loss.requires_grad:
-                loss.backward()
-            if server.optimizer:
-                server.optimizer.step()
-                server.optimizer.zero_grad()
-            server.advance_scheduler(1)
-        gradients = [
-            None if parameter.grad is None else parameter.grad.to_dense() / window.step_count
-            for parameter in get_trainable_parameters(self._client_model)
-        ]
-        position = WindowPosition(self._completed_steps, window.step_count, delay_windows)
-        self._updater.apply_window(
-            position, gradients if window.trains_client else None, loss_sum / window.step_count
-        )
-        self._versions[index + 1] = self._model.encode_client_weights()
-        if position.is_exact:  # Otherwise validation uses the weights on which the server half trained.
-            self._client_codec.load_weights(self._versions[index + 1])
-        self._completed_steps += window.step_count
+    def train_windows(self) -> Iterator[WindowPlan]:
+        """Yield each window after its client-side update."""
+        engine, data = self.engine, self._data
+        client = _PooledClient(self._settings, data.layout, data.iterate_training_batches(), self._device)
+        versions, completed_steps = {0: engine.model.encode_client_weights()}, 0
+        for index, plan in enumerate(plan_windows(self._workload, self.get_schedule, engine.plan.pipeline)):
+            versions = {key: value for key, value in versions.items() if key >= plan.weights_version}
+            weights = memoryview(versions[plan.weights_version])
+            client.begin_window(weights, plan.trains_client)
+            steps = engine.train_server_half(
+                Window(index, completed_steps, plan.weights_version, weights),
+                WindowBatches(plan.step_count, client, client.read_labels, plan.trains_client),
+            )
+            trained = _run_to_completion(steps)
+            gradients = client.compute_mean_gradients(plan.step_count) if plan.trains_client else None
+            engine.update_client_half(trained, gradients)
+            versions[index + 1] = engine.model.encode_client_weights()
+            completed_steps += plan.step_count
+            yield plan
 
-    @torch.no_grad()
-    def compute_metrics(self, batches: Iterator[Batch]) -> dict[str, float]:
-        task, client_model, server_model = self._model.task, self._client_model, self._model.server.model
+    def compute_metrics(self) -> dict[str, float]:
+        """Return the metrics of a simulation's summary, or else those of a cluster's last validation."""
+        task, state, layout = load_task(self._settings), self.engine.encode_state(), self._data.layout
         if isinstance(task, SyntheticTask):
-            return evaluate_accuracy(task, client_model.cpu(), server_model.cpu())
-        model = torch.nn.Sequential(client_model, server_model).eval()
-        parts = [(model(inputs).cpu(), labels.cpu()) for inputs, labels in map(self._copy_to_device, batches)]
-        if not parts:
-            return {}
-        outputs, labels = (torch.cat(tensors) for tensors in zip(*parts, strict=True))
-        metrics = {"loss": task.compute_loss(outputs, labels).item(), **task.compute_metrics(outputs, labels)}
-        return {str(name): float(value) for name, value in metrics.items()}
+            models = [build_model(task, 0, CPU) for build_model in (build_client_model, build_server_model)]
+            for model, state_dict in zip(models, read_state_dicts(state), strict=True):
+                model.load_state_dict(state_dict)
+            return evaluate_accuracy(task, *models)
+        evaluator = Evaluator(self._settings, self.engine.model, self._device)
+        weights, _ = evaluator.load_state(state, layout)
+        for inputs, labels in self._data.iterate_validation_batches():
+            evaluator.add_rows(0, self._client_engine.run_validation(weights, inputs), encode_tensor(labels))
+        return evaluator.compute_metrics([0])[1]
 
-    def _copy_to_device(self, batch: Batch) -> Any:
-        return tree_map_only(torch.Tensor, lambda tensor: tensor.to(self._device), batch)
+
+class _PooledClient(RowSource):
+    """Runs the passes of all clients, one step at a time, and rounds their rows as the wire format does."""
+
+    def __init__(
+        self, settings: RunSettings, layout: Layout, batches: Iterator[Batch], device: torch.device
+    ) -> None:
+        self._layout, self._batches, self._device = layout, batches, device
+        self._model = build_client_model(load_task(settings), settings.training.seed, device)
+        self._parameters = get_trainable_parameters(self._model)
+        self._codec = WeightsCodec(self._model)
+        self._has_backward_phase = False
+        self._outputs: torch.Tensor
+        self._labels: torch.Tensor
+
+    def begin_window(self, weights: memoryview, has_backward_phase: bool) -> None:
+        self._codec.load_weights(weights)
+        self._has_backward_phase = has_backward_phase
+        for parameter in self._parameters:
+            parameter.grad = None
+
+    def read_activations(self, step: int) -> torch.Tensor:
+        batch = next(self._batches)
+        if self._device != CPU:
+            batch = tree_map_only(torch.Tensor, lambda tensor: tensor.to(self._device), batch)
+        inputs, self._labels = batch
+        with torch.set_grad_enabled(self._has_backward_phase):
+            self._outputs = self._model(inputs)
+        return _round_rows(self._outputs.detach(), self._layout.activation)
+
+    def read_labels(self, step: int) -> torch.Tensor:
+        return self._labels
+
+    def write_gradients(self, step: int, rows: torch.Tensor) -> None:
+        if self._outputs.requires_grad:
+            rounded_rows = _round_rows(rows, self._layout.activation_gradient)
+            self._outputs.backward(rounded_rows.to(self._outputs.dtype))
+
+    def compute_mean_gradients(self, step_count: int) -> list[torch.Tensor | None]:
+        gradients = (parameter.grad for parameter in self._parameters)
+        return [None if gradient is None else gradient.to_dense() / step_count for gradient in gradients]
+
+
+def _round_rows(rows: torch.Tensor, row_type: RowType) -> torch.Tensor:
+    if row_type.is_quantized:
+        return dequantize_rows(quantize_rows(rows, row_type), row_type)
+    return rows.to(get_torch_dtype(row_type.dtype))
+
+
+def _run_to_completion(steps: Generator[None, None, TrainedWindow]) -> TrainedWindow:
+    try:
+        while True:
+            next(steps)
+    except StopIteration as stop:
+        return cast(TrainedWindow, stop.value)

@@ -1,0 +1,144 @@
+"""The training engine: the server-side steps and the client-side update of each window, on tensors.
+
+A replica's `Trainer` feeds it from the arena, and a rehearsal from a client model in the same process.
+Windows pass through `train_server_half` in order, and then through `update_client_half` in order. The result
+does not depend on how the two sequences interleave.
+"""
+
+import statistics
+from collections.abc import Generator, Sequence
+from typing import Any, NamedTuple
+
+import torch
+
+from gpsl.ledger.layout import Layout
+from gpsl.model.loading import load_task
+from gpsl.model.randomness import derive_seed, seed_torch
+from gpsl.model.state_codec import Snapshot
+from gpsl.settings import PipelineSettings, RateChange, RunSettings, WindowSchedule
+from gpsl.trainer.client_update import ClientUpdater, WindowPosition
+from gpsl.trainer.halves import SplitModel
+from gpsl.trainer.server_step import ServerTrainer, WindowBatches
+from gpsl.trainer.sgemm import set_thread_count
+
+CLIENT_TREE_COUNT = 2
+"""The number of trees that `save_client_state` adds."""
+
+
+class RunPlan(NamedTuple):
+    """The committed values, besides the settings and the state, on which training depends."""
+
+    pipeline: PipelineSettings
+    total_steps: int
+    layout: Layout
+    learning_rate_factor: float = 1.0
+    rate_change: RateChange | None = None
+
+
+class Window(NamedTuple):
+    number: int
+    completed_steps: int
+    """The number of steps before the window."""
+    weights_version: int
+    weights: memoryview | None
+    """The client-side weights of `weights_version`, which compute the window's activations."""
+
+
+class TrainedWindow(NamedTuple):
+    """A window whose server-side steps have run."""
+
+    number: int
+    position: WindowPosition
+    mean_loss: float
+
+
+class TrainingEngine:
+    def __init__(self, settings: RunSettings, device: torch.device) -> None:
+        self._training, self._device = settings.training, device
+        set_thread_count(self._training.trainer_threads)
+        self.model = SplitModel(load_task(settings), self._training.seed, device)
+        self.model.reset_optimizers(PipelineSettings(), None)  # The first optimizer imports much of torch.
+        self.plan: RunPlan
+        self.server_trainer: ServerTrainer
+        self.client_updater: ClientUpdater
+        self._paired_window: Window | None = None
+        """The last window of the server half, unless it had no staleness."""
+
+    def initialize_state(
+        self, pipeline: PipelineSettings, total_steps: int, initial_weights: bytes | None = None
+    ) -> None:
+        """Build the state of step 0. Training begins with a `restore_state` of it."""
+        self.model = SplitModel(self.model.task, self._training.seed, self._device)
+        if initial_weights is not None:
+            self.model.load_initial_weights(initial_weights)
+        self.model.reset_optimizers(pipeline, total_steps)
+        self._reset_client_updater(total_steps)
+        self.client_updater.keep_initial_state(self.model)
+
+    def restore_state(self, state: memoryview, plan: RunPlan) -> None:
+        self.plan, change = plan, plan.rate_change
+        self._load_state(state, change.completed_steps if change else None)
+        if change:
+            self.client_updater.apply_rate_change(change)
+
+    def train_server_half(
+        self, window: Window, batches: WindowBatches
+    ) -> Generator[None, None, TrainedWindow]:
+        """Run the window's server-side steps, and yield between them."""
+        delay_windows = window.number - window.weights_version
+        if initial_state := self.client_updater.pop_restart_state(delay_windows):
+            self._load_state(initial_state, 0, self.client_updater.save_state())
+            self.model.shorten_schedules(window.completed_steps)
+        self.model.seed_private_generators(window.number)
+        losses = yield from self.server_trainer.run_steps(window.number, window.completed_steps, batches)
+        self.model.server.update_average(len(losses))
+        position = WindowPosition(window.completed_steps, len(losses), delay_windows)
+        self._paired_window = None if position.is_exact else window
+        return TrainedWindow(window.number, position, statistics.fmean(losses))
+
+    def update_client_half(
+        self, window: TrainedWindow, gradients: Sequence[torch.Tensor | None] | None
+    ) -> WindowSchedule | None:
+        """Return the new schedule, or None if it is unchanged.
+
+        `gradients` holds each parameter's mean over the window, or is None without a backward phase.
+        """
+        if gradients is not None:
+            seed_torch(self._device, derive_seed(self._training.seed, "client update", window.number))
+        schedule = self.client_updater.apply_window(window.position, gradients, window.mean_loss)
+        self.model.client.update_average(window.position.step_count)
+        return schedule
+
+    def save_server_state(self, snapshot: Snapshot) -> None:
+        """Add the server half, with the client-side weights on which its last window trained."""
+        self.model.server.save_state(snapshot)
+        if (window := self._paired_window) and window.weights is not None:
+            self.model.save_paired_weights(snapshot, window.weights, window.weights_version)
+
+    def save_client_state(self, snapshot: Snapshot) -> None:
+        self.model.client.save_state(snapshot)
+        snapshot.add_tree("client_update", self.client_updater.save_state())
+
+    def encode_state(self) -> memoryview:
+        """Call this only while both halves have finished the same windows."""
+        snapshot = Snapshot()
+        self.save_server_state(snapshot)
+        self.save_client_state(snapshot)
+        return memoryview(snapshot.encode_state())
+
+    def _load_state(
+        self, state: memoryview, replanned_steps: int | None, update_tree: dict[str, Any] | None = None
+    ) -> None:
+        """`update_tree` replaces the client updater's tree of `state`."""
+        model, plan = self.model, self.plan
+        model.reset_optimizers(plan.pipeline, plan.total_steps, resets_attributes=True)
+        trees = model.load_state(state, plan.learning_rate_factor, replanned_steps)
+        self.server_trainer = ServerTrainer(model, self._training, plan.layout, self._device)
+        self._reset_client_updater(plan.total_steps)
+        if tree := update_tree or trees.get("client_update"):
+            self.client_updater.load_state(tree)
+
+    def _reset_client_updater(self, total_steps: int) -> None:
+        model, batch_size = self.model, self._training.batch_size
+        self.client_updater = ClientUpdater(model.client, model.task.pipeline, total_steps, batch_size)
+        self._paired_window = None

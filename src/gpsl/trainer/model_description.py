@@ -1,0 +1,36 @@
+"""Describes a Task's model to the coordinator, which chooses the pipeline settings from its sizes."""
+
+import torch
+
+from gpsl.model.loading import compute_fingerprint
+from gpsl.model.task import Task
+from gpsl.model.tensors import get_state_tensors
+from gpsl.protocol.trainer_messages import Prepared
+from gpsl.trainer.fisher import count_factor_elements
+from gpsl.trainer.halves import SplitModel
+
+_STATE_COPIES_PER_PARAMETER = 2
+"""Adam's two moments. Used only to estimate the state's size before the first step creates them."""
+_UPDATE_COPIES_PER_CLIENT_PARAMETER = 3
+"""The update's two tensors, the meter's two, and the paired weights, less the optimizer's two."""
+
+
+def describe_model(model: SplitModel, run_id: bytes = b"") -> Prepared:
+    training, halves = model.task.training_settings, (model.client, model.server)
+    model_bytes = sum(tensor.nbytes for half in halves for tensor in get_state_tensors(half.model).values())
+    parameter_bytes = sum(parameter.nbytes for half in halves for parameter in half.parameters)
+    gradient_bytes = 4 * sum(parameter.numel() for parameter in model.client.parameters)
+    factor_bytes = 4 * sum(count_factor_elements(parameter.shape) for parameter in model.client.parameters)
+    return Prepared(
+        run_id,
+        compute_fingerprint(training.task, model.client.model),
+        weights_bytes=len(model.encode_client_weights()),
+        gradient_bytes=gradient_bytes,
+        state_bytes=(2 if training.ema_decay else 1) * model_bytes
+        + _STATE_COPIES_PER_PARAMETER * parameter_bytes
+        + _UPDATE_COPIES_PER_CLIENT_PARAMETER * gradient_bytes
+        + factor_bytes,
+        server_parameter_count=sum(map(torch.numel, model.server.parameters)),
+        gradient_sizes=tuple(filter(None, map(torch.numel, model.client.parameters))),
+        has_validation=type(model.task).load_validation_dataset is not Task.load_validation_dataset,
+    )
