@@ -19,7 +19,7 @@ REPLACEMENTS = {
     "norm-preservation": (UPDATE_CLASS, rivals.NormPreservingUpdate),
     "separate-bias": (UPDATE_CLASS, rivals.SeparateBiasUpdate),
     "averaging": ("gpsl.trainer.engine.ClientUpdater", rivals.AveragingUpdater),
-    "centralized": ("gpsl.trainer.schedule_controller.ScheduleController.is_exact", False),
+    "centralized": ("gpsl.schedule.controller.ScheduleController.is_exact", False),
 }
 """For each rival, the product's attribute that it replaces, and the new value."""
 

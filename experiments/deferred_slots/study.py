@@ -16,13 +16,14 @@ from experiments.deferred_slots.server import Server
 from gpsl.model.loading import load_task
 from gpsl.processes import run_event_loop
 from gpsl.sampling.schedule import rank_occurrences
+from gpsl.schedule.windows import plan_windows
 from gpsl.settings import PipelineSettings, RunSettings, WindowSchedule, load_toml
 from gpsl.simulation.baseline import train_on_batches
 from gpsl.simulation.population import Population
 from gpsl.simulation.stalls import build_link_profiles
 from gpsl.simulation.synthetic import SyntheticTask, build_task_config, evaluate_accuracy
 from gpsl.simulation.workload import StallSettings, Workload
-from gpsl.tuning.timing import Costs, estimate_timing, plan_windows
+from gpsl.tuning.timing import Costs, estimate_timing
 
 REFERENCE_WORKLOAD = Path(__file__).parents[2] / "workloads/reference.toml"
 STEP_S, COMMIT_S = 0.0005, 0.002
@@ -139,7 +140,7 @@ async def run_study(options: argparse.Namespace) -> dict:
     workload = load_workload(options)
     if options.design == "pipeline":
         schedule = WindowSchedule(workload.training.window_steps or 1, workload.training.pipeline_depth or 1)
-        windows = plan_windows(workload, lambda _: schedule, PipelineSettings())
+        windows = plan_windows(workload.length, lambda _: schedule, PipelineSettings())
         timing = estimate_timing(workload, windows, Costs(step_s=STEP_S, commit_s=COMMIT_S))
         return {"minutes": round(timing.train_s / 60, 1)}
     study = Study(options, workload)

@@ -2,9 +2,9 @@
 
 import pytest
 
+from gpsl.schedule.controller import plan_staleness
 from gpsl.settings import PipelineSettings, WindowSchedule
 from gpsl.simulation.eta import EtaEstimator, format_rate
-from gpsl.trainer.schedule_controller import plan_staleness
 
 ROUND_S = 8.0
 TOTAL_STEPS = 117_188

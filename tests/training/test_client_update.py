@@ -8,8 +8,8 @@ from torch import optim
 
 from gpsl.errors import TaskError
 from gpsl.model.state_codec import Snapshot, decode_state
+from gpsl.schedule import controller
 from gpsl.settings import PipelineSettings
-from gpsl.trainer import schedule_controller
 from gpsl.trainer.client_update import ClientUpdater, WindowPosition
 from gpsl.trainer.halves import SplitModel
 from tests.training.reference import assert_weights_close, split_into_windows, train_pipelined
@@ -100,8 +100,8 @@ def test_unsupported_optimizer_trains_exactly_or_is_refused(build_optimizer):
 
 @pytest.mark.parametrize("before_window", [lambda run: None, fail_over], ids=["undisturbed", "failovers"])
 def test_failed_trial_is_followed_by_ordinary_training_from_the_initial_state(monkeypatch, before_window):
-    monkeypatch.setattr(schedule_controller, "LAST_FAILURE_FRACTION", 1)
-    monkeypatch.setattr(schedule_controller, "MAX_RISK", -1)
+    monkeypatch.setattr(controller, "LAST_FAILURE_FRACTION", 1)
+    monkeypatch.setattr(controller, "MAX_RISK", -1)
     config = {"variant": "cnn", "optimizer": "adamw"}
     run = SplitRun(config, PipelineSettings(4, 1, is_automatic=True, client_update="natural"))
     weights = run.train_windows([2, 2, *[1] * 8], before_window)

@@ -1,12 +1,13 @@
 import msgspec
 import pytest
 
+from gpsl.schedule.windows import WindowPlan, plan_windows
 from gpsl.settings import PipelineSettings, WindowSchedule
 from gpsl.simulation.population import build_population
 from gpsl.simulation.stalls import build_link_profiles
 from gpsl.simulation.workload import Workload
 from gpsl.tuning import timing
-from gpsl.tuning.timing import Costs, LinearCost, SharedMachine, WindowPlan, estimate_timing, plan_windows
+from gpsl.tuning.timing import Costs, LinearCost, SharedMachine, estimate_timing
 
 
 def build_workload(sample_counts=(1000,), epochs=1, stalls=(), **network):
@@ -21,7 +22,7 @@ def build_workload(sample_counts=(1000,), epochs=1, stalls=(), **network):
 
 def estimate(workload, schedule, **costs):
     return estimate_timing(
-        workload, plan_windows(workload, lambda _: schedule, PipelineSettings()), Costs(**costs)
+        workload, plan_windows(workload.length, lambda _: schedule, PipelineSettings()), Costs(**costs)
     )
 
 
@@ -105,6 +106,8 @@ def test_scaled_series_gives_the_time_and_traffic_of_the_full_one(monkeypatch):
 
 
 def test_pipeline_drains_around_the_step_that_spans_two_epochs():
-    windows = plan_windows(build_workload([55], epochs=2), lambda _: WindowSchedule(2, 3), PipelineSettings())
+    windows = plan_windows(
+        build_workload([55], epochs=2).length, lambda _: WindowSchedule(2, 3), PipelineSettings()
+    )
     epoch = [WindowPlan(2, 0), WindowPlan(2, 1), WindowPlan(1, 2)]
     assert [window._replace(weights_version=0) for window in windows] == [*epoch, WindowPlan(1, 0), *epoch]

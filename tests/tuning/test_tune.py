@@ -3,7 +3,7 @@ import tomllib
 import msgspec
 import pytest
 
-from gpsl.coordinator.memory import TensorSizes
+from gpsl.schedule.memory import TensorSizes
 from gpsl.settings import TrainingSettings
 from gpsl.tuning.candidates import apply_settings, build_candidate, list_candidates
 from gpsl.tuning.costs import Measurement

@@ -11,17 +11,17 @@ from gpsl.coordinator.drop_guard import GuardedLoss, check_opening
 from gpsl.coordinator.environment import Environment
 from gpsl.coordinator.inventory import InventoryRound
 from gpsl.coordinator.membership import Membership
-from gpsl.coordinator.memory import derive_tensor_sizes
 from gpsl.coordinator.pipeline import Pipeline
 from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.session_arbiter import SessionArbiter
 from gpsl.coordinator.sessions import Sessions
-from gpsl.coordinator.tuning import choose_pipeline_settings
 from gpsl.errors import ConfigurationError
 from gpsl.ledger import commands
 from gpsl.ledger.layout import Layout
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import trainer_messages as trainer
+from gpsl.schedule.limits import choose_pipeline_settings
+from gpsl.schedule.windows import RunLength
 from gpsl.settings import PipelineSettings
 
 logger = logging.getLogger(__name__)
@@ -164,9 +164,8 @@ class EpochOpener:
     def _request_initialization(self, inventory: InventoryRound, layout: Layout) -> None:
         training, prepared = self._run.settings.training, self._prepared
         sample_counts = np.array([entry.sample_count for _, entry in sorted(inventory.inventories.items())])
-        total_steps = -(-training.epochs * int(sample_counts.sum()) // training.batch_size)
-        total_steps = min(total_steps, training.max_steps or total_steps)
-        sizes = derive_tensor_sizes(layout, prepared)
+        total_steps = RunLength.from_settings(training, int(sample_counts.sum())).total_steps
+        sizes = prepared.get_tensor_sizes(layout)
         try:
             settings = choose_pipeline_settings(training, total_steps, sample_counts, sizes)
         except ConfigurationError as error:

@@ -14,9 +14,9 @@ import itertools
 from collections.abc import Callable, Sequence
 
 from gpsl.coordinator.environment import Environment, broadcast_command
-from gpsl.coordinator.memory import add_page_tables
 from gpsl.protocol.gateway_messages import Barrier
 from gpsl.protocol.trainer_messages import EndAttempt
+from gpsl.schedule.memory import add_page_tables
 
 FREED_BYTES_PER_TICK = 64 * 2**20
 

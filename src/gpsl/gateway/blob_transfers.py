@@ -10,7 +10,7 @@ import msgspec
 from gpsl.gateway.core import Gateway, Peer
 from gpsl.protocol import gateway_messages as local
 from gpsl.protocol import operator_messages as api
-from gpsl.protocol.trainer_messages import MAX_STATE_BYTES
+from gpsl.schedule.memory import MAX_STATE_BYTES
 from gpsl.storage.blobs import BlobError, read_blob
 from gpsl.transport.shared_buffer import BlobBuilder
 

@@ -1,8 +1,7 @@
 """The replicated state of one training run. Applying a command is deterministic and draws nothing.
 
-Windows are planned at initialization and after each commit: while fewer than `pipeline_depth` are planned,
-one is appended with the current schedule and the newest weights. Only `ContinueRun` discards one, so a
-window's length, weights and kind do not depend on which attempts were discarded.
+Only `ContinueRun` discards a planned window, so a window's length, weights and kind do not depend on which
+attempts were discarded.
 """
 
 import hashlib
@@ -19,6 +18,7 @@ from gpsl.ledger.epoch_loss import EpochLoss
 from gpsl.sampling.draws import SLOT_DTYPE, Array
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.sampling.schedule import EpochCounts, EpochSchedule, Selection, rank_occurrences
+from gpsl.schedule.windows import PlannedWindow, fill_pipeline
 from gpsl.settings import RateChange, RunSettings, WindowSchedule
 
 
@@ -33,19 +33,6 @@ class Checkpoint(msgspec.Struct, frozen=True):
     step: int
     weights_version: int
     state_digest: bytes
-
-
-class PlannedWindow(msgspec.Struct, frozen=True, array_like=True):
-    window_steps: int
-    """The ramp, the end of an epoch, `max_steps` and a boundary step shorten it."""
-    weights_version: int
-    trains_client: bool
-
-
-def fill_pipeline(planned_windows: list[PlannedWindow], schedule: WindowSchedule, window_count: int) -> None:
-    """Append windows up to the depth of `schedule`, on the weights that `window_count` commits have left."""
-    window = PlannedWindow(schedule.window_steps, window_count, schedule.trains_client)
-    planned_windows += [window] * (schedule.pipeline_depth - len(planned_windows))
 
 
 class Epoch(msgspec.Struct):

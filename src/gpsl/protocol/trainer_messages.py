@@ -6,11 +6,10 @@ from gpsl.ledger.commands import Build, RecordEvaluation
 from gpsl.ledger.layout import Layout
 from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.protocol.window_buffer import WindowSpan
+from gpsl.schedule.memory import TensorSizes
 from gpsl.settings import PipelineSettings, RateChange, RunSettings, WindowSchedule
 from gpsl.transport.framing import Message
 from gpsl.transport.shared_buffer import Blob, Content
-
-MAX_STATE_BYTES = 4 * 2**30
 
 
 class TrainerConfig(msgspec.Struct):
@@ -111,6 +110,12 @@ class Prepared(Message):
     """The element count of each trainable client-side parameter that is not empty."""
     server_parameter_count: int = 0
     """The trainable elements of the server half."""
+
+    def get_tensor_sizes(self, layout: Layout) -> TensorSizes:
+        row_bytes = layout.activation.row_bytes + layout.label.row_bytes
+        return TensorSizes(
+            row_bytes, self.weights_bytes, self.gradient_bytes, self.state_bytes, self.server_parameter_count
+        )
 
 
 class Initialized(Message):

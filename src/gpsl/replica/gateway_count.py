@@ -2,7 +2,7 @@
 
 import math
 
-from gpsl.coordinator.memory import MAX_GATEWAYS
+from gpsl.schedule.memory import MAX_GATEWAYS
 
 CLIENTS_PER_GATEWAY = 100
 CORES_PER_GATEWAY = 2

@@ -7,8 +7,8 @@ depends little on the staleness. So the estimate counts the remaining rounds, no
 from collections import deque
 from typing import NamedTuple
 
+from gpsl.schedule.controller import plan_staleness
 from gpsl.settings import PipelineSettings, WindowSchedule
-from gpsl.trainer.schedule_controller import plan_staleness
 
 SPAN_S = 60.0
 

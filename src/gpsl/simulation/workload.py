@@ -9,6 +9,7 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta
 
+from gpsl.schedule.windows import RunLength
 from gpsl.settings import PositiveFloat, PositiveInt, RunSettings, Table
 
 MAX_CLIENTS = 100_000
@@ -177,6 +178,10 @@ class Workload(RunSettings, frozen=True, kw_only=True):
                 self._validate_replica_fault(fault, f"faults[{index}]")
             else:
                 self._validate_selector(fault.target, f"faults[{index}].target", REPLICA_TARGETS)
+
+    @property
+    def length(self) -> RunLength:
+        return RunLength.from_settings(self.training, self.population.pool_size)
 
     def _validate_selector(self, selector: Selector, key: str, alternatives: tuple[str, ...] = ()) -> None:
         try:

@@ -11,11 +11,11 @@ import torch
 
 from gpsl.errors import TaskError
 from gpsl.model.state_codec import decode_state
+from gpsl.schedule.controller import ControllerState, ScheduleController
 from gpsl.settings import PipelineSettings, RateChange, WindowSchedule
 from gpsl.trainer.halves import ModelHalf, SplitModel
 from gpsl.trainer.natural_update import Gradients, NaturalUpdate, StepSettings
 from gpsl.trainer.residual_meter import ResidualMeter
-from gpsl.trainer.schedule_controller import ControllerState, ScheduleController
 
 MIN_RESUMED_RATE = 0.01
 """Finished client layers stay so if the scheduler ends below this share of its highest rate."""

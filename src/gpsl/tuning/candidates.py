@@ -6,15 +6,16 @@ from collections.abc import Iterable, Sequence
 
 import msgspec
 
-from gpsl.coordinator.tuning import choose_pipeline_settings
 from gpsl.errors import ConfigurationError
+from gpsl.schedule.forecast import forecast_windows
+from gpsl.schedule.limits import choose_pipeline_settings
+from gpsl.schedule.windows import WindowPlan
 from gpsl.settings import TrainingSettings
 from gpsl.simulation.population import build_population
 from gpsl.simulation.workload import Workload
 from gpsl.tuning.costs import Measurement
-from gpsl.tuning.plan import list_fastest_windows
 from gpsl.tuning.search import Candidate, Settings
-from gpsl.tuning.timing import Costs, WindowPlan, count_total_steps, estimate_timing
+from gpsl.tuning.timing import Costs, estimate_timing
 
 SCHEDULE_KEYS = (
     "window_steps",
@@ -57,10 +58,13 @@ def build_candidate(workload: Workload, settings: Settings, measurement: Measure
     workload = apply_settings(workload, settings, workload.training.seed)
     sample_counts = build_population(workload.population, workload.training.seed).sample_counts
     pipeline = choose_pipeline_settings(
-        workload.training, count_total_steps(workload), sample_counts, measurement.sizes
+        workload.training, workload.length.total_steps, sample_counts, measurement.sizes
     )
     return Candidate(
-        settings, estimate_train_s(workload, list_fastest_windows(workload, pipeline), measurement.costs)
+        settings,
+        estimate_train_s(
+            workload, forecast_windows(workload.length, pipeline, is_best_case=True), measurement.costs
+        ),
     )
 
 
@@ -81,7 +85,7 @@ def list_candidates(workload: Workload, measurement: Measurement, exact_s: float
                 kept.append(candidate)
         return kept
 
-    stalenesses = sorted({count_total_steps(workload) // count for count in ROUND_COUNTS} - {0, 1})
+    stalenesses = sorted({workload.length.total_steps // count for count in ROUND_COUNTS} - {0, 1})
     natural = keep_faster(map(build_first_fitting, map(_list_natural_settings, stalenesses)))
     if natural:
         shortened = [natural[-1].settings | {"client_training_fraction": value} for value in SHORT_FRACTIONS]

@@ -14,12 +14,12 @@ import torch
 from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.engine import ClientEngine
 from gpsl.client.sample_loader import SampleLoader
-from gpsl.coordinator.memory import TensorSizes, derive_tensor_sizes
 from gpsl.errors import DataError
 from gpsl.ledger.layout import Layout
 from gpsl.model.loading import convert_task_errors, select_device
 from gpsl.model.task import ClientContext
 from gpsl.model.tensors import encode_tensor
+from gpsl.schedule.memory import TensorSizes
 from gpsl.settings import PipelineSettings, RunSettings
 from gpsl.simulation.population import build_population
 from gpsl.simulation.workload import Workload
@@ -105,7 +105,7 @@ def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoad
         weight_gradient_bytes=trainer.gradient_format.encoded_bytes,
         state_bytes=trainer.state_bytes,
     )
-    return Measurement(costs, _get_tensor_sizes(trainer, layout))
+    return Measurement(costs, trainer.prepared.get_tensor_sizes(layout))
 
 
 def _measure_client(
@@ -149,8 +149,6 @@ def _measure_median_s(
 
 def measure_tensor_sizes(settings: RunSettings, device: torch.device, layout: Layout) -> TensorSizes:
     """Return the sizes from which a leader would choose the pipeline settings."""
-    return _get_tensor_sizes(LocalTrainer(settings, PipelineSettings(), TOTAL_STEPS, layout, device), layout)
-
-
-def _get_tensor_sizes(trainer: LocalTrainer, layout: Layout) -> TensorSizes:
-    return derive_tensor_sizes(layout, trainer.prepared)
+    return LocalTrainer(settings, PipelineSettings(), TOTAL_STEPS, layout, device).prepared.get_tensor_sizes(
+        layout
+    )

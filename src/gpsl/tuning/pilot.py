@@ -16,17 +16,18 @@ import numpy as np
 from msgspec.structs import replace
 from scipy.optimize import nnls
 
-from gpsl.coordinator.memory import estimate_participant_count
 from gpsl.errors import GpslError
 from gpsl.processes import count_usable_cores, run_event_loop
 from gpsl.protocol import operator_messages as api
+from gpsl.schedule.memory import estimate_participant_count
+from gpsl.schedule.windows import WindowPlan
 from gpsl.simulation.cluster import LaunchOptions, LocalCluster
 from gpsl.simulation.directory import SimulationDirectory
 from gpsl.simulation.launcher import DEADLOCK_GRACE_S, POLL_INTERVAL_S
 from gpsl.simulation.population import build_population
 from gpsl.simulation.workload import NetworkSettings, Workload
 from gpsl.simulation.workload_files import build_run_settings
-from gpsl.tuning.timing import Costs, LinearCost, SharedMachine, WindowPlan, estimate_timing
+from gpsl.tuning.timing import Costs, LinearCost, SharedMachine, estimate_timing
 
 MIN_PERIOD_WINDOWS = 2
 MIN_PERIOD_S = 4.0

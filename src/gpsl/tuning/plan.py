@@ -6,25 +6,18 @@ import msgspec
 import numpy as np
 import torch
 
-from gpsl.coordinator.memory import estimate_in_flight_bytes
-from gpsl.coordinator.tuning import choose_pipeline_settings
 from gpsl.model.loading import build_client_model, build_server_model, convert_task_errors
-from gpsl.settings import PipelineSettings, WindowSchedule
+from gpsl.schedule.forecast import forecast_windows
+from gpsl.schedule.limits import choose_pipeline_settings
+from gpsl.schedule.memory import estimate_in_flight_bytes
+from gpsl.schedule.windows import WindowPlan
+from gpsl.settings import PipelineSettings
 from gpsl.simulation.cluster import LaunchOptions
 from gpsl.simulation.population import build_population
-from gpsl.simulation.workload import Workload
-from gpsl.trainer.schedule_controller import ScheduleController
 from gpsl.tuning.costs import CostRequest, measure_costs, open_dataset
 from gpsl.tuning.cuts import Cut, list_cuts
 from gpsl.tuning.pilot import measure_machine
-from gpsl.tuning.timing import (
-    Costs,
-    SharedMachine,
-    WindowPlan,
-    count_total_steps,
-    estimate_timing,
-    plan_windows,
-)
+from gpsl.tuning.timing import Costs, SharedMachine, estimate_timing
 
 RECONSTRUCTION_SAMPLE_COUNT = 16
 MAX_PILOT_WINDOW_BYTES = 2**31
@@ -63,27 +56,6 @@ class Plan(msgspec.Struct, frozen=True):
     cuts: list[Cut]
 
 
-def list_fastest_windows(
-    workload: Workload, pipeline: PipelineSettings, trains_client: bool = True
-) -> list[WindowPlan]:
-    """Return the run's windows if every measurement of an automatic schedule allows more staleness."""
-    controller = ScheduleController(pipeline, count_total_steps(workload))
-    windows: list[WindowPlan] = []
-    round_windows = completed_steps = 0
-
-    def get_schedule(completed_steps: int) -> WindowSchedule:
-        schedule = controller.get_schedule(completed_steps)
-        return schedule if trains_client else msgspec.structs.replace(schedule, trains_client=False)
-
-    for window in plan_windows(workload, get_schedule, pipeline):
-        windows.append(window)
-        round_windows, completed_steps = round_windows + 1, completed_steps + window.step_count
-        if controller.is_measuring and controller.is_round_complete(round_windows):
-            controller.handle_measurement(0, -1, 1, completed_steps)
-            round_windows = 0
-    return windows
-
-
 def describe_schedule(pipeline: PipelineSettings, windows: list[WindowPlan]) -> str:
     text = f"{pipeline.window_steps} x {pipeline.pipeline_depth}"
     if pipeline.is_automatic:
@@ -107,9 +79,11 @@ def build_plan(request: PlanRequest) -> Plan:
     sample_counts = build_population(workload.population, training.seed).sample_counts
     engine, loader = open_dataset(request)
     measurement = measure_costs(request, engine, loader)
-    costs, sizes, total_steps = measurement.costs, measurement.sizes, count_total_steps(workload)
+    costs, sizes, total_steps = measurement.costs, measurement.sizes, workload.length.total_steps
     pipeline = choose_pipeline_settings(training, total_steps, sample_counts, sizes)
-    windows = list_fastest_windows(workload, pipeline, trains_client=costs.weight_gradient_bytes > 0)
+    windows = forecast_windows(
+        workload.length, pipeline, is_best_case=True, trains_client=costs.weight_gradient_bytes > 0
+    )
     timing = estimate_timing(workload, windows, costs)
     bounds_s = timing.busy_s | {WAITING: estimate_timing(workload, windows, Costs()).train_s}
     machine = _run_pilot(request, windows, costs) if request.runs_pilot else None

@@ -13,8 +13,6 @@ import torch
 from torch.utils._pytree import tree_map_only
 
 from gpsl.client.engine import ClientEngine
-from gpsl.coordinator.memory import derive_tensor_sizes
-from gpsl.coordinator.tuning import choose_pipeline_settings
 from gpsl.ledger.layout import Layout, RowType
 from gpsl.model.export import read_state_dicts
 from gpsl.model.loading import (
@@ -26,6 +24,8 @@ from gpsl.model.loading import (
 )
 from gpsl.model.quantization import dequantize_rows, quantize_rows
 from gpsl.model.tensors import WeightsCodec, encode_tensor, get_torch_dtype
+from gpsl.schedule.limits import choose_pipeline_settings
+from gpsl.schedule.windows import WindowPlan, plan_windows
 from gpsl.settings import RunSettings, WindowSchedule
 from gpsl.simulation.synthetic import SyntheticTask, evaluate_accuracy
 from gpsl.simulation.workload import Workload
@@ -36,7 +36,6 @@ from gpsl.trainer.model_description import describe_model
 from gpsl.trainer.row_transfers import RowSource
 from gpsl.trainer.server_step import WindowBatches
 from gpsl.tuning.pooled_data import Batch, PooledData
-from gpsl.tuning.timing import WindowPlan, count_total_steps, plan_windows
 
 CPU = torch.device("cpu")
 
@@ -67,8 +66,8 @@ class LocalRun:
         self._client_engine = ClientEngine(settings, device)
         self._data = data = PooledData(workload, data_directories, self._client_engine)
         self.engine = engine = TrainingEngine(settings, device)
-        total_steps = count_total_steps(workload)
-        sizes = derive_tensor_sizes(data.layout, describe_model(engine.model))
+        total_steps = workload.length.total_steps
+        sizes = describe_model(engine.model).get_tensor_sizes(data.layout)
         pipeline = choose_pipeline_settings(settings.training, total_steps, data.sample_counts, sizes)
         engine.initialize_state(pipeline, total_steps)
         engine.restore_state(engine.encode_state(), RunPlan(pipeline, total_steps, data.layout))
@@ -83,7 +82,9 @@ class LocalRun:
         engine, data = self.engine, self._data
         client = _PooledClient(self._settings, data.layout, data.iterate_training_batches(), self._device)
         versions, completed_steps = {0: engine.model.encode_client_weights()}, 0
-        for index, plan in enumerate(plan_windows(self._workload, self.get_schedule, engine.plan.pipeline)):
+        for index, plan in enumerate(
+            plan_windows(self._workload.length, self.get_schedule, engine.plan.pipeline)
+        ):
             versions = {key: value for key, value in versions.items() if key >= plan.weights_version}
             weights = memoryview(versions[plan.weights_version])
             client.begin_window(weights, plan.trains_client)

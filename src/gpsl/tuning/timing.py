@@ -6,15 +6,14 @@ A window's participants are drawn from a multinomial. Each resource serves its w
 
 import heapq
 import itertools
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from gpsl.ledger.run_state import PlannedWindow, fill_pipeline
-from gpsl.settings import PipelineSettings, WindowSchedule
+from gpsl.schedule.windows import WindowPlan
 from gpsl.simulation.population import build_population
 from gpsl.simulation.stalls import build_link_profiles
 from gpsl.simulation.workload import Workload
@@ -24,14 +23,6 @@ MAX_REPEATED_WINDOWS = 2000
 
 Floats = NDArray[np.floating[Any]]
 Indices = NDArray[np.int64]
-
-
-class WindowPlan(NamedTuple):
-    step_count: int
-    delay_windows: int
-    """How many of the preceding windows need not have committed when this one is requested."""
-    trains_client: bool = True
-    weights_version: int = 0
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -94,39 +85,6 @@ class Timing:
     upload_bytes: Floats
     download_bytes: Floats
     """Like `upload_bytes`, by client."""
-
-
-def count_total_steps(workload: Workload) -> int:
-    training = workload.training
-    total_steps = -(-training.epochs * workload.population.pool_size // training.batch_size)
-    return min(total_steps, training.max_steps or total_steps)
-
-
-def plan_windows(
-    workload: Workload, get_schedule: Callable[[int], WindowSchedule], pipeline: PipelineSettings
-) -> Iterator[WindowPlan]:
-    """Yield an undisturbed run's windows. `get_schedule` receives the step count after each commit.
-
-    The pipeline drains at the end of an epoch, and a step that spans two epochs is a window of its own.
-    """
-    batch_size, pool_size = workload.training.batch_size, workload.population.pool_size
-    total_steps, completed_steps = count_total_steps(workload), 0
-    planned: list[PlannedWindow] = []
-    index = drained_index = 0
-    while completed_steps < total_steps:
-        fill_pipeline(planned, get_schedule(completed_steps), index)
-        window = planned.pop(0)
-        epoch_samples = completed_steps * batch_size % pool_size
-        remaining_steps = min((pool_size - epoch_samples) // batch_size, total_steps - completed_steps)
-        if remaining_steps == 0 or epoch_samples < batch_size:
-            drained_index = index
-        step_count = max(
-            1, min(pipeline.get_window_steps(completed_steps, window.window_steps), remaining_steps)
-        )
-        version = window.weights_version
-        yield WindowPlan(step_count, index - max(version, drained_index), window.trains_client, version)
-        completed_steps += step_count
-        index += 1
 
 
 def estimate_timing(

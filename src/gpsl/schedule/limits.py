@@ -1,6 +1,6 @@
 """Resolves a run's pipeline settings within the memory limit.
 
-For an automatic schedule they are only its limits, within which `trainer/schedule_controller.py` chooses. The
+For an automatic schedule they are only its limits, within which `controller.py` chooses. The
 result depends on the settings, the step count, the sample counts and the tensor sizes, never on timing.
 """
 
@@ -11,10 +11,10 @@ from collections.abc import Callable
 import msgspec
 import numpy as np
 
-from gpsl.coordinator.memory import TensorSizes, describe_memory_excess
 from gpsl.errors import ConfigurationError
+from gpsl.schedule.controller import MAX_STALENESS_FRACTION
+from gpsl.schedule.memory import TensorSizes, describe_memory_excess
 from gpsl.settings import PipelineSettings, TrainingSettings
-from gpsl.trainer.schedule_controller import MAX_STALENESS_FRACTION
 
 MIN_AUTOMATIC_STEPS = 10_000
 """A shorter run is exact, because a failed trial would take too much of it."""

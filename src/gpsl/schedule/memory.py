@@ -5,10 +5,9 @@ import math
 import msgspec
 import numpy as np
 
-from gpsl.ledger.layout import Layout
-from gpsl.protocol.trainer_messages import MAX_STATE_BYTES, Prepared
 from gpsl.settings import TrainingSettings
 
+MAX_STATE_BYTES = 4 * 2**30
 MAX_GATEWAYS = 16
 MAPPED_BYTES_PER_PAGE_TABLE_BYTE = 512
 
@@ -23,17 +22,6 @@ class TensorSizes(msgspec.Struct, frozen=True):
     state_bytes: int
     """One snapshot of the model and optimizer state."""
     server_parameter_count: int = 0
-
-
-def derive_tensor_sizes(layout: Layout, prepared: Prepared) -> TensorSizes:
-    row_bytes = layout.activation.row_bytes + layout.label.row_bytes
-    return TensorSizes(
-        row_bytes,
-        prepared.weights_bytes,
-        prepared.gradient_bytes,
-        prepared.state_bytes,
-        prepared.server_parameter_count,
-    )
 
 
 def add_page_tables(arena_bytes: int, gateway_count: int) -> int:

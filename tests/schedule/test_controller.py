@@ -1,8 +1,8 @@
 import pytest
 
+from gpsl.schedule.controller import ScheduleController
 from gpsl.settings import PipelineSettings, WindowSchedule
 from gpsl.trainer.residual_meter import Measurement
-from gpsl.trainer.schedule_controller import ScheduleController
 
 TOTAL_STEPS = 100_000
 AUTOMATIC = PipelineSettings(2500, 8, is_automatic=True, client_training_steps=99_000, prefetch_depth=50)

@@ -1,9 +1,9 @@
 import numpy as np
 import pytest
 
-from gpsl.coordinator.memory import TensorSizes, estimate_in_flight_bytes
-from gpsl.coordinator.tuning import choose_pipeline_settings
 from gpsl.errors import ConfigurationError
+from gpsl.schedule.limits import choose_pipeline_settings
+from gpsl.schedule.memory import TensorSizes, estimate_in_flight_bytes
 from gpsl.settings import PipelineSettings, TrainingSettings
 
 SAMPLE_COUNTS = np.full(900, 33_333)
