@@ -110,11 +110,17 @@ class Prepared(Message):
     """The element count of each trainable client-side parameter that is not empty."""
     server_parameter_count: int = 0
     """The trainable elements of the server half."""
+    has_plain_client_optimizer: bool = True
 
     def get_tensor_sizes(self, layout: Layout) -> TensorSizes:
         row_bytes = layout.activation.row_bytes + layout.label.row_bytes
         return TensorSizes(
-            row_bytes, self.weights_bytes, self.gradient_bytes, self.state_bytes, self.server_parameter_count
+            row_bytes,
+            self.weights_bytes,
+            self.gradient_bytes,
+            self.state_bytes,
+            self.server_parameter_count,
+            self.has_plain_client_optimizer,
         )
 
 

@@ -80,6 +80,7 @@ def choose_pipeline_settings(
         parameter_count = sizes.client_gradient_bytes // 4
         if (
             total_steps < MIN_AUTOMATIC_STEPS
+            or not sizes.has_plain_client_optimizer
             or training.early_stopping_metric  # The schedule is planned for the whole run.
             or epoch_steps * training.batch_size < MIN_SAMPLES_PER_PARAMETER * parameter_count
             or sizes.server_parameter_count < MIN_SERVER_PARAMETER_RATIO * parameter_count

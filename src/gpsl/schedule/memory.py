@@ -22,6 +22,8 @@ class TensorSizes(msgspec.Struct, frozen=True):
     state_bytes: int
     """One snapshot of the model and optimizer state."""
     server_parameter_count: int = 0
+    has_plain_client_optimizer: bool = True
+    """Whether the client-side update of a stale window supports the Task's optimizer."""
 
 
 def add_page_tables(arena_bytes: int, gateway_count: int) -> int:

@@ -31,6 +31,7 @@ def describe_model(model: SplitModel, run_id: bytes = b"") -> Prepared:
         + _UPDATE_COPIES_PER_CLIENT_PARAMETER * gradient_bytes
         + factor_bytes,
         server_parameter_count=sum(map(torch.numel, model.server.parameters)),
+        has_plain_client_optimizer=model.client.has_plain_optimizer,
         gradient_sizes=tuple(filter(None, map(torch.numel, model.client.parameters))),
         has_validation=type(model.task).load_validation_dataset is not Task.load_validation_dataset,
     )

@@ -20,7 +20,7 @@ from gpsl.model.loading import convert_task_errors, select_device
 from gpsl.model.task import ClientContext
 from gpsl.model.tensors import encode_tensor
 from gpsl.schedule.memory import TensorSizes
-from gpsl.settings import PipelineSettings, RunSettings
+from gpsl.settings import PipelineSettings
 from gpsl.simulation.population import build_population
 from gpsl.simulation.workload import Workload
 from gpsl.simulation.workload_files import build_run_settings
@@ -145,10 +145,3 @@ def _measure_median_s(
         function()
         times_s.append(read_clock())
     return statistics.median(end - start for start, end in itertools.pairwise(times_s))
-
-
-def measure_tensor_sizes(settings: RunSettings, device: torch.device, layout: Layout) -> TensorSizes:
-    """Return the sizes from which a leader would choose the pipeline settings."""
-    return LocalTrainer(settings, PipelineSettings(), TOTAL_STEPS, layout, device).prepared.get_tensor_sizes(
-        layout
-    )
