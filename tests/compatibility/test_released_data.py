@@ -3,11 +3,13 @@
 Each directory here is named after a released commit, and holds a workload and the output that `gpsl simulate`
 wrote at that commit, without its logs and bundles. Add one whenever a release changes a stored format.
 In a directory with the suffix `-unfinished`, the simulation was killed in mid-run, and `continued/` holds the
-result with which that release finished a copy of it.
+result with which that release finished a copy of it. `-trial-unfinished` was killed during the automatic
+schedule's trial, so the current schedule decides its result.
 """
 
 import json
 import shutil
+from collections import OrderedDict
 from pathlib import Path
 
 import pytest
@@ -20,29 +22,47 @@ from gpsl.deployment.bundle import read_bundle_file
 from gpsl.deployment.provision import reissue_cluster
 from gpsl.ledger.replica_files import ReplicaFiles
 from tests.end_to_end.command import Simulation
+from tests.training.tasks import CLASSES, FEATURES, build_task
 
-UNFINISHED_RUNS = sorted(Path(__file__).parent.glob("*-unfinished"))
-RELEASES = sorted(
-    {path.parent for path in Path(__file__).parent.glob("*/workload.toml")} - {*UNFINISHED_RUNS}
-)
-NEWEST_RELEASE = "263f9ca"
+DIRECTORY = Path(__file__).parent
+UNFINISHED_RUNS = sorted(path.parent for path in DIRECTORY.glob("*/continued"))
+RELEASES = sorted(path.parents[1] for path in DIRECTORY.glob("*/output/summary.json"))
+NEWEST_RELEASE = "77b8ade"
+CONTINUATION_TIMEOUT_S = 900
 SAMPLE_COUNTS = [41, 30, 12]
 PRESERVED_KEYS = ("run_id", "committed_steps", "borrowed_samples", "membership_events")
 
 
 def assert_same_summary(summary, expected_summary, keys):
-    """The releases did not count the later epochs that a departed client missed."""
+    """Releases without `epoch_losses` did not count the later epochs that a departed client missed."""
     assert {key: summary[key] for key in keys} == {key: expected_summary[key] for key in keys}
     departures = [event for event in summary["membership_events"] if event["event"] == "departure"]
     missed_count = sum(SAMPLE_COUNTS[int(event["client"])] for event in departures)
+    missed_count *= "epoch_losses" not in expected_summary
     assert summary["dropped_samples"] == expected_summary["dropped_samples"] + missed_count
 
 
-@pytest.mark.parametrize(
-    "release",
-    [pytest.param(path, marks=() if path.name == NEWEST_RELEASE else pytest.mark.slow) for path in RELEASES],
-    ids=lambda path: path.name,
-)
+def parametrize_releases(paths):
+    cases = [
+        pytest.param(path, id=path.name, marks=() if NEWEST_RELEASE in path.name else pytest.mark.slow)
+        for path in paths
+    ]
+    return pytest.mark.parametrize("release", cases)
+
+
+def continue_run(release, directory):
+    """Finish a copy of `release`, check that its commits stay, and return the summary and the `RunResult`."""
+    simulation = Simulation(directory)
+    shutil.copytree(release, directory, dirs_exist_ok=True)
+    template = read_bundle_file(release)  # The keys are not kept, since they would expire.
+    reissue_cluster(simulation.output_directory / "bundles", template, template.clients, template.clients)
+    summary, result = simulation.run_to_end(CONTINUATION_TIMEOUT_S)
+    (chain_path,) = release.glob("output/replicas/0/chains/*")
+    assert (directory / chain_path.relative_to(release)).read_bytes().startswith(chain_path.read_bytes())
+    return summary, result
+
+
+@parametrize_releases(RELEASES)
 def test_released_simulation_exports_the_same_model_and_passes_its_audit(release, tmp_path):
     simulation = Simulation(tmp_path)
     shutil.copytree(release, tmp_path, dirs_exist_ok=True)
@@ -64,17 +84,24 @@ def test_released_simulation_exports_the_same_model_and_passes_its_audit(release
     torch.testing.assert_close(weights, expected_weights, rtol=0, atol=0)
 
 
-@pytest.mark.parametrize("release", UNFINISHED_RUNS, ids=lambda path: path.name)
-def test_unfinished_run_with_automatic_settings_continues_as_its_release_would(release, tmp_path):
-    simulation = Simulation(tmp_path)
-    shutil.copytree(release, tmp_path, dirs_exist_ok=True)
-    template = read_bundle_file(release)  # The keys are not kept, since they would expire.
-    reissue_cluster(simulation.output_directory / "bundles", template, template.clients, template.clients)
-    summary, result = simulation.run_to_end()
+@parametrize_releases(UNFINISHED_RUNS)
+def test_unfinished_run_continues_as_its_release_would(release, tmp_path):
+    summary, result = continue_run(release, tmp_path)
     expected_summary = json.loads((release / "continued" / "summary.json").read_text())
     assert_same_summary(summary, expected_summary, (*PRESERVED_KEYS, "max_staleness_steps"))
-    (chain_path,) = release.glob("output/replicas/0/chains/*")
-    assert (tmp_path / chain_path.relative_to(release)).read_bytes().startswith(chain_path.read_bytes())
     # Rounding differs between processors. Another window length or learning rate changes far more.
     expected_weights = safetensors.torch.load_file(release / "continued" / "model.safetensors")
     torch.testing.assert_close(result.weights, expected_weights, rtol=0, atol=1e-3)
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(CONTINUATION_TIMEOUT_S)
+def test_run_that_was_killed_during_its_trial_finishes(tmp_path):
+    summary, result = continue_run(DIRECTORY / "77b8ade-trial-unfinished", tmp_path)
+    assert (summary["committed_steps"], summary["dropped_samples"]) == (10_002, 0)
+    task = build_task({"variant": "wide_server"})
+    halves = OrderedDict(client=task.build_client_model(), server=task.build_server_model())
+    model = torch.nn.Sequential(halves)
+    model.load_state_dict(result.weights)
+    features = torch.randn(2000, FEATURES, generator=torch.Generator().manual_seed(0))
+    assert (model(features).argmax(1) == features[:, :CLASSES].argmax(1)).float().mean() > 0.9

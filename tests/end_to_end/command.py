@@ -97,10 +97,10 @@ class Simulation:
         assert last_line.startswith("error: ") and len(last_line) < 800, last_line
         return last_line
 
-    def run_to_end(self):
+    def run_to_end(self, timeout_s=COMMAND_TIMEOUT_S):
         """Return the summary and the `RunResult`."""
         with self.start() as process:
-            self.output = self.wait_for_exit(process, 0)
+            self.output = self.wait_for_exit(process, 0, timeout_s)
         directory = self.output_directory
         summary = json.loads((directory / "summary.json").read_text())
         assert summary["audit_passed"]
