@@ -4,7 +4,7 @@ BUILD_INPUTS := pyproject.toml $(wildcard src/gpsl/trainer/*.[ch])
 # One test worker for every four cores: an end-to-end test starts about ten processes.
 WORKERS ?= $(shell $(PYTHON) -c "import os; print(max(2, min(8, len(os.sched_getaffinity(0)) // 4)))")
 
-.PHONY: install install-xray demo bytecode test test-all test-xray lint
+.PHONY: install install-xray demo bytecode test test-slow test-all test-xray lint
 
 install: .venv/installed
 
@@ -30,6 +30,9 @@ bytecode: install
 
 test: bytecode
 	$(BIN)/pytest --numprocesses $(WORKERS) --dist worksteal
+
+test-slow: bytecode
+	$(BIN)/pytest --numprocesses $(WORKERS) --dist worksteal -m "slow and not timm"
 
 test-all: bytecode
 	$(BIN)/pytest --numprocesses $(WORKERS) --dist worksteal -m "not timm"
