@@ -70,6 +70,10 @@ def test_random_faults_break_no_promise():
 
 def test_random_faults_break_no_promise_with_paced_transfers():
     coverage = sum((run_seed(seed, is_paced=True).coverage for seed in range(PACED_SEED_COUNT)), Counter())
+    for seed in range(PACED_SEED_COUNT, MAX_SEEDS_PER_BUG):
+        if coverage["cancelled uploads"]:
+            break
+        coverage += run_seed(seed, is_paced=True).coverage
     assert coverage["granted parts"] and coverage["cancelled uploads"]
 
 

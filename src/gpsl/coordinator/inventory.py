@@ -18,7 +18,7 @@ _ENCODED_INDEX_BYTES = 5
 
 
 class InventoryRound:
-    """Valid until the membership changes. It may start while the epoch's last windows are in flight."""
+    """Valid until the epoch's tail changes. It may start while the epoch's last windows are in flight."""
 
     def __init__(
         self,
@@ -31,7 +31,8 @@ class InventoryRound:
     ) -> None:
         self.started_at = now
         self.inventories: dict[int, Inventory] = {}
-        self.missing_clients = set(candidates)
+        self.missing_clients: set[int] = set()
+        self._candidates: set[int] = set()
         self._request_id = request_id
         self._run = run
         self._epoch = run.next_epoch_index
@@ -42,8 +43,18 @@ class InventoryRound:
             zip(tail.clients.tolist(), tail.positions.tolist(), strict=True) if tail else ()
         ):
             self._tail_positions.setdefault(client, []).append(position)
-        for client in candidates:
+        self.set_candidates(candidates)
+
+    def set_candidates(self, candidates: list[int]) -> bool:
+        """Request the inventories of the added clients, and keep the others. Return whether any changed."""
+        previous, self._candidates = self._candidates, set(candidates)
+        for client in previous - self._candidates:
+            self.missing_clients.discard(client)
+            self.inventories.pop(client, None)
+        for client in sorted(self._candidates - previous):
+            self.missing_clients.add(client)
             self.handle_session_opened(client)
+        return previous != self._candidates
 
     def handle_session_opened(self, client: int) -> None:
         if client in self.missing_clients:

@@ -1,5 +1,6 @@
 """Turns an operator's requests into proposals. Every request may be repeated after a failover."""
 
+import contextlib
 from collections import Counter
 
 from msgspec.structs import replace
@@ -22,6 +23,13 @@ def propose_change(
     request: api.ChangeRequest, operator: str, proposer: Proposer, run_leader: RunLeader | None
 ) -> None:
     """Propose what `request` asks for, or raise `GpslError` with the reason for refusing it."""
+    with run_leader.track_operator_commands() if run_leader else contextlib.nullcontext():
+        _propose_commands(request, operator, proposer, run_leader)
+
+
+def _propose_commands(
+    request: api.ChangeRequest, operator: str, proposer: Proposer, run_leader: RunLeader | None
+) -> None:
     state = proposer.proposed
     run = state.run if state.run and not state.run.is_finished else None
     match request:
@@ -40,9 +48,8 @@ def propose_change(
             )
             proposer.propose(command, blobs, operator)
         case api.ContinueRun():
-            if (continuation := plan_continuation(state.run, request)) is None:
-                return
-            proposer.propose(continuation, operator=operator)
+            if continuation := plan_continuation(state.run, request):
+                proposer.propose(continuation, operator=operator)
         case api.RegisterClients():
             names = {name for name, _ in request.certificates} | state.get_client_indices().keys()
             if len(names) > MAX_CLIENTS:
@@ -64,7 +71,6 @@ def propose_change(
         case _ if run is None:
             if not (isinstance(request, api.StopRun) and state.run):
                 raise GpslError("no run is in progress")
-            return
         case api.DropClients():
             clients = [
                 c
@@ -88,8 +94,6 @@ def propose_change(
             proposer.propose(commands.PauseRun(None), operator=operator)
         case api.StopRun():
             proposer.propose(commands.StopRun(), operator=operator)
-    if run_leader:
-        run_leader.discard_speculation()
 
 
 def _accept_loss(loss: api.GuardedLoss, operator: str, proposer: Proposer, run_leader: RunLeader) -> None:

@@ -123,6 +123,15 @@ class Pipeline:
     def get_window(self, attempt: int, index: int) -> Window | None:
         return self.windows.get(index) if attempt == self.attempt else None
 
+    def publish_allocations(self) -> None:
+        """Apply the committed input limits to the later requests."""
+        run = self._run
+        assert run.epoch
+        command = local.SetAllocations(
+            run.epoch.allocations, run.opening.allocations if run.opening else None
+        )
+        broadcast_command(self._environment, command)
+
     def handle_session_opened(self, client: int) -> None:
         self._new_sessions.add(client)
 

@@ -2,10 +2,12 @@
 
 The run alternates between an inventory round, which opens an epoch, and attempts, which commit its windows.
 A new attempt starts only when every proposal has committed, so it starts from the committed state alone. A
-change of membership or an operator's command discards the attempt and the round.
+command discards the attempt and the round only if it changes a batch, or pauses or ends the run.
 """
 
+import contextlib
 import enum
+from collections.abc import Iterator
 
 from gpsl.coordinator.activity import ActivityRecorder
 from gpsl.coordinator.blocks import propose_blocks
@@ -23,6 +25,7 @@ from gpsl.coordinator.spans import Spans
 from gpsl.coordinator.timeouts import ClientTimers
 from gpsl.coordinator.window import Phase
 from gpsl.ledger import commands
+from gpsl.ledger.run_state import RunState
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import gateway_messages as local
 from gpsl.protocol import trainer_messages as trainer
@@ -118,6 +121,20 @@ class RunLeader:
         self.reports.discard_attempt()
         self.opener.discard_round()
 
+    @contextlib.contextmanager
+    def track_operator_commands(self) -> Iterator[None]:
+        """Discard only the work that the commands proposed in this context invalidate."""
+        run, inventory = self._run, self.opener.inventory
+        previous_inputs, accepted_count = _get_attempt_inputs(run), len(run.accepted_input_clients)
+        yield
+        if run.is_paused or run.is_finished or _get_attempt_inputs(run) != previous_inputs:
+            self.discard_speculation()
+            self.membership.timers.restart_progress_timers()  # No client can answer a discarded request.
+        elif inventory and inventory.set_candidates(self.membership.get_candidates()):
+            self.opener.initialization = None
+        if len(run.accepted_input_clients) != accepted_count:
+            self._proposer.call_when_committed(self._publish_allocations)
+
     def fail_run(self, error: str) -> None:
         """Pause the run with `error`. An operator can resume it after removing the cause."""
         self.discard_speculation()
@@ -169,6 +186,8 @@ class RunLeader:
                 commit, blobs = pipeline.finish_window(reply), [reply.weights, reply.state]
                 self._proposer.propose(commit, blobs, prefix_id=_build_prefix_id(reply))
                 pipeline.retain_weights(self._run.weights_digests)  # No later window needs others.
+                if self._run.is_paused:  # The later windows opened before the operator set `pause_step`.
+                    self.discard_speculation()
             case trainer.GradientOutOfRange() if pipeline and reply.attempt == pipeline.attempt:
                 self.discard_speculation()
                 if not self._run.is_finished:
@@ -235,6 +254,7 @@ class RunLeader:
             elif phase is LeaderPhase.READY and (loss := check_unstarted_epoch(self._run)):
                 self.opener.guarded_loss = loss
             elif phase is LeaderPhase.READY:
+                self.opener.guarded_loss = None
                 self.pipeline = Pipeline(
                     next(self._ids),
                     self._committed,
@@ -254,6 +274,10 @@ class RunLeader:
         self.activity.set_training(phase is not LeaderPhase.IDLE)
         if not self.resumes_at:
             self._advance_evaluation()
+
+    def _publish_allocations(self) -> None:
+        if self.pipeline:
+            self.pipeline.publish_allocations()
 
     def _get_blocking_evaluation(self) -> Evaluation | None:
         evaluation = self.evaluation
@@ -314,6 +338,11 @@ class RunLeader:
                     self.membership.report_problem(client, problem.detail, problem.is_outage)
                 if self.evaluation.is_required and (problem is None or problem.is_outage):
                     self.membership.timers.record_progress(client)
+
+
+def _get_attempt_inputs(run: RunState) -> tuple[object, ...]:
+    """Return the values that an attempt depends on, and that an operator's command can change."""
+    return run.get_remaining_samples(), run.opening is None, run.gradient_exponents
 
 
 def _build_prefix_id(reply: trainer.StatePrefix | trainer.WindowFinished) -> bytes:

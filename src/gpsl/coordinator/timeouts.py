@@ -37,6 +37,9 @@ class ClientTimers:
 
     def restart_timers(self) -> None:
         self._last_contact.clear()
+        self.restart_progress_timers()
+
+    def restart_progress_timers(self) -> None:
         self._waiting_since.clear()
 
     def advance_time(self, now: float, awaited_clients: Iterable[int] | None, timeout_s: float) -> None:

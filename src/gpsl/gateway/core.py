@@ -116,7 +116,7 @@ class Gateway:
         self._leadership: local.Leadership | None = None
         self._link_count = 0
         self._chain: ChainStore
-        self._attempt: local.BeginAttempt
+        self._attempt: local.SetAllocations
 
     @property
     def heartbeat_interval_s(self) -> float:
@@ -224,6 +224,8 @@ class Gateway:
                     # The second condition bounds the memory behind a client that does not read.
                     if peer.is_silent or peer.channel.get_unsent_bytes() > MAX_OBSOLETE_BACKLOG_BYTES:
                         self._abort_peer(peer)
+            case local.SetAllocations():
+                self._attempt = command
             case local.SendToClient():
                 if session := self._find_responsive_session(command.client):
                     self._send_control_request(session, command)

@@ -40,9 +40,15 @@ class ChainExtended(Message):
     """Whether every client gets the links now, instead of with its next request or heartbeat."""
 
 
-class BeginAttempt(Message):
+class SetAllocations(Message):
+    """The allocations of all later forward requests."""
+
     allocations: list[Allocation | None]
     head_allocations: list[Allocation | None] | None
+
+
+class BeginAttempt(SetAllocations):
+    """Also discards all outstanding requests."""
 
 
 class ForwardBatch(Message):
@@ -211,6 +217,7 @@ GatewayCommand = (
     | Leadership
     | Resignation
     | ChainExtended
+    | SetAllocations
     | BeginAttempt
     | ForwardBatch
     | BackwardBatch
