@@ -64,6 +64,8 @@ class TrainingSettings(Table, frozen=True):
     ema_decay: Annotated[float, Meta(ge=0, lt=1)] = 0.0
     """Per step. 0 keeps no average. See journal/split-model.md."""
     sample_order_seed: NonNegativeInt | None = None
+    trial: bool = True
+    """Whether the automatic schedule may begin with a trial, whose failure abandons the run."""
 
     def get_order_seed(self) -> int:
         """Return the seed of the slots and of each client's permutation."""
@@ -89,6 +91,10 @@ class RunSettings(Table, frozen=True):
     cluster: ClusterSettings = ClusterSettings()
     task: dict[str, Any] = {}
 
+    def disable_trial(self) -> "RunSettings":
+        """Return the settings of the run that replaces this one if it is abandoned."""
+        return msgspec.structs.replace(self, training=msgspec.structs.replace(self.training, trial=False))
+
 
 class RateChange(Table, frozen=True):
     """A continuation that the committed state does not reflect yet, with the values that it replaces."""
@@ -106,6 +112,8 @@ class WindowSchedule(Table, frozen=True):
     trains_client: bool = True
     """If False, the windows have no backward phase and leave the client-side weights unchanged."""
     reason: str = ""
+    abandons_run: bool = False
+    """The trial has failed, for `reason`. A new run without a trial starts instead of the commit."""
 
     def __str__(self) -> str:
         kind = "" if self.trains_client else ", without a backward phase"
@@ -132,6 +140,8 @@ class PipelineSettings(Table, frozen=True):
     """The client layers train for at most this many steps. None: until the end."""
     prefetch_depth: int = 1
     """The depth after that."""
+    trial: bool = False
+    """Whether the trainer may abandon the run. Only then are an operator's initial weights kept."""
 
     @property
     def max_staleness_steps(self) -> int:

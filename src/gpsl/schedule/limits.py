@@ -109,6 +109,7 @@ def choose_pipeline_settings(
         client_lr_gain=training.client_lr_gain or DEFAULT_LR_GAIN,
         client_training_steps=math.ceil(fraction * total_steps) if fraction else None,
         prefetch_depth=find_prefetch_depth(window_steps) if fraction else 1,
+        trial=is_automatic and training.trial,
     )
 
 
