@@ -28,6 +28,7 @@ from gpsl.protocol import client_messages as wire
 from gpsl.protocol.masking import GradientMasker
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.settings import ClusterSettings
+from gpsl.transport.compression import CpuBudget, FrameCodec
 from gpsl.transport.connection import Connection
 from gpsl.transport.dialing import Connector
 from gpsl.transport.heartbeat import HeartbeatTimer
@@ -103,6 +104,7 @@ class Dialer:
 
     def __init__(self, connector: Connector | None = None) -> None:
         self._connector = connector or Connector()
+        self._compression_budget: CpuBudget | None = CpuBudget()
 
     def create_connection(
         self, replica: int, on_message: Callable[[Any], None], on_close: Callable[[Exception | None], None]
@@ -112,6 +114,7 @@ class Dialer:
     async def open_connection(
         self, replica: int, address: tuple[str, int], context: ssl.SSLContext, connection: Connection
     ) -> None:
+        connection.set_codec(FrameCodec(self._compression_budget))
         await self._connector.open_connection(address, connection, context, CONNECT_TIMEOUT_S)
         identity = get_peer_identity(connection.transport)
         if (identity.role, identity.name) != ("replica", str(replica)):

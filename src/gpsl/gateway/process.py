@@ -21,6 +21,7 @@ from gpsl.ledger.replica_files import ReplicaFiles
 from gpsl.protocol import client_messages, operator_messages
 from gpsl.protocol import gateway_messages as local
 from gpsl.transport.arena import Arena
+from gpsl.transport.compression import CpuBudget, FrameCodec
 from gpsl.transport.connection import Connection, attach_local_socket
 from gpsl.transport.framing import MAX_FRAME_BYTES, FrameError
 from gpsl.transport.heartbeat import HeartbeatTimer
@@ -84,9 +85,10 @@ async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket
     coordinator.encoder = BufferChannel(config.buffer_descriptor).encoder
     await attach_local_socket(coordinator_socket, coordinator)
     context = build_server_context(Credentials.from_directory(Path(config.bundle_directory)))
+    budget = CpuBudget()
     servers = [
         await loop.create_server(
-            lambda: TlsServerStream(context, _accept_connection(gateway, emit_event, files)),
+            lambda: TlsServerStream(context, _accept_connection(gateway, emit_event, files, budget)),
             sock=socket.socket(fileno=descriptor),
             backlog=LISTEN_BACKLOG,
         )
@@ -99,7 +101,7 @@ async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket
 
 
 def _accept_connection(
-    gateway: Gateway, emit: Callable[[local.GatewayEvent], None], files: ReplicaFiles
+    gateway: Gateway, emit: Callable[[local.GatewayEvent], None], files: ReplicaFiles, budget: CpuBudget
 ) -> Connection:
     peer: Peer | None = None
 
@@ -124,6 +126,8 @@ def _accept_connection(
             connection.on_message = BlobTransfers(
                 gateway, peer, emit, files.consensus_directory
             ).handle_message
+        else:
+            connection.set_codec(FrameCodec(budget, follows_peer=True))
 
     def handle_close(error: Exception | None) -> None:
         if peer:

@@ -19,7 +19,7 @@ from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.settings import RunSettings
 from gpsl.transport.framing import MAX_FRAME_BYTES, Message
 
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 MAX_DETAIL_CHARACTERS = 2000
 SECOND_PROCESS_DETAIL = "two processes use its bundle, and one is refused; run each bundle on one host only"
 MAX_CONTROL_FRAME_BYTES = 2**20

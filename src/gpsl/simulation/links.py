@@ -43,6 +43,8 @@ class SimulatedLink(Dialer):
 
     def __init__(self, profile: LinkProfile, network: HostNetwork) -> None:
         super().__init__()
+        if profile.bytes_per_s is None:
+            self._compression_budget = None  # An unlimited link is never the limit.
         self.freeze_count = 0
         """The number of active pause and partition faults on this client."""
         self._profile = profile
@@ -138,7 +140,7 @@ class _DelayedConnection(Connection):
 
     def send(self, *messages: msgspec.Struct) -> None:
         if self.is_open:
-            now, frames = time.monotonic(), memoryview(encode_frames(*messages))
+            now, frames = time.monotonic(), memoryview(encode_frames(*messages, encoder=self.encoder))
             self._delayed_bytes += len(frames)
             for start in range(0, len(frames), SEGMENT_BYTES):
                 segment = frames[start : start + SEGMENT_BYTES]

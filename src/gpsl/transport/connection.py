@@ -8,6 +8,7 @@ from typing import Any, cast
 
 import msgspec
 
+from gpsl.transport.compression import FrameCodec
 from gpsl.transport.framing import (
     DEFAULT_ENCODER,
     MAX_FRAME_BYTES,
@@ -49,6 +50,7 @@ class Connection(asyncio.Protocol):
         self.written_bytes = 0
         self.is_open = False
         self.transport: asyncio.Transport
+        self._codec: FrameCodec | None = None
         self._frame_error: FrameError | None = None
         self._is_paused = False
         self._backlog: deque[memoryview | tuple[Iterator[msgspec.Struct], int]] = deque()
@@ -73,6 +75,9 @@ class Connection(asyncio.Protocol):
 
     def set_max_frame_bytes(self, max_frame_bytes: int) -> None:
         self.splitter.max_frame_bytes = max_frame_bytes
+
+    def set_codec(self, codec: FrameCodec) -> None:
+        self.encoder = self._codec = codec
 
     def get_unsent_bytes(self) -> int:
         return self._backlog_bytes + self.transport.get_write_buffer_size() if self.is_open else 0
@@ -161,8 +166,10 @@ class Connection(asyncio.Protocol):
             self.transport.close()
 
     def _decode_payload(self, payload: memoryview) -> Any:
+        codec = self._codec
+        content = codec.decompress_payload(payload, self.splitter.max_frame_bytes) if codec else payload
         try:
-            return self.decoder.decode(payload)
+            return self.decoder.decode(content)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             raise FrameError(f"malformed frame: {error}") from error
 

@@ -9,6 +9,7 @@ import mmap
 import struct
 import sys
 from collections.abc import Iterator
+from typing import Protocol
 
 import msgspec
 
@@ -17,7 +18,12 @@ MAX_FRAME_BYTES = 2**32 - 1
 LARGE_FRAME_BYTES = 8 * 2**20
 """A larger frame is copied part by part on arrival, because joining it at the end would block heartbeats."""
 
-DEFAULT_ENCODER = msgspec.msgpack.Encoder()
+
+class Encoder(Protocol):
+    def encode_into(self, message: msgspec.Struct, frames: bytearray, offset: int, /) -> None: ...
+
+
+DEFAULT_ENCODER: Encoder = msgspec.msgpack.Encoder()
 
 
 class Message(msgspec.Struct, tag=True, array_like=True):
@@ -28,13 +34,11 @@ class FrameError(Exception):
     """The peer sent an oversized or malformed frame."""
 
 
-def encode_frames(*messages: msgspec.Struct, encoder: msgspec.msgpack.Encoder = DEFAULT_ENCODER) -> bytearray:
+def encode_frames(*messages: msgspec.Struct, encoder: Encoder = DEFAULT_ENCODER) -> bytearray:
     return take_frames(iter(messages), sys.maxsize, encoder)
 
 
-def take_frames(
-    messages: Iterator[msgspec.Struct], min_bytes: int, encoder: msgspec.msgpack.Encoder
-) -> bytearray:
+def take_frames(messages: Iterator[msgspec.Struct], min_bytes: int, encoder: Encoder) -> bytearray:
     """Encode the next `messages`, until their frames have `min_bytes` or none is left."""
     frames = bytearray()
     while (start := len(frames)) < min_bytes and (message := next(messages, None)) is not None:

@@ -1,0 +1,92 @@
+"""Lossless compression of the frames between a client and a gateway. See journal/xray-bytes.md.
+
+Rules:
+- A payload is a MessagePack array, or a Zstandard frame that contains one. Their first bytes differ.
+- A sender compresses while its `CpuBudget` lasts. That covers every frame on a link that is the limit, and
+  bounds the cost on a link that is faster than the compressor.
+- A gateway compresses only after its client has, so an unlimited simulated link costs neither side anything.
+- A compressed payload states its size, which is checked against the frame limit before any allocation.
+"""
+
+import threading
+import time
+from collections.abc import Callable
+
+import msgspec
+import zstandard
+
+from gpsl.transport.framing import DEFAULT_ENCODER, LARGE_FRAME_BYTES, FrameError
+
+MIN_PAYLOAD_BYTES = 2**10
+MAX_PAYLOAD_BYTES = LARGE_FRAME_BYTES
+"""A larger payload would block the event loop."""
+MAX_SIZE_RATIO = 0.97
+MAX_TIME_FRACTION = 0.1
+"""Of one core, which compresses about 6 Gbit/s."""
+BURST_PERIOD_S = 10.0
+
+
+class _Contexts(threading.local):
+    """Zstandard's contexts are not thread-safe, and too large to keep for each connection."""
+
+    def __init__(self) -> None:
+        # Short matches in noisy codes cost more bits than the Huffman codes of their bytes.
+        parameters = zstandard.ZstdCompressionParameters.from_level(1, min_match=7, hash_log=6)
+        self.compressor = zstandard.ZstdCompressor(compression_params=parameters)
+        self.decompressor = zstandard.ZstdDecompressor()
+
+
+_contexts = _Contexts()
+
+
+def measure_compressed_bytes(payload: bytes | memoryview) -> int:
+    """Return the bytes that `payload` takes on a link that is the limit."""
+    compressed_bytes = len(_contexts.compressor.compress(payload))
+    return compressed_bytes if compressed_bytes <= MAX_SIZE_RATIO * len(payload) else len(payload)
+
+
+class CpuBudget:
+    """A token bucket that limits compression to `MAX_TIME_FRACTION` of the elapsed time."""
+
+    def __init__(self, get_time: Callable[[], float] = time.monotonic) -> None:
+        self._get_time = get_time
+        self._empty_time = get_time() - BURST_PERIOD_S
+
+    def compress_payload(self, payload: memoryview) -> bytes | None:
+        """Return None if the budget is exhausted."""
+        if (started_at := self._get_time()) < self._empty_time:
+            return None
+        compressed = _contexts.compressor.compress(payload)
+        charge_s = (self._get_time() - started_at) / MAX_TIME_FRACTION
+        self._empty_time = max(self._empty_time, started_at - BURST_PERIOD_S) + charge_s
+        return compressed
+
+
+class FrameCodec:
+    """Compresses one connection's payloads. Without a `budget`, it only decompresses."""
+
+    def __init__(self, budget: CpuBudget | None, follows_peer: bool = False) -> None:
+        self._budget = budget
+        self._is_enabled = not follows_peer
+
+    def encode_into(self, message: msgspec.Struct, frames: bytearray, offset: int, /) -> None:
+        DEFAULT_ENCODER.encode_into(message, frames, offset)
+        payload_bytes = len(frames) - offset
+        if self._budget and self._is_enabled and MIN_PAYLOAD_BYTES <= payload_bytes <= MAX_PAYLOAD_BYTES:
+            compressed = self._budget.compress_payload(memoryview(frames)[offset:])
+            if compressed and len(compressed) <= MAX_SIZE_RATIO * payload_bytes:
+                frames[offset:] = compressed
+
+    def decompress_payload(self, payload: memoryview, max_frame_bytes: int) -> bytes | memoryview:
+        """Return the MessagePack bytes of a received `payload`."""
+        if payload[: len(zstandard.FRAME_HEADER)] != zstandard.FRAME_HEADER:
+            return payload
+        max_bytes = min(max_frame_bytes, MAX_PAYLOAD_BYTES)
+        try:
+            if not 0 < (content_bytes := zstandard.frame_content_size(payload)) <= max_bytes:
+                raise FrameError(f"compressed frame states {content_bytes} bytes, not 1 to {max_bytes}")
+            content = _contexts.decompressor.decompress(payload, allow_extra_data=False)
+        except zstandard.ZstdError as error:
+            raise FrameError(f"malformed compressed frame: {error}") from error
+        self._is_enabled = True
+        return content
