@@ -14,14 +14,15 @@ import gpsl
 from gpsl.errors import TaskError
 from gpsl.model.export import export_weights
 from gpsl.model.loading import load_task
+from gpsl.settings import PipelineSettings
 from gpsl.trainer.halves import SplitModel
+from tests.training.split_models import CUT, MODEL_CLASSES, TASK_NAME, Aliased, FrozenByTrain, Plain
 from tests.training.tasks import CLASSES, FEATURES, ConfigurableTask
-from tests.training.test_trainer import CPU, SplitRun, fail_over
+from tests.training.test_trainer import CPU, SplitRun, discard_speculative_window, fail_over
 
 
 class Block(nn.Linear):
     def forward(self, inputs):
-        """A trace cannot follow this condition."""
         return inputs + super().forward(inputs).tanh() if inputs.isfinite().all() else inputs
 
 
@@ -115,8 +116,12 @@ def test_library_model_is_split(library, architecture, name):
             "first",
             "'first.weight' both before and after",
         ),
-        (lambda model, x: model.first(x) * random.random(), "first", "draws random numbers"),
-        (lambda model, x: model.first(x) if x.sum() > 0 else x, "first", "tracing .* control flow"),
+        (lambda model, x: random.random() * model.first(x), "first", "draws random numbers"),
+        (lambda model, x: torch.rand(4) * model.first(x), "first", "skip connection"),
+        (lambda model, x: model.first(x)[:, : x.shape[1]], "first", "skip connection"),
+        (lambda model, x: (2 if x.max() > 9 else 1) * model.first(x), "first", "depends on a condition"),
+        (lambda model, x: (x if x.max() > 9 else 1) * model.first(x), "first", "depends on a condition"),
+        (lambda model, x: model.first({2: x}[x.ndim]), "first", "cannot run without them"),
     ],
 )
 def test_invalid_cut_names_the_cause(compute_outputs, name, message):
@@ -132,3 +137,63 @@ def test_export_loads_into_the_unsplit_model_and_as_initial_weights(tmp_path):
     assert model.token.equal(weights["client.token"]) and model.head.bias.equal(weights["server.head.bias"])
     (continued := SplitModel(task, 2, CPU)).load_initial_weights((tmp_path / "weights").read_bytes())
     assert continued.client.model.token.equal(model.token)
+
+
+def export_model(run, path):
+    """Return a new unsplit model with the run's exported weights."""
+    task = load_task(run.settings)
+    export_weights(run.state, 0, path, task)
+    (model := task.build_unsplit_model()).load_state_dict(safetensors.torch.load_file(path))
+    return model
+
+
+@pytest.mark.parametrize("before_window", [fail_over, discard_speculative_window])
+@pytest.mark.parametrize("name", MODEL_CLASSES)
+def test_export_equals_plain_training_of_the_unsplit_model(tmp_path, name, before_window):
+    run = SplitRun({"model": name}, task_name=TASK_NAME)
+    for step, batch in enumerate(run.batches):
+        if step in (2, 8):
+            before_window(run)
+        run.train_window([batch])
+    task = load_task(run.settings)
+    expected = task.build_unsplit_model().train()
+    optimizer = task.build_optimizer(expected.parameters())
+    for inputs, labels in run.batches:
+        optimizer.zero_grad()
+        task.compute_loss(expected(inputs.clone()), labels).backward()
+        optimizer.step()
+    torch.testing.assert_close(export_model(run, tmp_path / "weights").state_dict(), expected.state_dict())
+
+
+@pytest.mark.parametrize("options", [{}, {"ema_decay": 0.9}])
+def test_aliases_have_the_exported_values_with_stale_or_averaged_weights(tmp_path, options):
+    pipeline = PipelineSettings(window_steps=2, pipeline_depth=2)
+    run = SplitRun({"model": "Aliased"}, pipeline, task_name=TASK_NAME, **options)
+    run.train_windows([2] * 6)
+    export_weights(run.state, 0, tmp_path / "weights", load_task(run.settings))
+    weights = safetensors.torch.load_file(tmp_path / "weights")
+    assert weights.keys() == Aliased().state_dict().keys()
+    assert all(
+        weights[key].equal(weights["body.0.bias"]) for key in ("stem.bias", "stem_bias", "encoder.0.bias")
+    )
+
+
+def test_each_half_keeps_its_own_mode():
+    client, server = gpsl.split_model(FrozenByTrain(), CUT)
+    server.train()
+    client.eval()
+    assert server.training and server.head.training and not server.norm.training
+    assert not any(module.training for module in client.modules())
+
+
+def test_layer_that_replaces_one_of_a_half_is_called():
+    client, server = gpsl.split_model(Plain(), CUT)
+    server.head = nn.Linear(server.head.in_features, 1)
+    assert server(client(torch.randn(3, FEATURES))).shape == (3, 1)
+
+
+def test_input_that_bypasses_the_cut_is_refused():
+    client, _ = gpsl.split_model(Network(lambda model, x: model.first(x) if x.sum() > 0 else x), "first")
+    assert client(torch.ones(1, 4)).shape == (1, 4)
+    with pytest.raises(TaskError, match="calls 'first' 0 times"):
+        client(-torch.ones(1, 4))

@@ -13,6 +13,7 @@ import torch
 
 from gpsl.errors import ConfigurationError, GpslError, TaskError
 from gpsl.model.batch_norm import check_batch_independence
+from gpsl.model.model_part import list_aliases, list_model_parts
 from gpsl.model.randomness import seed_generators
 from gpsl.model.task import Task
 from gpsl.model.tensors import get_state_tensors
@@ -72,7 +73,7 @@ def load_task(settings: RunSettings) -> Task:
 def build_client_model(task: Task, seed: int, device: torch.device) -> torch.nn.Module:
     seed_generators(device, seed, "client model")
     with convert_task_errors("build_client_model"):
-        model = _check_module(task.build_client_model(), "build_client_model").to(device).train()
+        model = _prepare_model(_check_module(task.build_client_model(), "build_client_model"), device)
     check_batch_independence(model)
     _check_client_parameters(model)
     return model
@@ -81,7 +82,7 @@ def build_client_model(task: Task, seed: int, device: torch.device) -> torch.nn.
 def build_server_model(task: Task, seed: int, device: torch.device) -> torch.nn.Module:
     seed_generators(device, seed, "server model")
     with convert_task_errors("build_server_model"):
-        return _check_module(task.build_server_model(), "build_server_model").to(device).train()
+        return _prepare_model(_check_module(task.build_server_model(), "build_server_model"), device)
 
 
 def get_trainable_parameters(model: torch.nn.Module) -> list[torch.nn.Parameter]:
@@ -97,12 +98,14 @@ def find_shared_tensor(model: torch.nn.Module, other: torch.nn.Module) -> str | 
 
 def compute_fingerprint(task_name: str, client_model: torch.nn.Module) -> bytes:
     """Hash what a client and a replica must agree on: the task's name and the client model's structure."""
+    aliases = list_aliases(client_model)
     structure = (
         task_name,
         [(name, type(module).__name__) for name, module in client_model.named_modules()],
         [
             (name, str(tensor.dtype), tuple(tensor.shape))
             for name, tensor in get_state_tensors(client_model).items()
+            if name not in aliases
         ],
         [parameter.requires_grad for parameter in client_model.parameters()],
     )
@@ -127,6 +130,12 @@ def select_device(name: str) -> torch.device:
         # Otherwise `torch.empty` fills every tensor that `decode_tensor` is about to overwrite.
         torch.utils.deterministic.fill_uninitialized_memory = False  # type: ignore[attr-defined]
     return device
+
+
+def _prepare_model(model: torch.nn.Module, device: torch.device) -> torch.nn.Module:
+    for part in list_model_parts(model).values():
+        part.cut.model.to(device)  # Its `forward` may read the device of the other half's parameters.
+    return model.to(device).train()
 
 
 def _check_module(model: object, method_name: str) -> torch.nn.Module:

@@ -6,8 +6,8 @@ from typing import Any
 import torch
 
 from gpsl.model.attributes import load_attributes
+from gpsl.model.model_part import ModelPart
 from gpsl.model.namespaces import list_model_namespaces
-from gpsl.model.splitting import ModelPart
 
 
 def save_model_state(model: torch.nn.Module) -> dict[str, Any]:

@@ -14,6 +14,8 @@ import torch
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
+from gpsl.model.model_part import list_model_parts
+
 MAX_SEARCHED_ITEMS = 1000
 """A longer container holds samples, not helper objects."""
 
@@ -84,7 +86,13 @@ def list_namespaces(roots: dict[str, object], task: object, halves: Iterable[tor
 
 
 def list_model_namespaces(model: torch.nn.Module, task: object) -> Namespaces:
-    return list_namespaces(dict(model.named_modules()), task, [model])
+    """The server half of a split model also has the attributes of the modules that contain the cut."""
+    roots: dict[str, object] = dict(model.named_modules())
+    parts = list_model_parts(model)
+    for path, part in parts.items():
+        if not part.is_client:
+            roots |= {f"{path}<unsplit>{key}": module for key, module in part.cut.list_ancestors().items()}
+    return list_namespaces(roots, task, [model, *(part.cut.model for part in parts.values())])
 
 
 def _iterate_children(owner: Any, namespace: Namespace | None) -> Iterator[tuple[int | str, object]]:

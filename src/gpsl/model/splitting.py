@@ -1,33 +1,15 @@
-"""Splits a model at a named module, with `torch.fx`.
+"""Splits a model at a named module: checks the cut, and assigns each layer and tensor to a half."""
 
-Only the modules that contain the cut are traced. Every other module is called as it is, so its `forward` may
-do anything. A trace fixes `self.training`, so each half keeps one for training and one for evaluation.
-"""
-
-import operator
-from collections.abc import Callable, Iterable
-from typing import Any
+from collections.abc import Iterable, Iterator
 
 import torch
-from torch import fx, nn
+from torch import nn
 
-from gpsl.errors import TaskError
-from gpsl.model.loading import convert_task_errors, find_shared_tensor
-from gpsl.model.randomness import encode_generator_states
-from gpsl.model.tensors import get_state_tensors
-
-_ROOT_PREFIX = "model."
-
-
-class ModelPart(nn.Module):
-    """One half of a split model. It holds that model's own layers under their original names."""
-
-    def __init__(self) -> None:
-        super().__init__()
-        self.forward_by_mode: dict[bool, Callable[..., Any]] = {}
-
-    def forward(self, inputs: Any) -> Any:
-        return self.forward_by_mode[self.training](self, inputs)
+from gpsl.model.cut_search import ForwardPath, Member, explore_paths
+from gpsl.model.loading import describe_exception, find_shared_tensor
+from gpsl.model.model_part import Cut, ModelPart, build_call_count_error, join_path
+from gpsl.model.placeholders import CutError
+from gpsl.model.randomness import preserve_generators
 
 
 def split_model(model: nn.Module, name: str) -> tuple[nn.Module, nn.Module]:
@@ -37,123 +19,128 @@ def split_model(model: nn.Module, name: str) -> tuple[nn.Module, nn.Module]:
     """
     if not name or name not in dict(model.named_modules(remove_duplicate=False)):
         children = ", ".join(child for child, _ in model.named_children())
-        raise TaskError(
-            f"split_model: the model has no module {name!r}; its top-level modules are {children}"
-        )
-    root, halves = _Root(model), (ModelPart(), ModelPart())
-    for is_training in (True, False):
-        graphs = _split_graph(_trace_model(root, name, is_training), name)
-        for half, graph in zip(halves, graphs, strict=True):
-            for node in graph.nodes:
-                if node.op in ("call_module", "get_attr"):
-                    node.target = _copy_member(root, node.target, half)
-            half.forward_by_mode[is_training] = type(fx.GraphModule(half, graph)).forward
-    if shared_name := find_shared_tensor(*halves):
-        raise TaskError(f"split_model: the model uses {shared_name!r} both before and after {name!r}")
-    # Layers that `forward` never calls, such as an auxiliary head, still belong in an export.
-    used_keys = {key for half in halves for key in half.state_dict()}
-    for key in get_state_tensors(model):
-        if key not in used_keys:
-            _copy_member(root, _ROOT_PREFIX + key, halves[1])
-    for half in halves:
-        half.training = model.training
-    return halves
-
-
-class _Root(nn.Module):
-    """Calls the model with one argument, so that its optional arguments keep their defaults."""
-
-    def __init__(self, model: nn.Module) -> None:
-        super().__init__()
-        self.model = model
-
-    def forward(self, inputs: Any) -> Any:
-        return self.model(inputs)
-
-
-class _Tracer(fx.Tracer):
-    proxy_buffer_attributes = True
-
-    def __init__(self, cut_path: str) -> None:
-        super().__init__()
-        self._cut_path = cut_path
-
-    def is_leaf_module(self, module: nn.Module, path: str) -> bool:
-        return not self._cut_path.startswith(f"{path}.")
-
-
-def _trace_model(root: _Root, name: str, is_training: bool) -> fx.Graph:
-    modes = [(module, module.training) for module in root.modules()]
-    root.train(is_training)
-    generator_states = encode_generator_states()
-    try:
-        with convert_task_errors(f"split_model: tracing the modules that contain {name!r}"):
-            graph = _Tracer(_ROOT_PREFIX + name).trace(root)
-    finally:
-        for module, mode in modes:
-            module.training = mode
-    if encode_generator_states() != generator_states:
-        raise TaskError(
-            f"split_model: a module that contains {name!r} draws random numbers, which a trace would fix; "
-            "move the draw into a submodule"
-        )
-    return graph
-
-
-def _split_graph(graph: fx.Graph, name: str) -> tuple[fx.Graph, fx.Graph]:
-    nodes = list(graph.nodes)
-    cuts = [node for node in nodes if node.op == "call_module" and node.target == _ROOT_PREFIX + name]
-    if len(cuts) != 1:
-        raise TaskError(
-            f"split_model: the model calls {name!r} {len(cuts)} times; name a module that runs once"
-        )
-    (cut,), client, server = cuts, fx.Graph(), fx.Graph()
-    server_start = nodes.index(cut) + 1
-    copy_to_client = _build_copier(client, {nodes[0]: client.placeholder("inputs")}, name)
-    _copy_operations(nodes[1:server_start], copy_to_client)
-    client.output(copy_to_client(cut))
-    _copy_operations(nodes[server_start:], _build_copier(server, {cut: server.placeholder("inputs")}, name))
+        raise CutError(f"the model has no module {name!r}; its top-level modules are {children}")
+    with preserve_generators(), torch.random.fork_rng(devices=()):
+        paths_by_mode = {
+            mode: _select_paths(explore_paths(model, name, mode), name) for mode in (True, False)
+        }
+    paths = [*paths_by_mode[True], *paths_by_mode[False]]
+    client_members, server_members = (_list_members(model, name, paths, side) for side in (True, False))
+    state = model.state_dict(keep_vars=True)
+    cut = Cut(
+        model,
+        name,
+        tuple(key for key, member in client_members.items() if isinstance(member, nn.Module) and key != name),
+        tuple(key for key in client_members if key in state),
+        {mode: paths[0].get_true_conditions(True) for mode, paths in paths_by_mode.items()},
+    )
+    client, server = ModelPart(cut, is_client=True), ModelPart(cut, is_client=False)
+    _add_members(client, client_members)
+    _add_members(server, server_members)
+    if shared_name := find_shared_tensor(client, server):
+        raise CutError(f"the model uses {shared_name!r} both before and after {name!r}")
+    # Layers that no path calls, such as an auxiliary head, still belong in an export.
+    client_ids = set(map(id, (model.get_submodule(name), *client.parameters(), *client.buffers())))
+    _add_members(server, _list_other_members(model, "", client_ids, set(server.container_paths)))
+    for half in (client, server):
+        own_state = half.state_dict(keep_vars=True)
+        keys = {id(tensor): key for key, tensor in own_state.items()}
+        half.aliases = {
+            alias: keys[id(tensor)]
+            for alias, tensor in state.items()
+            if alias not in own_state and isinstance(tensor, torch.Tensor) and id(tensor) in keys
+        }
+        for path in half.container_paths:
+            half.get_submodule(path).training = model.get_submodule(path).training
     return client, server
 
 
-def _copy_operations(nodes: Iterable[fx.Node], copy_node: Callable[[fx.Node], fx.Node]) -> None:
-    """An operation without users may work in place, so it is kept. A tensor is fetched where it is used."""
-    for node in nodes:
-        if node.op != "get_attr":
-            copy_node(node)
+def _select_paths(paths: list[ForwardPath], name: str) -> list[ForwardPath]:
+    """Return the paths that reach the cut, the complete ones first. Raise `CutError` for an invalid cut.
+
+    Any other error after the cut may be due to a placeholder, and the server half has real tensors there.
+    """
+    selected = sorted((path for path in paths if not path.is_before_cut), key=lambda path: bool(path.error))
+    if not selected:
+        if not (error := paths[0].error) or not all(path.error for path in paths):
+            raise build_call_count_error(name, 0)
+        raise CutError(
+            f"the server half has no inputs, and the code before {name!r} cannot run without them: "
+            f"{describe_exception(error)}; move that code into a submodule or the dataset"
+        ) from error
+    if isinstance(selected[0].error, CutError):
+        raise selected[0].error
+    operations: dict[object, object] = {}
+    for path in selected:
+        if path.has_random_draw:
+            raise CutError(
+                f"a module that contains {name!r} draws random numbers before it, and the halves would draw "
+                "different ones; use torch.rand, or move the draw into a submodule"
+            )
+        expected = operations.setdefault(path.get_true_conditions(False), path.server_operations)
+        if path.server_operations != expected:
+            raise CutError(
+                f"the code after {name!r} depends on a condition before it, but only the module's output "
+                "reaches the server half; test that output instead"
+            )
+    return selected
 
 
-def _build_copier(graph: fx.Graph, copies: dict[fx.Node, fx.Node], name: str) -> Callable[[fx.Node], fx.Node]:
-    """Return a function that copies a node into `graph`, together with the nodes that it depends on."""
-
-    def copy_node(node: fx.Node) -> fx.Node:
-        if node not in copies:
-            if node.op == "placeholder":
-                raise TaskError(
-                    f"split_model: the layers after {name!r} use more than its output, as a skip connection "
-                    "does; name a module whose output is the only one that they need"
-                )
-            copies[node] = graph.node_copy(node, copy_node)
-        return copies[node]
-
-    return copy_node
+def _list_members(
+    model: nn.Module, name: str, paths: list[ForwardPath], is_before_cut: bool
+) -> dict[str, Member]:
+    """The order of first use is that of the half's parameters, on which stored states depend."""
+    named_members = (*model.named_modules(), *model.named_parameters(), *model.named_buffers())
+    names = {id(member): key for key, member in named_members} | {id(model.get_submodule(name)): name}
+    return {
+        names[member_id]: member
+        for path in paths
+        for member_id, member in path.members[is_before_cut].items()
+        if member_id in path.used_ids[is_before_cut] and member_id in names
+    }
 
 
-def _copy_member(root: _Root, source_path: str, half: ModelPart) -> str:
-    """Add a module or a tensor of `root` to `half`, and return its path there."""
-    path = source_path.removeprefix(_ROOT_PREFIX)
-    *parent_names, member_name = path.split(".")
-    parent: nn.Module = half
-    for parent_name in parent_names:
-        if not hasattr(parent, parent_name):
-            parent.add_module(parent_name, nn.Module())
-        parent = parent.get_submodule(parent_name)
-    member = operator.attrgetter(source_path)(root)
-    if isinstance(member, torch.Tensor) and not isinstance(member, nn.Parameter):
-        owner = root.get_submodule(source_path.rpartition(".")[0])
-        is_persistent = member_name in owner._buffers.keys() - owner._non_persistent_buffers_set
-        if not hasattr(parent, member_name):  # Both halves may use a constant, so each gets a copy.
-            parent.register_buffer(member_name, member if is_persistent else member.clone(), is_persistent)
-    else:
-        setattr(parent, member_name, member)
-    return path
+def _list_other_members(
+    module: nn.Module, path: str, client_ids: set[int], container_paths: set[str]
+) -> Iterator[str]:
+    """Yield the paths of the tensors and the largest modules that have nothing of the client half."""
+    for name, tensor in (*module._parameters.items(), *module._buffers.items()):
+        if id(tensor) not in client_ids:
+            yield join_path(path, name)
+    for name, child in module.named_children():
+        child_path = join_path(path, name)
+        if client_ids.isdisjoint(map(id, (*child.modules(), *child.parameters(), *child.buffers()))) and (
+            child_path not in container_paths
+        ):
+            yield child_path
+        elif id(child) not in client_ids:
+            yield from _list_other_members(child, child_path, client_ids, container_paths)
+
+
+def _add_members(half: ModelPart, paths: Iterable[str]) -> None:
+    """Register the unsplit model's modules and tensors at `paths` in `half`."""
+    model = half.cut.model
+    for path in paths:
+        *parent_names, name = path.split(".")
+        parent: nn.Module = half
+        for depth, parent_name in enumerate(parent_names, 1):
+            if parent_name not in parent._modules:
+                parent._modules[parent_name] = nn.Module()
+                half.container_paths.append(join_path(*parent_names[:depth]))
+            parent = parent._modules[parent_name]  # type: ignore[assignment]
+        owner = model.get_submodule(join_path(*parent_names))
+        if parent is owner:
+            continue
+        if name in owner._modules:
+            parent._modules[name] = owner._modules[name]
+            half.container_paths = [
+                key for key in half.container_paths if not f"{key}.".startswith(f"{path}.")
+            ]
+        elif name in owner._parameters:
+            parent._parameters[name] = owner._parameters[name]
+        elif name not in owner._non_persistent_buffers_set:
+            parent._buffers[name] = owner._buffers[name]
+        else:  # Both halves may use a constant, so the client half gets a copy.
+            buffer = owner._buffers[name]
+            parent._buffers[name] = buffer.clone() if half.is_client and buffer is not None else buffer
+            parent._non_persistent_buffers_set.add(name)

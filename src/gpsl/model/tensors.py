@@ -10,6 +10,7 @@ import torch
 
 from gpsl.errors import TaskError
 from gpsl.ledger.layout import QUANTIZED_BITS, ElementType, RowType
+from gpsl.model.model_part import list_aliases
 from gpsl.model.quantization import dequantize_rows, quantize_rows
 
 _ALIGNMENT_BYTES = 16
@@ -83,7 +84,12 @@ class WeightsCodec:
     def __init__(self, model: torch.nn.Module) -> None:
         # Unlike a detached alias, a parameter follows an assignment to its `data`.
         state = model.state_dict(keep_vars=True)
-        self._tensors = {key: value for key, value in state.items() if isinstance(value, torch.Tensor)}
+        self._aliases = list_aliases(model)
+        self._tensors = {
+            key: value
+            for key, value in state.items()
+            if isinstance(value, torch.Tensor) and key not in self._aliases
+        }
         sizes = [-(-t.nbytes // _ALIGNMENT_BYTES) * _ALIGNMENT_BYTES for t in self._tensors.values()]
         self._staging = bytearray(sum(sizes))
         self._offsets = list(itertools.accumulate(sizes, initial=0))
@@ -106,7 +112,8 @@ class WeightsCodec:
     def decode_weights(self, weights: bytes | memoryview) -> dict[str, torch.Tensor]:
         """Return the tensors of `weights` by key, without loading them. The next call overwrites them."""
         memoryview(self._staging)[:] = weights[: len(self._staging)]
-        return {key: view for key, (view, _) in zip(self._tensors, self._pairs, strict=True)}
+        tensors = {key: view for key, (view, _) in zip(self._tensors, self._pairs, strict=True)}
+        return tensors | {alias: tensors[key] for alias, key in self._aliases.items()}
 
     def get_validation_weights(self, weights: memoryview) -> memoryview:
         """Return the averaged part of `weights`, or all of it if it has none."""

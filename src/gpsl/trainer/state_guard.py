@@ -21,6 +21,8 @@ from typing import Any
 import torch
 from torch import nn
 
+from gpsl.model.model_part import ModelPart, has_state
+
 
 class CaptureError(Exception):
     """The step must run eagerly, for the reason in the message."""
@@ -152,7 +154,16 @@ class StateGuard:
             return ()
         if isinstance(value, type) and (value is nn.Module or value.__module__.startswith(_TRUSTED_MODULES)):
             return ()
+        if kind is ModelPart and not value.is_client:
+            return self._visit_server_half(value)
         return self._visit_instance(value)
+
+    def _visit_server_half(self, part: ModelPart) -> Iterable[object]:
+        """A server half only calls its unsplit model, and passes no input to the client-side layers."""
+        layers = filter(has_state, part.cut.list_skipped_modules())
+        ignored = (*layers, part.cut, part.aliases, part._state_dict_hooks)
+        self._visited |= {id(value): value for value in ignored}
+        return vars(part), part.cut.model
 
     def _visit_instance(self, instance: object) -> Iterable[object]:
         classes = [cls for cls in type(instance).__mro__ if cls not in (object, types.SimpleNamespace)]
