@@ -10,13 +10,14 @@ from gpsl.audit.ledger_file import write_ledger
 from gpsl.audit.run import audit_run
 from gpsl.client.records import CHAIN_FILE_NAME, RECORDS_FORMAT_VERSION, RecordsHeader, SampleRecord
 from gpsl.consensus.interface import Entry
+from gpsl.coordinator.readmission import plan_readmission
 from gpsl.ledger import commands
 from gpsl.ledger.chain import MAGIC
 from gpsl.ledger.commands import Allocation
 from gpsl.ledger.layout import Layout, RowType
 from gpsl.ledger.run_state import digest_samples
 from gpsl.ledger.state import ClusterState
-from gpsl.sampling.draws import draw_block, draw_head_slots, draw_return_offsets
+from gpsl.sampling.draws import draw_block, draw_head_slots
 from gpsl.sampling.permutation import build_sample_order
 from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings
 from gpsl.storage.records import encode_record
@@ -94,12 +95,14 @@ class RecordedRun:
             )
         return self.orders[client, allocation]
 
-    def select_samples(self, sample_count):
-        epoch = self.state.epoch
-        while (selection := epoch.schedule.select_samples(sample_count)) is None:
-            sequence = epoch.schedule.sequence
-            slots = self.draw(sequence.undrawn_counts, self.training.seed, epoch.index, sequence.block_count)
-            self.append(commands.DrawBlock(epoch.index, sequence.block_count, slots.tobytes()))
+    def append_block(self):
+        epoch, sequence = self.state.epoch.index, self.state.epoch.schedule.sequence
+        slots = self.draw(sequence.undrawn_counts, self.training.seed, epoch, sequence.block_count)
+        self.append(commands.DrawBlock(epoch, sequence.block_count, slots.tobytes()))
+
+    def select_samples(self, sample_count, cursor=None):
+        while (selection := self.state.epoch.schedule.select_samples(sample_count, cursor)) is None:
+            self.append_block()
         return selection
 
     def open_epoch(self, absent_clients=()):
@@ -185,6 +188,7 @@ class RecordedRun:
                     1 / (window + 1),
                     1.8e9,
                     self.schedules.get(window),
+                    state.list_planned_steps()[-1],
                 )
             )
             window_count -= 1
@@ -197,16 +201,22 @@ class RecordedRun:
     def depart_client(self, client, reason="announced"):
         dropped = int(self.state.epoch.schedule.get_remaining_counts()[client])
         departure = commands.Departure(client, reason, self.state.step_count, dropped, True)
-        self.change_membership(commands.DepartClients([departure]))
+        self.change_membership(commands.DepartClients([departure], self.build_withdrawal()))
+
+    def defer_client(self, client):
+        self.change_membership(commands.DeferClients([client], self.build_withdrawal()))
+
+    def build_withdrawal(self):
+        return commands.Withdrawal(self.state.step_count, self.state.list_planned_steps()[-1], self.attempt)
 
     def readmit_client(self, client):
-        schedule, step = self.state.epoch.schedule, self.state.step_count
-        skipped_count = int(schedule.skipped_counts[client])
-        offsets = draw_return_offsets(len(schedule.sequence), skipped_count, self.training.seed, step, client)
-        self.change_membership(commands.ReadmitClient(client, step, offsets.astype("<u4").tobytes()))
+        while (command := plan_readmission(self.state, client)) is None:
+            self.append_block()
+        self.change_membership(command)
+        return command
 
     def drop_samples(self, client, positions, detail="OSError"):
-        self.change_membership(commands.DropSamples(client, self.state.step_count, positions, detail))
+        self.change_membership(commands.DropSamples(client, self.state.step_count, positions, detail, True))
 
     def get_run_directory(self, directory, client):
         return directory / "records" / self.names[client] / self.run_id.hex()

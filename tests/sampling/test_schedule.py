@@ -92,10 +92,10 @@ def test_samples_do_not_depend_on_how_much_is_drawn(slots, block_slots, events):
             schedule.readmit_client(client, offsets)
             model.readmit_client(client, offsets)
         elif kind == "toggle":
-            schedule.is_active[client] = False
+            schedule.remove_client(client)
             model.departed.add(client)
         elif kind == "unreadable" and (position := model.positions[client] + amount) < slots.count(client):
-            schedule.unreadable.add((client, position))
+            schedule.drop_samples(client, [position], is_substituted=False)
             model.unreadable.add((client, position))
         assert len(schedule.sequence) == len(model.slots)
     assert len(set(used)) == len(used)
@@ -103,13 +103,13 @@ def test_samples_do_not_depend_on_how_much_is_drawn(slots, block_slots, events):
         unused = {(client, position) for position in range(slots.count(client))} - set(used)
         assert schedule.get_dropped_counts()[client] == len(unused)
         assert client in model.departed or unused <= model.unreadable
-        assert schedule.get_unreadable_counts()[client] == len(unused & model.unreadable)
-    assert all(position >= model.positions[client] for client, position in schedule.unreadable)
+        assert schedule.unreadable_counts[client] == len(unused & model.unreadable)
+    assert all(key % 2**32 >= model.positions[key >> 32] for key in schedule.void_keys)
 
 
 def test_return_is_allowed_up_to_one_percent_of_the_remaining_sequence():
     lazy = LazySchedule([1, 1] + [0] * 201, 2, 50)
-    lazy.schedule.is_active[1] = False
+    lazy.schedule.remove_client(1)
     lazy.commit_samples(1)
     assert lazy.schedule.can_readmit(1)
     lazy.commit_samples(1)
@@ -122,7 +122,7 @@ def test_sequence_is_uniform_after_a_departure_and_a_return():
         slots = generator.permutation([0, 0, 0, 1, 1, 2]).tolist()
         lazy = LazySchedule(slots, 3, 2)
         schedule = lazy.schedule
-        schedule.is_active[0] = False
+        schedule.remove_client(0)
         if lazy.commit_samples(1) == [(1, 0)]:
             skipped_count = int(schedule.skipped_counts[0])
             schedule.readmit_client(0, draw_return_offsets(len(schedule.sequence), skipped_count, seed, 1, 0))

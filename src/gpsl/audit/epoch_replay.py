@@ -2,23 +2,28 @@
 
 Rules:
 - The epoch's sequence is its blocks in log order. Slots are consumed in order, and only as far as needed.
-- A slot of a departed client is skipped. A return inserts that many slots into the remaining sequence.
-- A client's n-th slot that is not skipped means position n. The head takes the first positions.
-- A slot whose position is unreadable contributes no sample.
+- A present client's n-th slot means position n. The head takes the first positions.
+- A return inserts as many slots as the client has missed into the sequence after the planned slots.
+- A slot is void if its client is absent, or its sample is unreadable or has been a substitute.
+- A void slot is a hole in the rows that were planned when it became void, and is skipped in later ones.
+- A hole gets a substitute from the samples after its window; see `gpsl.audit.substitute_replay`.
 """
 
+import math
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from gpsl.audit.result import Promise
+from gpsl.audit.substitute_replay import replay_substitutes
 from gpsl.ledger.commands import Allocation
 
 Array = NDArray[Any]
 
 CLIENT_DTYPE = np.dtype("<u2")
 UINT32 = np.dtype("<u4")
+NO_CLIENT = 2**16 - 1
 
 
 class ReplayError(Exception):
@@ -30,11 +35,26 @@ class ReplayError(Exception):
 
 
 class Slots(NamedTuple):
-    """Consumed slots that were not skipped."""
+    """The samples of consecutive rows, with the unreadable ones that were drawn among them."""
 
     clients: Array
     positions: Array
     is_readable: Array
+
+
+class _ClassifiedSlots(NamedTuple):
+    """Consumed slots. One that is neither usable nor a hole is skipped."""
+
+    clients: Array
+    positions: Array
+    is_usable: Array
+    is_unreadable: Array
+    """False if a hole has drawn the sample before."""
+    is_hole: Array
+
+    def get_samples(self) -> Slots:
+        is_drawn = slice(None) if self.is_usable.all() else self.is_usable | self.is_unreadable
+        return Slots(self.clients[is_drawn], self.positions[is_drawn], self.is_usable[is_drawn])
 
 
 class EpochReplay:
@@ -53,6 +73,8 @@ class EpochReplay:
         self.departure_drops = np.zeros(client_count, np.int64)
         self.skipped = np.zeros(client_count, np.int64)
         self.is_present = np.ones(client_count, bool)
+        self.deferral_steps: dict[int, int] = {}
+        """For each deferred client, the steps that had committed before its deferral."""
         self.first_row = 0
         self.is_closed = False
         self.absent_clients: list[int] = []
@@ -60,12 +82,17 @@ class EpochReplay:
         """The largest sample count that each client had reported when the epoch began."""
         self.unknown_client_count = 0
         self._unreadable_counts = np.zeros(client_count, np.int64)
-        self._unreadable_keys: set[int] = set()
+        self._planned_rows = np.zeros(client_count, np.int64)
+        self._void_keys: dict[int, float] = {}
+        """The planned rows of each void sample whose slot is ahead, by `client << 32 | position`."""
+        self._void_counts = np.zeros(client_count, np.int64)
+        self._drawn_keys: set[int] = set()
+        """Those of them that a hole has drawn, so that they have left the pool."""
         self._next_positions = np.zeros(client_count, np.int64)
         self._undrawn = self.registered - self.head_counts
         self._block_count = 0
         self._logged: Array = np.empty(0, CLIENT_DTYPE)
-        self._cursor = 0
+        self._cursor = self._vacant_count = 0
         self._end = int(self._undrawn.sum())
         self._inserted_offsets: Array = np.empty(0, np.int64)  # Sorted, on the scale of `_cursor`.
         self._inserted_clients: Array = np.empty(0, CLIENT_DTYPE)
@@ -89,12 +116,31 @@ class EpochReplay:
     @property
     def pool(self) -> Array:
         """The slots ahead that count under the current membership, with those of unreadable samples."""
-        return np.where(self.is_present, self.registered - self._next_positions, 0)
+        drawn_clients = np.array([key >> 32 for key in self._drawn_keys], np.int64)
+        drawn_counts = np.bincount(drawn_clients, minlength=len(self.used))
+        return np.where(self.is_eligible, self.registered - self._next_positions - drawn_counts, 0)
+
+    @property
+    def is_eligible(self) -> Array:
+        """Whether each client is present, and was when the next window was planned."""
+        is_eligible: Array = self.is_present & (self.used.sum() >= self._planned_rows)
+        return is_eligible
+
+    @property
+    def needs_window_bounds(self) -> bool:
+        """Whether the next samples, or the limits of a deferral, depend on where each window ends."""
+        return bool(
+            self._void_keys
+            or self.deferral_steps
+            or self._vacant_count
+            or self.used.sum() < self._planned_rows.max()
+        )
 
     @property
     def pool_size(self) -> int:
         """The samples of present clients, used or not, that are not unreadable."""
-        return int((self.registered - self._unreadable_counts)[self.is_present].sum())
+        clients = [*np.flatnonzero(self.is_present), *self.deferral_steps]
+        return int((self.registered - self._unreadable_counts)[clients].sum())
 
     @property
     def sequence_length(self) -> int:
@@ -110,16 +156,34 @@ class EpochReplay:
         self._block_count += 1
         self._logged = np.concatenate([self._logged, slots])
 
-    def depart_client(self, client: int) -> int:
+    def depart_client(self, client: int, planned_rows: int) -> int:
         """Return the number of samples that the departure drops."""
         sample_count = int(self.remaining[client])
         self.departure_drops[client] += sample_count
-        self.is_present[client] = False
+        self.deferral_steps.pop(client, None)
+        self.remove_client(client, planned_rows)
         return sample_count
 
-    def readmit_client(self, client: int, offsets: Array) -> int:
+    def remove_client(self, client: int, planned_rows: int) -> None:
+        if self.is_present[client]:
+            self.is_present[client], self._planned_rows[client] = False, planned_rows
+
+    def release_slots(self, client: int, planned_slots: int, hole_slots: Array) -> None:
+        """Count the client's slots among the next `planned_slots` as missed. `hole_slots` stay holes."""
+        slots = self._consume_slots(planned_slots).copy()
+        own_slots = np.flatnonzero(slots == client)
+        if not np.isin(hole_slots, own_slots).all():
+            raise ReplayError("P4", "a return leaves holes in the slots of other clients")
+        self.skipped[client] += len(own_slots)
+        slots[hole_slots] = NO_CLIENT
+        self._vacant_count += len(np.unique(hole_slots))
+        slots = slots[slots != client]
+        self._logged = np.concatenate([slots, self._logged])
+        self._cursor -= len(slots)
+
+    def readmit_client(self, client: int, offsets: Array, planned_rows: int, planned_slots: int) -> int:
         """Return the number of samples that come back."""
-        offsets = offsets.astype(np.int64)
+        offsets = offsets.astype(np.int64) + planned_slots
         new_length = self.sequence_length + len(offsets)
         if len(offsets) != self.skipped[client]:
             raise ReplayError(
@@ -136,39 +200,92 @@ class EpochReplay:
         self._end += len(offsets)
         sample_count = int(self.departure_drops[client])
         self.skipped[client] = self.departure_drops[client] = 0
-        self.is_present[client] = True
+        self.is_present[client], self._planned_rows[client] = True, planned_rows
+        self.deferral_steps.pop(client, None)
         return sample_count
 
-    def drop_positions(self, client: int, positions: list[int]) -> int:
-        """Return the number of samples that were not unreadable before."""
+    def drop_positions(self, client: int, positions: list[int], is_substituted: bool) -> int:
+        """Return the number of samples that were neither unreadable before nor substitutes."""
         unused = range(self._next_positions[client], self.registered[client])
         if not self.is_present[client] or any(position not in unused for position in positions):
             raise ReplayError("P4", f"the unreadable positions {positions[:10]} are not in the pool")
-        keys = {client << 32 | position for position in positions} - self._unreadable_keys
-        self._unreadable_keys |= keys
-        self._unreadable_counts[client] += len(keys)
-        return len(keys)
+        keys = {client << 32 | position for position in positions}
+        sample_count = len(keys - self._void_keys.keys())
+        self._void_keys |= dict.fromkeys(keys, math.inf if is_substituted else 0)
+        self._void_counts[client] += sample_count
+        self._unreadable_counts[client] += sample_count
+        return sample_count
 
     def take_head(self, clients: Array) -> Slots:
-        return self._assign_positions(clients)
+        self.used += np.bincount(clients, minlength=len(self.used))
+        return Slots(clients, self._assign_positions(clients), np.ones(len(clients), bool))
 
-    def take_samples(self, sample_count: int) -> Slots:
-        """Consume the shortest prefix of the sequence that holds `sample_count` samples, at least one."""
-        parts = []
+    def take_samples(self, sample_count: int, seed: int, planned_rows: int) -> Slots:
+        """Consume the shortest prefix of the sequence that has `sample_count` rows, at least one."""
+        first_row, parts = int(self.used.sum()), []
         while sample_count:
-            clients = self._consume_slots(sample_count)
-            is_present = self.is_present[clients]
-            if not is_present.all():
-                self.skipped += np.bincount(clients[~is_present], minlength=len(self.skipped))
-                clients = clients[is_present]
-            parts.append(self._assign_positions(clients))
-            sample_count -= int(np.count_nonzero(parts[-1].is_readable))
-        return Slots(*map(np.concatenate, zip(*parts, strict=True)))
+            parts.append(self._classify_slots(self._consume_slots(sample_count), first_row))
+            sample_count -= int(np.count_nonzero(parts[-1].is_usable | parts[-1].is_hole))
+        slots = _ClassifiedSlots(*map(np.concatenate, zip(*parts, strict=True)))
+        self.used += np.bincount(slots.clients[slots.is_usable], minlength=len(self.used))
+        if slots.is_hole.any():
+            return self._fill_holes(slots, first_row, seed, planned_rows)
+        return slots.get_samples()
 
     def take_final_slots(self) -> Slots:
-        """Consume the logged slots after the epoch's last sample. They are all unreadable or skipped."""
+        """Consume the logged slots after the epoch's last sample. They are all void."""
         clients = self._consume_slots(self.sequence_length) if not self._undrawn.any() else self._logged[:0]
-        return self._assign_positions(clients[self.is_present[clients]])
+        return self._classify_slots(clients, 0).get_samples()
+
+    def _fill_holes(self, slots: _ClassifiedSlots, first_row: int, seed: int, planned_rows: int) -> Slots:
+        rows = first_row + np.flatnonzero(slots.is_hole[slots.is_usable | slots.is_hole])
+        is_eligible = self.is_present & (first_row >= self._planned_rows)
+        if self.remaining[is_eligible].sum() < len(rows):
+            is_eligible = self.is_present
+        if self.remaining[is_eligible].sum() < len(rows):
+            raise ReplayError("P1", f"a window commits more samples than epoch {self.index} has left")
+        candidates = [
+            range(
+                client << 32 | int(self._next_positions[client]), client << 32 | int(self.registered[client])
+            )
+            for client in np.flatnonzero(is_eligible).tolist()
+        ]
+        draws = replay_substitutes(f"{seed}/{self.index}", rows.tolist(), candidates, self._void_keys)
+        indices = np.cumsum(slots.is_usable | slots.is_unreadable)[slots.is_hole].tolist()
+        insertions, holes = [], []
+        for hole, key in draws:
+            if key not in self._drawn_keys:
+                client, is_readable = key >> 32, key not in self._void_keys
+                insertions.append((indices[hole], client, key & 0xFFFFFFFF, is_readable))
+                self._drawn_keys.add(key)
+                self._void_keys.setdefault(key, planned_rows)
+                self._void_counts[client] += is_readable
+                self.used[client] += is_readable
+                holes.append(hole)
+        indices, *columns = np.array(insertions)[np.argsort(holes, kind="stable")].T
+        return Slots(
+            *(np.insert(old, indices, new) for old, new in zip(slots.get_samples(), columns, strict=True))
+        )
+
+    def _classify_slots(self, clients: Array, first_row: int) -> _ClassifiedSlots:
+        is_hole = clients == NO_CLIENT
+        self._vacant_count -= int(np.count_nonzero(is_hole))
+        owners, positions = np.where(is_hole, 0, clients), np.zeros(len(clients), UINT32)
+        positions[~is_hole] = self._assign_positions(clients[~is_hole])
+        void_indices = np.flatnonzero(self._void_counts[owners] * ~is_hole) if self._void_keys else owners[:0]
+        is_usable, is_unreadable = self.is_present[owners] & ~is_hole, np.zeros(len(clients), bool)
+        is_hole |= (~self.is_present & (first_row < self._planned_rows))[owners]
+        keys = owners[void_indices].astype(np.int64) << 32 | positions[void_indices]
+        for index, key in zip(void_indices.tolist(), keys.tolist(), strict=True):
+            if key not in self._void_keys:
+                continue
+            is_hole[index] = (is_hole[index] or is_usable[index]) and first_row < self._void_keys[key]
+            if is_usable[index]:
+                is_usable[index], is_unreadable[index] = False, key not in self._drawn_keys
+                del self._void_keys[key]
+                self._drawn_keys.discard(key)
+                self._void_counts[key >> 32] -= 1
+        return _ClassifiedSlots(clients, positions, is_usable, is_unreadable, is_hole)
 
     def _consume_slots(self, slot_count: int) -> Array:
         if slot_count > self.sequence_length:
@@ -190,17 +307,14 @@ class EpochReplay:
         self._cursor += slot_count
         return slots
 
-    def _assign_positions(self, clients: Array) -> Slots:
+    def _assign_positions(self, clients: Array) -> Array:
+        """An absent client's slots get the positions that they would have had, and do not consume them."""
         counts = np.bincount(clients, minlength=len(self.used))
-        self._next_positions += counts
-        sorted_positions = np.arange(len(clients)) + np.repeat(self._next_positions - counts.cumsum(), counts)
+        self._next_positions += counts * self.is_present
+        self.skipped += counts * ~self.is_present
+        stops = self._next_positions + self.skipped
         positions = np.empty(len(clients), UINT32)
-        positions[np.argsort(clients, kind="stable")] = sorted_positions
-        is_readable = np.ones(len(clients), bool)
-        if self._unreadable_keys:
-            rows = np.flatnonzero(self._unreadable_counts[clients])
-            keys = clients[rows].astype(np.int64) << 32 | positions[rows]
-            is_readable[rows] = [key not in self._unreadable_keys for key in keys.tolist()]
-            counts = np.bincount(clients[is_readable], minlength=len(self.used))
-        self.used += counts
-        return Slots(clients, positions, is_readable)
+        positions[np.argsort(clients, kind="stable")] = np.arange(len(clients)) + np.repeat(
+            stops - counts.cumsum(), counts
+        )
+        return positions

@@ -76,6 +76,9 @@ class History:
     evaluations: list[commands.RecordEvaluation] = dataclasses.field(default_factory=list)
     continuations: list[tuple[int, commands.ContinueRun]] = dataclasses.field(default_factory=list)
     """Each with the steps that had committed. `settings` has the last one's limits."""
+    withdrawals: dict[int, list[commands.Withdrawal]] = dataclasses.field(default_factory=dict)
+    """By client."""
+    skipped_backward_windows: set[int] = dataclasses.field(default_factory=set)
     builds: list[commands.RecordBuild] = dataclasses.field(default_factory=list)
     activities: dict[int, commands.ClientActivity] = dataclasses.field(default_factory=dict)
     is_finished: bool = False
@@ -93,7 +96,9 @@ class History:
     def schedule(self) -> ScheduleReplay | None:
         windows = (commit.window for commit in self.commits)
         replanned_steps = {step for step, command in self.continuations if command.replans_windows}
-        return ScheduleReplay(self.initialization, windows, replanned_steps) if self.initialization else None
+        if self.initialization is None:
+            return None
+        return ScheduleReplay(self.initialization, windows, replanned_steps, self.skipped_backward_windows)
 
     @functools.cached_property
     def window_steps(self) -> Array:

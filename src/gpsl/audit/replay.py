@@ -12,6 +12,7 @@ from gpsl.ledger import commands
 from gpsl.ledger.early_stopping import EarlyStopping
 
 MAX_RETURN_FRACTION = 0.01
+MAX_DEFERRAL_FRACTION = 0.05
 
 
 def replay_run(log: RunLog, findings: Findings) -> History:
@@ -40,6 +41,7 @@ class _RunReplay:
         self._early_stopping = EarlyStopping.from_settings(log.start.settings.training)
         self._holdings: dict[int, int] = {}
         self._has_new_pool = True
+        self._is_eligible: Array = np.empty(0, bool)
         self._has_unreadable_heads = False
 
     def apply_command(self, logged: LoggedCommand) -> None:
@@ -65,12 +67,19 @@ class _RunReplay:
                 self._get_epoch().append_block(command.block, np.frombuffer(command.slots, CLIENT_DTYPE))
             case commands.DepartClients():
                 for departure in command.departures:
-                    self._depart_client(departure)
+                    self._depart_client(departure, command.withdrawal)
+            case commands.DeferClients():
+                for client in command.clients:
+                    self._defer_client(client, command.withdrawal)
+            case commands.SkipBackward():
+                self.history.skipped_backward_windows.update(command.windows)
             case commands.ReadmitClient():
                 self._readmit_client(command)
             case commands.DropSamples():
                 self._begin_change(command.client, command.step)
-                sample_count = self._get_epoch().drop_positions(command.client, command.positions)
+                sample_count = self._get_epoch().drop_positions(
+                    command.client, command.positions, command.is_substituted
+                )
                 self._add_drop("unreadable", command.client, sample_count, detail=command.detail)
             case commands.AcceptLoss():
                 for client in sorted(command.shortfalls | command.unreadable_counts):
@@ -133,6 +142,9 @@ class _RunReplay:
             )
         if self._opening is None:
             self._pending_windows.append((logged, window))
+            if len(self._pending_windows) == 1 and self._get_epoch().needs_window_bounds:
+                self._replay_pending_windows()
+                self._check_deferrals()
             return
         if window.step_count != 1:
             raise ReplayError("P1", f"the boundary window has {window.step_count} steps")
@@ -146,7 +158,9 @@ class _RunReplay:
         if not windows:
             return
         batch_size = self.history.batch_size
-        clients, positions = self._take_samples(sum(window.step_count for _, window in windows) * batch_size)
+        clients, positions = self._take_samples(
+            sum(window.step_count for _, window in windows) * batch_size, windows[0][1].planned_steps
+        )
         stop = 0
         for logged, window in windows:
             start, stop = stop, stop + window.step_count * batch_size
@@ -169,11 +183,16 @@ class _RunReplay:
         previous_hash = bytes(history.chain[-32:]) or history.run_id
         history.chain += body + hashlib.sha256(previous_hash + body).digest()
 
-    def _take_samples(self, sample_count: int) -> tuple[Array, Array]:
-        epoch = self._get_epoch()
-        pool = epoch.pool if self._has_new_pool else None
-        self._has_new_pool = False
-        return self._append_rows(epoch.take_samples(sample_count), pool)
+    def _take_samples(self, sample_count: int, planned_steps: int = 0) -> tuple[Array, Array]:
+        epoch, seed = self._get_epoch(), self.history.settings.training.get_order_seed()
+        was_eligible, self._is_eligible = self._is_eligible, epoch.is_eligible
+        pool = epoch.pool if self._has_new_pool or (was_eligible != self._is_eligible).any() else None
+        slots = epoch.take_samples(sample_count, seed, self._count_epoch_rows(planned_steps))
+        self._has_new_pool = not (self._is_eligible.all() or self._is_eligible[slots.clients].all())
+        if self._has_new_pool:
+            # A returned client completes a window that was planned without it. The window is not tested.
+            pool = np.bincount(slots.clients, minlength=len(epoch.used))
+        return self._append_rows(slots, pool)
 
     def _append_rows(self, slots: Slots, new_pool: Array | None) -> tuple[Array, Array]:
         """Return the clients and the positions of the rows. `new_pool` starts a stratum."""
@@ -221,7 +240,8 @@ class _RunReplay:
         history = self.history
         if history.epochs:
             history.epochs[-1].is_closed = True
-            if not self._has_new_pool:  # A sequence that always ends at a readable sample is not uniform.
+            # A sequence that always ends at a readable sample is not uniform.
+            if not self._has_new_pool and (self._is_eligible == history.epochs[-1].is_present).all():
                 self._append_rows(history.epochs[-1].take_final_slots(), None)
         epoch = EpochReplay(opening.epoch, opening.allocations, len(history.client_names))
         epoch.first_row = self._row_count
@@ -266,9 +286,12 @@ class _RunReplay:
             )
         return name
 
-    def _depart_client(self, departure: commands.Departure) -> None:
+    def _depart_client(self, departure: commands.Departure, withdrawal: commands.Withdrawal) -> None:
         name = self._begin_change(departure.client, departure.step)
-        sample_count = self._get_epoch().depart_client(departure.client) if self.history.epochs else 0
+        sample_count = 0
+        if self.history.epochs:
+            planned_rows = self._withdraw_client(departure.client, withdrawal)
+            sample_count = self._get_epoch().depart_client(departure.client, planned_rows)
         if sample_count != departure.dropped_samples:
             self._findings.add_violation(
                 "P4",
@@ -280,20 +303,57 @@ class _RunReplay:
         self._has_new_pool = True
         self._add_drop("departure", departure.client, sample_count, departure.reason, departure.detail)
 
+    def _defer_client(self, client: int, withdrawal: commands.Withdrawal) -> None:
+        name, epoch = self._begin_change(client, withdrawal.step), self._get_epoch()
+        if not (epoch.is_present[client] and epoch.remaining[client]):
+            raise ReplayError("P4", f"client {name!r} is deferred, but has no sample in the pool")
+        epoch.remove_client(client, self._withdraw_client(client, withdrawal))
+        epoch.deferral_steps[client], self._has_new_pool = withdrawal.step, True
+        self._add_drop("deferral", client, 0)
+
+    def _withdraw_client(self, client: int, withdrawal: commands.Withdrawal) -> int:
+        """Return the epoch's rows in which the client's slots are holes."""
+        if self._get_epoch().is_present[client]:
+            self.history.withdrawals.setdefault(client, []).append(withdrawal)
+        return self._count_epoch_rows(withdrawal.planned_steps)
+
+    def _count_epoch_rows(self, planned_steps: int) -> int:
+        row_count = (planned_steps - self.history.step_count) * self.history.batch_size
+        return planned_steps and int(self._get_epoch().used.sum()) + row_count
+
+    def _check_deferrals(self) -> None:
+        history, epoch = self.history, self._get_epoch()
+        for client, step in epoch.deferral_steps.items():
+            step_count = history.step_count - step
+            if (
+                step_count * history.batch_size > MAX_DEFERRAL_FRACTION * epoch.registered.sum()
+                or epoch.skipped[client] > MAX_RETURN_FRACTION * epoch.sequence_length
+            ):
+                self._findings.add_violation(
+                    "P4",
+                    f"step {history.step_count} exceeds the limits of the deferral of client "
+                    f"{history.client_names[client]!r}: {step_count} steps, {epoch.skipped[client]} slots",
+                )
+
     def _readmit_client(self, command: commands.ReadmitClient) -> None:
         name, epoch = self._begin_change(command.client, command.step), self._get_epoch()
         offsets = np.frombuffer(command.offsets, UINT32)
-        if command.client not in self._departed_clients or epoch.allocations[command.client] is None:
-            raise ReplayError("P4", f"client {name!r} returns, but is not a departed member of the epoch")
-        if len(offsets) > MAX_RETURN_FRACTION * epoch.sequence_length:
+        if epoch.is_present[command.client] or epoch.allocations[command.client] is None:
+            raise ReplayError("P4", f"client {name!r} returns, but is not an absent member of the epoch")
+        if (skipped_count := epoch.skipped[command.client]) > MAX_RETURN_FRACTION * epoch.sequence_length:
             self._findings.add_violation(
                 "P4",
-                f"client {name!r} returns after step {command.step} with {len(offsets)} skipped slots, "
+                f"client {name!r} returns after step {command.step} with {skipped_count} skipped slots, "
                 f"over {MAX_RETURN_FRACTION:.0%} of the remaining {epoch.sequence_length}",
             )
-        self._departed_clients.remove(command.client)
+        self._departed_clients.discard(command.client)
         self._has_new_pool = True
-        self._add_drop("return", command.client, epoch.readmit_client(command.client, offsets))
+        later_slots = epoch.sequence_length - command.planned_slots
+        epoch.release_slots(command.client, command.planned_slots, np.frombuffer(command.hole_slots, UINT32))
+        planned_slots = epoch.sequence_length - later_slots
+        planned_rows = self._count_epoch_rows(command.planned_steps)
+        sample_count = epoch.readmit_client(command.client, offsets, planned_rows, planned_slots)
+        self._add_drop("return", command.client, sample_count)
 
     def _add_drop(
         self, kind: DropKind, client: int, sample_count: int, reason: str = "", detail: str = ""

@@ -14,7 +14,7 @@ MAX_DETAILS = 20
 Promise = Literal["P1", "P2", "P3", "P4", "P5"]
 Status = Literal["passed", "failed", "unverified"]
 Family = Literal["client", "decile", "class"]
-DropKind = Literal["departure", "return", "unreadable", "acceptance"]
+DropKind = Literal["departure", "deferral", "return", "unreadable", "acceptance"]
 
 STATEMENTS: dict[Promise, str] = {
     "P1": "Every committed step used exactly B distinct samples",
@@ -42,7 +42,7 @@ class Drop(msgspec.Struct, frozen=True):
     step: int
     """The number of steps that had committed."""
     sample_count: int
-    """The samples that left the pool or, for a return, came back."""
+    """The samples that were dropped or, for a return, came back."""
     reason: str = ""
     detail: str = ""
 

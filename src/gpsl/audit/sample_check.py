@@ -4,13 +4,11 @@ import functools
 
 import numpy as np
 
-from gpsl.audit.epoch_replay import CLIENT_DTYPE, Array
+from gpsl.audit.epoch_replay import CLIENT_DTYPE, NO_CLIENT, Array
 from gpsl.audit.history import History
 from gpsl.audit.labels import RowLabels
 from gpsl.audit.result import Findings
 from gpsl.audit.sample_decoding import ClientSamples
-
-NO_CLIENT = 2**16 - 1
 
 
 class SampleCheck:

@@ -7,7 +7,7 @@ import numpy as np
 from gpsl.audit.epoch_replay import UINT32, Array
 from gpsl.audit.history import History
 from gpsl.audit.result import Findings
-from gpsl.client.records import SampleRecord
+from gpsl.client.records import SampleRecord, merge_revisions
 
 
 class ClientSamples(NamedTuple):
@@ -31,21 +31,22 @@ class SampleDecoder:
         self, client: int, records: list[SampleRecord], findings: Findings
     ) -> ClientSamples | None:
         committed = self._select_committed_records(self._history.client_names[client], records, findings)
-        return self._decode_samples(client, committed, findings)
+        withdrawals = self._history.withdrawals.get(client, [])
+        return self._decode_samples(client, merge_revisions(committed, withdrawals), findings)
 
     def _select_committed_records(
         self, name: str, records: list[SampleRecord], findings: Findings
     ) -> list[SampleRecord]:
-        by_window: dict[int, SampleRecord] = {}
+        distinct: dict[tuple[int, int, bool], SampleRecord] = {}
         for record in records:
             if self._attempts.get(record.window) == record.attempt:
-                first = by_window.setdefault(record.window, record)
+                first = distinct.setdefault((record.window, record.revision, record.is_substitution), record)
                 if first is not record and (first.offsets, first.indices) != (record.offsets, record.indices):
                     findings.add_violation(
                         "P1",
                         f"client {name!r} loaded two different sets of samples for window {record.window}",
                     )
-        return [by_window[window] for window in sorted(by_window)]
+        return list(distinct.values())
 
     def _decode_samples(
         self, client: int, records: list[SampleRecord], findings: Findings

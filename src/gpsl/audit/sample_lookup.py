@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 
 from gpsl.audit.epoch_replay import UINT32
-from gpsl.client.records import CHAIN_FILE_NAME, read_sample_records
+from gpsl.client.records import CHAIN_FILE_NAME, merge_revisions, read_sample_records, read_withdrawals
 from gpsl.client.sample_list import read_sample_ids
 from gpsl.errors import GpslError
 from gpsl.ledger.chain import ChainFile, Link, count_valid_links, decode_links
@@ -113,21 +113,22 @@ def _search_run(
     directory: Path, find_index: Callable[[str, int, bytes], tuple[int | None, bool]]
 ) -> Iterator[SampleUse]:
     links = _read_valid_links(directory)
-    for header, records in read_sample_records(directory):
-        for record in records:
-            is_committed = record.window + 1 < len(links)
-            if is_committed and links[record.window + 1].attempt != record.attempt:
+    files = list(read_sample_records(directory))
+    records = (record for _, file_records in files for record in file_records)
+    for record in merge_revisions(records, read_withdrawals(directory)):
+        is_committed = record.window + 1 < len(links)
+        if is_committed and links[record.window + 1].attempt != record.attempt:
+            continue
+        offsets, indices = np.frombuffer(record.offsets, UINT32), np.frombuffer(record.indices, UINT32)
+        stop = 0
+        for epoch, digest, row_count in record.segments:
+            start, stop = stop, stop + row_count
+            index, is_dataset_index = find_index(directory.name, epoch, digest)
+            if index is None:
                 continue
-            offsets, indices = np.frombuffer(record.offsets, UINT32), np.frombuffer(record.indices, UINT32)
-            stop = 0
-            for epoch, digest, row_count in record.segments:
-                start, stop = stop, stop + row_count
-                index, is_dataset_index = find_index(directory.name, epoch, digest)
-                if index is None:
-                    continue
-                for offset in offsets[start:stop][indices[start:stop] == index].tolist():
-                    step = record.completed_steps + offset // header.batch_size + 1
-                    yield SampleUse(directory.name, step, epoch, is_committed, is_dataset_index)
+            for offset in offsets[start:stop][indices[start:stop] == index].tolist():
+                step = record.completed_steps + offset // files[0][0].batch_size + 1
+                yield SampleUse(directory.name, step, epoch, is_committed, is_dataset_index)
 
 
 def _read_valid_links(directory: Path) -> list[Link]:

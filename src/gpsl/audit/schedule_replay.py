@@ -19,6 +19,7 @@ class ScheduleReplay:
         initialization: InitializeRun,
         windows: Iterable[CommitWindow],
         replanned_steps: Collection[int] = (),
+        skipped_backward_windows: Collection[int] = (),
     ) -> None:
         """`replanned_steps` has the step counts at which a continuation discarded planned windows."""
         self.changes = [ScheduleChange(0, initialization.get_schedule())]
@@ -36,6 +37,7 @@ class ScheduleReplay:
         for window in windows:
             if self._step_count in replanned_steps:
                 self._discard_windows(window.window + 1)
+            self._trains_client[window.window] &= window.window not in skipped_backward_windows
             self._commit_window(window)
 
     @property

@@ -3,26 +3,30 @@
 A records directory has one subdirectory for each run, named by the run id in hexadecimal:
 - `chain`: the commits that the client saw (`gpsl.ledger.chain`).
 - `samples-NNNNNN`: one file for each start of the client, with a `RecordsHeader` and then `SampleRecord`s,
-  framed by `gpsl.storage.records`.
+  framed by `gpsl.storage.records`. Format 1 lacks the last three fields of a record.
+- `withdrawal-STEP-PLANNED_STEPS-ATTEMPT`: an empty file for each `Withdrawal` that the client was told of.
 
 A record is on disk before its reply is sent. It counts only if the chain's link `window + 1` has the same
-attempt, and it may occur more than once. Records hold indices, never sample ids.
+attempt, and no withdrawal contains it. It may occur more than once. Records hold indices, never sample ids.
 """
 
 import itertools
 import os
-from collections.abc import Iterator
+import re
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import BinaryIO
 
 import msgspec
+import numpy as np
 
 from gpsl.errors import GpslError
+from gpsl.ledger.commands import Withdrawal
 from gpsl.ledger.layout import RowType
 from gpsl.storage.files import LocalFileSystem
 from gpsl.storage.records import encode_record, iterate_records
 
-RECORDS_FORMAT_VERSION = 1
+RECORDS_FORMAT_VERSION = 2
 MAX_RECORDED_LABEL_BYTES = 1024
 MAX_HEADER_BYTES = 4096
 CHAIN_FILE_NAME = "chain"
@@ -53,6 +57,12 @@ class SampleRecord(msgspec.Struct, array_like=True, gc=False):
     label_type: RowType
     labels: bytes
     """Empty if one label exceeds `MAX_RECORDED_LABEL_BYTES`."""
+    revision: int = 0
+    """Of the request. A record replaces those of its window and kind that have a lower one."""
+    is_substitution: bool = False
+    """Whether the rows are the client's substitutes in this window, instead of its own slots."""
+    moved_offsets: bytes = b""
+    """In a substitution, the uint32 offsets of the own slots whose samples earlier windows have taken."""
 
 
 class RecordWriter:
@@ -91,6 +101,31 @@ def read_sample_records(run_directory: Path) -> Iterator[tuple[RecordsHeader, li
             yield header, list(map(decoder.decode, payloads))
 
 
+def merge_revisions(records: Iterable[SampleRecord], withdrawals: Sequence[Withdrawal]) -> list[SampleRecord]:
+    """Return one record for each attempt and window, with its final rows in the order of their offsets."""
+    parts: dict[tuple[int, int], dict[bool, SampleRecord]] = {}
+    for record in sorted(records, key=lambda record: record.revision):
+        if not (
+            withdrawals
+            and any(w.contains_window(record.attempt, record.completed_steps) for w in withdrawals)
+        ):
+            parts.setdefault((record.window, record.attempt), {})[record.is_substitution] = record
+    merged = (
+        _add_substitution(kinds.get(False), kinds[True]) if True in kinds else kinds[False]
+        for _, kinds in sorted(parts.items())
+    )
+    return [record for record in merged if record.offsets or not record.revision]
+
+
+def write_withdrawal(run_directory: Path, withdrawal: Withdrawal) -> None:
+    (run_directory / "withdrawal-{}-{}-{}".format(*msgspec.structs.astuple(withdrawal))).touch()
+
+
+def read_withdrawals(run_directory: Path) -> list[Withdrawal]:
+    matches = (re.fullmatch(r"withdrawal-(\d+)-(\d+)-(\d+)", path.name) for path in run_directory.iterdir())
+    return [Withdrawal(*map(int, match.groups())) for match in matches if match]
+
+
 def read_client_names(records_directory: Path) -> set[str]:
     """Return the clients that have written records to `records_directory`, in any run."""
     names = set()
@@ -101,10 +136,33 @@ def read_client_names(records_directory: Path) -> set[str]:
     return names
 
 
+def _add_substitution(own_slots: SampleRecord | None, substitution: SampleRecord) -> SampleRecord:
+    """A window with substitutes has one segment."""
+    records = [substitution, own_slots] if own_slots else [substitution]
+    offsets = np.frombuffer(b"".join(record.offsets for record in records), "<u4")
+    is_moved = np.isin(offsets, np.frombuffer(substitution.moved_offsets, "<u4"))
+    is_moved[: len(substitution.offsets) // offsets.itemsize] = False
+    rows = np.flatnonzero(~is_moved)[np.argsort(offsets[~is_moved])]
+
+    def take_rows(parts: Iterable[bytes]) -> bytes:
+        data = np.frombuffer(b"".join(parts), np.uint8)
+        is_regular = len(offsets) and len(data) % len(offsets) == 0
+        return data.reshape(len(offsets), -1)[rows].tobytes() if is_regular else b""
+
+    segments = {segment[:2] for record in records for segment in record.segments}
+    return msgspec.structs.replace(
+        substitution,
+        segments=[(epoch, digest, len(rows)) for epoch, digest in segments],
+        offsets=offsets[rows].tobytes(),
+        indices=take_rows(record.indices for record in records),
+        labels=take_rows(record.labels for record in records),
+    )
+
+
 def _decode_header(path: Path, payloads: Iterator[memoryview]) -> RecordsHeader | None:
     if (payload := next(payloads, None)) is None:
         return None
     header = msgspec.msgpack.decode(payload, type=RecordsHeader)
-    if header.format_version != RECORDS_FORMAT_VERSION:
+    if not 1 <= header.format_version <= RECORDS_FORMAT_VERSION:
         raise GpslError(f"{path} has format {header.format_version}; upgrade gpsl to read it")
     return header

@@ -12,10 +12,8 @@ from gpsl.errors import GpslError
 from gpsl.ledger.layout import Layout
 from gpsl.settings import PipelineSettings, RunSettings, WindowSchedule
 
-LEDGER_FORMAT_VERSION = 3
-"""Older versions lack fields, whose defaults have their meaning: version 1
-`PipelineSettings.client_optimizer_steps`, and version 2 the `schedule` of `InitializeRun` and `CommitWindow`.
-"""
+LEDGER_FORMAT_VERSION = 4
+"""Older versions lack commands, and fields whose defaults have their meaning."""
 
 DepartureReason = Literal[
     "announced",
@@ -134,12 +132,14 @@ class CommitWindow(_Command, frozen=True, tag="CommitWindow"):
     """The Unix time of the window's first forward request in this attempt."""
     schedule: WindowSchedule | None = None
     """Replaces the schedule for the windows that are not planned yet. None leaves it unchanged."""
+    planned_steps: int = 0
+    """The last step of the planned windows. Up to it, the slots of this window's substitutes are holes."""
 
 
 class RescaleGradients(_Command, frozen=True, tag="RescaleGradients"):
     """Sets the fixed-point units of the weight gradients, because the next window's sum was out of range.
 
-    A change of membership before that window commits voids it, since the window's samples then differ.
+    A client that leaves before that window commits voids it, since the window's samples then differ.
     """
 
     exponents: tuple[int, ...]
@@ -157,17 +157,43 @@ class Departure(msgspec.Struct, frozen=True):
     """The client's answer to the inventory round that this departure ends, if any."""
 
 
+class Withdrawal(msgspec.Struct, frozen=True):
+    """The windows that were planned when a client left. Its slots in them are holes."""
+
+    step: int = 0
+    planned_steps: int = 0
+    attempt: int = 0
+    """The attempt that may commit them without the samples that the client has recorded for them."""
+
+    def contains_window(self, attempt: int, completed_steps: int) -> bool:
+        return attempt == self.attempt and self.step <= completed_steps < self.planned_steps
+
+
 class DepartClients(_Command, frozen=True, tag="DepartClients"):
-    """Skips the later slots of clients. Like the next two commands, it voids a pending `OpenEpoch`."""
+    """Drops the unused samples of clients. Like the next three commands, it voids a pending `OpenEpoch`."""
 
     departures: list[Departure]
+    withdrawal: Withdrawal = Withdrawal()
+
+
+class DeferClients(_Command, frozen=True, tag="DeferClients"):
+    """Lets training go on without clients, within the limits of `gpsl.sampling.deferral`. Drops nothing."""
+
+    clients: list[int]
+    withdrawal: Withdrawal
 
 
 class ReadmitClient(_Command, frozen=True, tag="ReadmitClient"):
     client: int
     step: int
     offsets: bytes
-    """The uint32 offsets of its skipped slots in the new remaining sequence."""
+    """The uint32 offsets of its missed slots in the new sequence after the `planned_slots`."""
+    planned_steps: int = 0
+    """The last step of the planned windows that keep their samples, or 0 if none does."""
+    planned_slots: int = 0
+    """The slots that those windows consume."""
+    hole_slots: bytes = b""
+    """The uint32 offsets of the client's holes among them."""
 
 
 class DropSamples(_Command, frozen=True, tag="DropSamples"):
@@ -175,6 +201,14 @@ class DropSamples(_Command, frozen=True, tag="DropSamples"):
     step: int
     positions: list[int]
     detail: str
+    is_substituted: bool = False
+    """Whether their slots are holes. Up to format 3 they were skipped."""
+
+
+class SkipBackward(_Command, frozen=True, tag="SkipBackward"):
+    """Removes the backward phase of planned windows, so that a change of their rows gives no second sum."""
+
+    windows: list[int]
 
 
 class AcceptLoss(_Command, frozen=True, tag="AcceptLoss"):
@@ -287,8 +321,10 @@ Command = (
     | CommitWindow
     | RescaleGradients
     | DepartClients
+    | DeferClients
     | ReadmitClient
     | DropSamples
+    | SkipBackward
     | AcceptLoss
     | AcceptInputs
     | PauseRun

@@ -1,7 +1,7 @@
 """A replica's state directory. Everything outside `consensus/` can be rebuilt from the log.
 
 `snapshot` is one checksummed record: a version byte and the `ClusterState` in MessagePack.
-Formats 1 to 3 lack fields that follow from earlier entries, so their state is replayed from the log.
+Formats 1 to 4 lack fields that follow from earlier entries, so their state is replayed from the log.
 """
 
 import logging
@@ -19,7 +19,7 @@ from gpsl.storage.records import encode_record, iterate_records
 
 logger = logging.getLogger(__name__)
 
-SNAPSHOT_FORMAT_VERSION = 4
+SNAPSHOT_FORMAT_VERSION = 5
 
 
 class _SnapshotPosition(msgspec.Struct):

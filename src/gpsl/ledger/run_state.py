@@ -75,6 +75,10 @@ class RunState(msgspec.Struct):
     """The next epoch, while its boundary step has not committed."""
     departures: dict[int, commands.Departure] = {}
     """The clients that are departed now."""
+    deferrals: dict[int, int] = {}
+    """For each client that is deferred now, the steps that had committed before."""
+    withdrawals: dict[int, commands.Withdrawal] = {}
+    """Each client's last one."""
     step_count: int = 0
     window_count: int = 0
     link_count: int = 0
@@ -119,6 +123,7 @@ class RunState(msgspec.Struct):
         return self.epoch.index >= training.epochs or (
             self.epoch.index == training.epochs - 1
             and self.get_remaining_samples() == 0
+            and not self.deferrals
             and self.get_pool_size() >= training.batch_size
         )
 
@@ -171,11 +176,11 @@ class RunState(msgspec.Struct):
         if self.epoch is None:
             return 0
         schedule = self.epoch.schedule
-        return int((schedule.sample_counts - schedule.get_unreadable_counts())[schedule.is_active].sum())
+        return int((schedule.sample_counts - schedule.unreadable_counts)[schedule.is_active].sum())
 
     def get_unreadable_counts(self) -> dict[int, int]:
         """Return the clients with unreadable samples in the current epoch, and their counts."""
-        counts = self.epoch.schedule.get_unreadable_counts().tolist() if self.epoch else []
+        counts = self.epoch.schedule.unreadable_counts.tolist() if self.epoch else []
         return {client: count for client, count in enumerate(counts) if count}
 
     def get_epoch_losses(self) -> list[EpochLoss]:
@@ -191,6 +196,16 @@ class RunState(msgspec.Struct):
     def get_planned_window(self, window: int) -> PlannedWindow | None:
         offset = window - self.window_count
         return self.planned_windows[offset] if offset < len(self.planned_windows) else None
+
+    def list_planned_steps(self) -> list[int]:
+        """Return `step_count`, and the last step of each planned window in an epoch without an end."""
+        steps = [self.step_count]
+        for window in self.planned_windows:
+            assert self.initialization
+            steps.append(
+                steps[-1] + self.initialization.pipeline.get_window_steps(steps[-1], window.window_steps)
+            )
+        return steps
 
     def get_lookahead_steps(self) -> int:
         """Return the steps of the planned windows and of the two that are planned next."""
@@ -223,7 +238,7 @@ class RunState(msgspec.Struct):
             case commands.CommitWindow():
                 return self._commit_window(command, payload)
             case commands.OpenEpoch():
-                assert self.opening is None and command.epoch == self.next_epoch_index
+                assert self.opening is None and command.epoch == self.next_epoch_index and not self.deferrals
                 assert self.get_remaining_samples() < self.settings.training.batch_size
                 self.opening = command
                 self._update_holdings(get_sample_counts(command.allocations))
@@ -235,6 +250,10 @@ class RunState(msgspec.Struct):
                 self.epoch.schedule.sequence.append_block(np.frombuffer(command.slots, SLOT_DTYPE))
             case commands.RescaleGradients():
                 self.gradient_exponents = command.exponents
+            case commands.SkipBackward():
+                for index in (window - self.window_count for window in command.windows):
+                    plan = self.planned_windows[index]
+                    self.planned_windows[index] = msgspec.structs.replace(plan, trains_client=False)
             case commands.AcceptLoss():
                 self.accepted_shortfalls |= command.shortfalls
                 self.accepted_unreadable_counts |= command.unreadable_counts
@@ -291,9 +310,15 @@ class RunState(msgspec.Struct):
                         allocation, max_input_magnitude=None, max_label_magnitude=None
                     )
 
+    def _count_epoch_rows(self, planned_steps: int) -> int:
+        """Return the current epoch's rows up to the end of step `planned_steps`, or 0 for step 0."""
+        assert self.epoch
+        row_count = (planned_steps - self.step_count) * self.settings.training.batch_size
+        return planned_steps and int(self.epoch.schedule.used_counts.sum()) + row_count
+
     def _change_membership(self, command: commands.Command) -> None:
-        self.opening = None
-        self.gradient_exponents = self.committed_gradient_exponents
+        if self.opening:
+            self.opening, self.gradient_exponents = None, self.committed_gradient_exponents
         match command:
             case commands.DepartClients():
                 for departure in command.departures:
@@ -302,22 +327,46 @@ class RunState(msgspec.Struct):
                             departure, dropped_samples=earlier.dropped_samples
                         )
                     self.departures[departure.client] = departure
+                    self.deferrals.pop(departure.client, None)
                     if departure.sample_count is not None:
                         self._update_holdings({departure.client: departure.sample_count})
-                    if self.epoch and self.epoch.get_allocation(departure.client):
-                        self.epoch.schedule.is_active[departure.client] = False
+                    self._remove_client(departure.client, command.withdrawal)
+            case commands.DeferClients():
+                for client in command.clients:
+                    self.deferrals[client] = self.step_count
+                    self._remove_client(client, command.withdrawal)
             case commands.ReadmitClient():
-                assert self.epoch
-                self.epoch.schedule.readmit_client(
-                    command.client, np.frombuffer(command.offsets, INDEX_DTYPE)
-                )
-                self.epoch.returned_clients.add(command.client)
-                del self.departures[command.client]
+                self._readmit_client(command)
             case commands.DropSamples():
                 assert self.epoch
-                self.epoch.schedule.unreadable.update((command.client, p) for p in command.positions)
+                self.epoch.schedule.drop_samples(command.client, command.positions, command.is_substituted)
+                if not command.is_substituted:
+                    self.gradient_exponents = self.committed_gradient_exponents
             case _:
                 assert isinstance(command, commands.VoidOpening)
+
+    def _remove_client(self, client: int, withdrawal: commands.Withdrawal) -> None:
+        self.gradient_exponents = self.committed_gradient_exponents
+        if self.epoch and self.epoch.get_allocation(client):
+            if self.epoch.schedule.is_active[client] and withdrawal.attempt:
+                self.withdrawals[client] = withdrawal
+            planned_rows = self._count_epoch_rows(withdrawal.planned_steps)
+            self.epoch.schedule.remove_client(client, planned_rows, client in self.deferrals)
+
+    def _readmit_client(self, command: commands.ReadmitClient) -> None:
+        assert self.epoch
+        self.epoch.schedule.readmit_client(
+            command.client,
+            np.frombuffer(command.offsets, INDEX_DTYPE),
+            self._count_epoch_rows(command.planned_steps),
+            command.planned_slots,
+            np.frombuffer(command.hole_slots, INDEX_DTYPE),
+        )
+        if not command.planned_steps:
+            self.gradient_exponents = self.committed_gradient_exponents
+        if self.deferrals.pop(command.client, None) is None:
+            self.epoch.returned_clients.add(command.client)
+            del self.departures[command.client]
 
     def _commit_window(self, command: commands.CommitWindow, payload: bytes) -> Effects:
         assert self.epoch and self.schedule and command.window == self.window_count
@@ -328,7 +377,7 @@ class RunState(msgspec.Struct):
         else:
             selection = self.epoch.schedule.select_samples(sample_count)
             assert selection, "a window commits only after its slots"
-            self.epoch.schedule.commit_selection(selection)
+            self.epoch.schedule.commit_selection(selection, self._count_epoch_rows(command.planned_steps))
         assert selection and len(selection.clients) == sample_count, "every step has exactly B samples"
         assert digest_samples(selection) == command.samples_digest, "a window uses the logged slots"
 
@@ -383,7 +432,9 @@ class RunState(msgspec.Struct):
         self.epoch = Epoch(
             self.opening.epoch,
             allocations,
-            EpochSchedule.from_counts(sample_counts, head_counts),
+            EpochSchedule.from_counts(
+                sample_counts, head_counts, self.settings.training.get_order_seed(), self.opening.epoch
+            ),
             np.array([self.holdings.get(client, 0) for client in range(len(allocations))], np.int64),
             len(self.departures.keys() - self.holdings.keys()),
         )

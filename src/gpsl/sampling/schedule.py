@@ -1,10 +1,13 @@
-"""Turns an epoch's slot sequence into samples.
+"""Turns an epoch's slot sequence into samples. A row is one sample of one step, counted within the epoch.
 
 Rules:
 - Slots are taken in sequence order. Nothing is rounded, redrawn or reordered.
-- A slot of a departed client is skipped. If the client returns, it gets that many slots back.
-- A client's n-th slot that is not skipped means position n of its sample order.
-- A slot whose position is unreadable consumes the position and contributes no sample.
+- A client's n-th slot means position n of its sample order. The slots of an absent client do not count, and
+  if it returns, it gets that many back.
+- A slot is void if its client is absent, or its sample is unreadable or has been a substitute.
+- A void slot is a hole if its window was planned before it became void, so that no other row moves. Otherwise
+  it is skipped. That of an unreadable sample is always a hole, because timing decides when it is found.
+- A hole gets a substitute: a uniform draw from the usable samples after its window.
 """
 
 from typing import NamedTuple, Self
@@ -15,23 +18,35 @@ import numpy as np
 from gpsl.sampling.draws import Array
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.sampling.sequence import SlotSequence
+from gpsl.sampling.substitution import decode_sample_keys, draw_substitutes, encode_sample_keys, find_keys
 
 MAX_RETURN_FRACTION = 0.01
+NO_SAMPLE = -1
+_ALL_ROWS = 2**62
+_EMPTY: Array = np.empty(0, np.int64)
 
 
 class Cursor(NamedTuple):
-    """A point in the sequence: the slots before it, and each client's next position."""
+    """A point in the sequence. The first three arrays are indexed by client."""
 
     slot_offset: int
     positions: Array
+    used_counts: Array
+    skipped_counts: Array
+    substitute_keys: Array
+    """Sorted. The substitutes of the uncommitted selections before this point, whose slots lie after it."""
 
 
 class Selection(NamedTuple):
-    """Consecutive samples in slot order, and the cursor after them."""
+    """The samples of consecutive rows, and the cursor after them."""
 
     clients: Array
     positions: Array
     end: Cursor
+    hole_offsets: Array = _EMPTY
+    """The rows that hold substitutes."""
+    moved_keys: Array = _EMPTY
+    """For each hole, the key of its slot's sample if that is only void as a substitute, or `NO_SAMPLE`."""
 
 
 class EpochCounts(msgspec.Struct):
@@ -43,110 +58,233 @@ class EpochCounts(msgspec.Struct):
     unreadable: Array
 
 
-class EpochSchedule(msgspec.Struct):
-    """The sampling state of one epoch. All arrays are indexed by client."""
+class _Rows(NamedTuple):
+    """The slots that are not skipped."""
 
+    slot_offsets: Array
+    clients: Array
+    positions: Array
+    is_hole: Array
+    end: Cursor
+
+
+class EpochSchedule(msgspec.Struct):
+    """The sampling state of one epoch. All arrays but the last two are indexed by client."""
+
+    seed: int
+    epoch: int
     sample_counts: Array
     sequence: SlotSequence
     positions: Array
     used_counts: Array
     skipped_counts: Array
+    unreadable_counts: Array
     is_active: Array
-    unreadable: set[tuple[int, int]]
-    """Pairs of client and position. A commit removes the ones that it passes."""
+    is_deferred: Array
+    """A deferred client is not active, but its samples are not dropped."""
+    planned_rows: Array
+    """The rows that were planned when the client last left or returned. It has no sample in them."""
+    void_keys: Array
+    """Sorted. The unreadable samples and the committed substitutes whose slots no commit has passed."""
+    void_planned_rows: Array
+    """For each of them, the rows within which its slot is a hole."""
+    kept_rows: int = 0
+    """The rows that a return has kept. They lack a client's slots, so no later return may move them."""
 
     @classmethod
-    def from_counts(cls, sample_counts: Array, head_counts: Array) -> Self:
+    def from_counts(cls, sample_counts: Array, head_counts: Array, seed: int = 0, epoch: int = 0) -> Self:
         """Start an epoch whose first `head_counts` positions completed the previous epoch's last step."""
         return cls(
+            seed=seed,
+            epoch=epoch,
             sample_counts=sample_counts,
             sequence=SlotSequence(sample_counts - head_counts),
             positions=head_counts.copy(),
             used_counts=head_counts.copy(),
             skipped_counts=np.zeros_like(sample_counts),
+            unreadable_counts=np.zeros_like(sample_counts),
             is_active=np.ones(len(sample_counts), bool),
-            unreadable=set(),
+            is_deferred=np.zeros(len(sample_counts), bool),
+            planned_rows=np.zeros_like(sample_counts),
+            void_keys=_EMPTY,
+            void_planned_rows=_EMPTY,
         )
 
     @property
     def cursor(self) -> Cursor:
-        return Cursor(self.sequence.consumed_count, self.positions)
+        return Cursor(
+            self.sequence.consumed_count, self.positions, self.used_counts, self.skipped_counts, _EMPTY
+        )
 
     def get_remaining_counts(self, cursor: Cursor | None = None) -> Array:
-        """Return each client's count of usable samples after `cursor`."""
-        positions = (cursor or self.cursor).positions
-        counts: Array = self.sample_counts - positions
-        counts -= self._count_unreadable(positions)
-        counts[~self.is_active] = 0
-        return counts
+        """Return each active client's count of usable samples after `cursor`."""
+        return np.where(self.is_active, self.get_unused_counts(cursor), 0)
 
-    def get_unreadable_counts(self) -> Array:
-        """Return each client's count of unreadable samples found in this epoch."""
-        counts: Array = self.positions - self.used_counts + self._count_unreadable(self.positions)
+    def get_unused_counts(self, cursor: Cursor | None = None) -> Array:
+        """Like `get_remaining_counts`, for absent clients too."""
+        counts: Array = self.sample_counts - (cursor or self).used_counts - self.unreadable_counts
         return counts
 
     def get_dropped_counts(self) -> Array:
-        counts: Array = self.sample_counts - self.used_counts - self.get_remaining_counts()
-        return counts
+        counts: Array = self.get_unused_counts() * ~(self.is_active | self.is_deferred)
+        return np.add(counts, self.unreadable_counts)
 
     def count_samples(self) -> EpochCounts:
         return EpochCounts(
-            self.sample_counts, self.used_counts, self.get_dropped_counts(), self.get_unreadable_counts()
+            self.sample_counts, self.used_counts, self.get_dropped_counts(), self.unreadable_counts
         )
 
     def select_samples(self, sample_count: int, cursor: Cursor | None = None) -> Selection | None:
-        """Return the `sample_count` samples after `cursor`, or None if too few slots are drawn."""
+        """Return the window of `sample_count` rows after `cursor`, or None if too few slots are drawn."""
         cursor = cursor or self.cursor
         if sample_count == 0:
             return Selection(self.sequence.drawn[:0], np.empty(0, INDEX_DTYPE), cursor)
+        if (rows := self._scan_slots(sample_count, cursor)) is None:
+            return None
+        if rows.is_hole.any():
+            return self._fill_holes(rows, int(cursor.used_counts.sum()))
+        return Selection(rows.clients, rows.positions, rows.end)
+
+    def commit_selection(self, selection: Selection, planned_rows: int = 0) -> None:
+        """Advance past `selection`, which must start at this schedule's own cursor."""
+        end, holes = selection.end, selection.hole_offsets
+        self.sequence.consume_slots(end.slot_offset - self.sequence.consumed_count)
+        self.positions, self.used_counts = end.positions, end.used_counts
+        self.skipped_counts = end.skipped_counts
+        if len(holes) or len(self.void_keys):
+            keys = encode_sample_keys(selection.clients[holes], selection.positions[holes])
+            self._add_void_keys(keys, planned_rows)
+
+    def drop_samples(self, client: int, positions: list[int], is_substituted: bool = True) -> None:
+        """Record unreadable samples. One that a committed window has used as a substitute is not lost."""
+        keys = np.unique(encode_sample_keys(client, np.array(positions, np.int64)))
+        self.unreadable_counts[client] += np.count_nonzero(~find_keys(self.void_keys, keys))
+        self._add_void_keys(keys, _ALL_ROWS if is_substituted else 0)
+
+    def remove_client(self, client: int, planned_rows: int = 0, is_deferred: bool = False) -> None:
+        if self.is_active[client]:
+            self.is_active[client], self.planned_rows[client] = False, planned_rows
+        self.is_deferred[client] = is_deferred
+
+    def can_readmit(self, client: int, cursor: Cursor | None = None) -> bool:
+        """Return whether the sequence after `cursor` may take back the slots that `client` has missed."""
+        cursor = cursor or self.cursor
+        slot_count = len(self.sequence) - (cursor.slot_offset - self.sequence.consumed_count)
+        return int(cursor.skipped_counts[client]) <= MAX_RETURN_FRACTION * slot_count
+
+    def find_hole_slots(self, client: int, row_count: int, cursor: Cursor) -> Array:
+        """Return the offsets in `sequence.drawn` of an absent client's holes in the window after `cursor`."""
+        rows = self._scan_slots(row_count, cursor)
+        assert rows, "the window's slots are drawn"
+        offsets: Array = rows.slot_offsets[rows.clients == client]
+        return offsets + (cursor.slot_offset - self.sequence.consumed_count)
+
+    def readmit_client(
+        self,
+        client: int,
+        offsets: Array,
+        planned_rows: int = 0,
+        planned_slots: int = 0,
+        hole_slots: Array = _EMPTY,
+    ) -> None:
+        """Insert the missed slots at `offsets` of the sequence after its next `planned_slots` slots."""
+        removed_count = self.sequence.remove_slots(client, planned_slots, hole_slots)
+        assert len(offsets) == self.skipped_counts[client] + removed_count, "every missed slot comes back"
+        first_offset = planned_slots - removed_count + len(hole_slots)
+        self.sequence.reinsert_slots(client, offsets.astype(np.int64) + first_offset)
+        self.skipped_counts = np.where(np.arange(len(self.positions)) == client, 0, self.skipped_counts)
+        self.is_active[client], self.is_deferred[client] = True, False
+        self.planned_rows[client] = self.kept_rows = planned_rows
+
+    def _add_void_keys(self, keys: Array, planned_rows: int) -> None:
+        """A key that is void already takes the new `planned_rows`."""
+        all_planned_rows = np.concatenate([np.full(len(keys), planned_rows), self.void_planned_rows])
+        keys, indices = np.unique(np.concatenate([keys, self.void_keys]), return_index=True)
+        is_ahead = _find_keys_ahead(keys, self.positions)
+        self.void_keys, self.void_planned_rows = keys[is_ahead], all_planned_rows[indices[is_ahead]]
+
+    def _scan_slots(self, row_count: int, cursor: Cursor) -> _Rows | None:
+        """The last element of each extended array stands for `VACANT_SLOT`."""
+        client_count, first_row = len(self.positions), cursor.used_counts.sum()
+        is_active = np.append(self.is_active, False)
+        has_rows = is_active | np.append(first_row < self.planned_rows, True)
+        first_positions = np.append(cursor.positions + cursor.skipped_counts, 0)
+        skipped_keys = self.void_keys[self.void_planned_rows <= first_row]
         drawn = self.sequence.drawn[cursor.slot_offset - self.sequence.consumed_count :]
-        scan_length = sample_count
+        scan_length = row_count + (row_count // 8 if len(skipped_keys) or not has_rows.all() else 0)
         while True:
-            offsets = np.flatnonzero(self.is_active[drawn[:scan_length]])
-            clients = drawn[offsets]
-            positions = cursor.positions[clients] + rank_occurrences(clients)
-            selected = self._find_readable(clients, positions)[:sample_count]
-            if len(selected) == sample_count:
+            slots = np.minimum(drawn[:scan_length], client_count)
+            positions = first_positions[slots] + rank_occurrences(slots)
+            is_row = has_rows[slots]
+            is_row[_find_slots(slots, positions, first_positions, skipped_keys)] = False
+            if len(offsets := np.flatnonzero(is_row)[:row_count]) == row_count:
                 break
             if scan_length >= len(drawn):
                 return None
             scan_length *= 2
-        consumed_counts = np.bincount(clients[: selected[-1] + 1], minlength=len(self.positions))
-        end = Cursor(cursor.slot_offset + int(offsets[selected[-1]]) + 1, cursor.positions + consumed_counts)
-        return Selection(clients[selected], positions[selected].astype(INDEX_DTYPE), end)
+        is_hole = ~is_active[slots]
+        for keys in (self.void_keys[self.void_planned_rows > first_row], cursor.substitute_keys):
+            is_hole[_find_slots(slots, positions, first_positions, keys)] = True
+        clients, is_hole, slot_count = slots[offsets], is_hole[offsets], int(offsets[-1]) + 1
+        slot_counts = np.bincount(slots[:slot_count], minlength=client_count)[:client_count]
+        end_positions = cursor.positions + slot_counts * self.is_active
+        end = Cursor(
+            cursor.slot_offset + slot_count,
+            end_positions,
+            cursor.used_counts + np.bincount(clients[~is_hole], minlength=client_count),
+            cursor.skipped_counts + slot_counts * ~self.is_active,
+            cursor.substitute_keys[_find_keys_ahead(cursor.substitute_keys, end_positions)],
+        )
+        return _Rows(offsets, clients, positions[offsets].astype(INDEX_DTYPE), is_hole, end)
 
-    def commit_selection(self, selection: Selection) -> None:
-        """Advance past `selection`, which must start at this schedule's own cursor."""
-        client_count = len(self.positions)
-        slots = self.sequence.consume_slots(selection.end.slot_offset - self.sequence.consumed_count)
-        self.skipped_counts += np.bincount(slots, minlength=client_count) * ~self.is_active
-        self.used_counts += np.bincount(selection.clients, minlength=client_count)
-        self.positions = selection.end.positions
-        self.unreadable = set(self._list_unreadable(self.positions))
+    def _fill_holes(self, rows: _Rows, first_row: int) -> Selection:
+        _, clients, positions, is_hole, end = rows
+        holes = np.flatnonzero(is_hole)
+        moved_keys = encode_sample_keys(clients[holes], positions[holes])
+        is_unreadable = find_keys(self.void_keys[self.void_planned_rows == _ALL_ROWS], moved_keys)
+        moved_keys[is_unreadable | ~np.append(self.is_active, False)[clients[holes]]] = NO_SAMPLE
 
-    def can_readmit(self, client: int) -> bool:
-        return int(self.skipped_counts[client]) <= MAX_RETURN_FRACTION * len(self.sequence)
+        remaining_counts = self.get_remaining_counts(end)
+        assert remaining_counts.sum() >= len(holes), "a window has no more rows than usable samples remain"
+        is_eligible = self.is_active & (first_row >= self.planned_rows)
+        if remaining_counts[is_eligible].sum() < len(holes):
+            is_eligible = self.is_active
+        keys = draw_substitutes(
+            self.seed,
+            self.epoch,
+            first_row + holes,
+            end.positions,
+            (self.sample_counts - end.positions) * is_eligible,
+            _merge_keys(self.void_keys, end.substitute_keys),
+        )
+        clients[holes], positions[holes] = decode_sample_keys(keys)
+        end = end._replace(
+            used_counts=end.used_counts + np.bincount(clients[holes], minlength=len(is_eligible)),
+            substitute_keys=_merge_keys(end.substitute_keys, keys),
+        )
+        return Selection(clients, positions, end, holes, moved_keys)
 
-    def readmit_client(self, client: int, offsets: Array) -> None:
-        assert len(offsets) == self.skipped_counts[client], "a returning client gets every skipped slot back"
-        self.sequence.reinsert_slots(client, offsets)
-        self.skipped_counts[client] = 0
-        self.is_active[client] = True
 
-    def _list_unreadable(self, positions: Array) -> list[tuple[int, int]]:
-        """Return the unreadable samples from each client's position on."""
-        first_positions = positions.tolist() if self.unreadable else []
-        return [sample for sample in self.unreadable if sample[1] >= first_positions[sample[0]]]
+def _merge_keys(sorted_keys: Array, keys: Array) -> Array:
+    """A stable sort takes linear time on the sorted part."""
+    return np.sort(np.concatenate([sorted_keys, keys]), kind="stable")
 
-    def _count_unreadable(self, positions: Array) -> Array:
-        clients = np.array([client for client, _ in self._list_unreadable(positions)], np.int64)
-        return np.bincount(clients, minlength=len(positions))
 
-    def _find_readable(self, clients: Array, positions: Array) -> Array:
-        if not self.unreadable:
-            return np.arange(len(clients))
-        keys = [client << 32 | position for client, position in self.unreadable]
-        return np.flatnonzero(~np.isin(clients.astype(np.int64) << 32 | positions, keys))
+def _find_keys_ahead(keys: Array, first_positions: Array) -> Array:
+    clients, positions = decode_sample_keys(keys)
+    return np.greater_equal(positions, first_positions[clients])
+
+
+def _find_slots(slots: Array, positions: Array, first_positions: Array, keys: Array) -> Array:
+    """Return the indices of the `slots` whose sample is in the sorted `keys`."""
+    if len(keys) == 0:
+        return _EMPTY
+    stop_positions = first_positions + np.bincount(slots, minlength=len(first_positions))
+    keys = keys[_find_keys_ahead(keys, first_positions) & ~_find_keys_ahead(keys, stop_positions)]
+    has_keys = np.bincount(decode_sample_keys(keys)[0], minlength=len(first_positions)) > 0
+    indices = np.flatnonzero(has_keys[slots])
+    found_indices: Array = indices[find_keys(keys, encode_sample_keys(slots[indices], positions[indices]))]
+    return found_indices
 
 
 def rank_occurrences(clients: Array) -> Array:

@@ -3,7 +3,10 @@
 import msgspec
 import numpy as np
 
-from gpsl.sampling.draws import SLOT_DTYPE, Array
+from gpsl.sampling.draws import MAX_CLIENTS, SLOT_DTYPE, Array
+
+VACANT_SLOT = MAX_CLIENTS
+"""A hole whose client has returned, and has got the slot back at a later offset."""
 
 
 class SlotSequence(msgspec.Struct):
@@ -34,10 +37,21 @@ class SlotSequence(msgspec.Struct):
         self.drawn = np.concatenate([self.drawn, merged])
         self.block_count += 1
 
-    def consume_slots(self, slot_count: int) -> Array:
-        slots, self.drawn = self.drawn[:slot_count], self.drawn[slot_count:]
+    def consume_slots(self, slot_count: int) -> None:
+        self.drawn = self.drawn[slot_count:]
         self.consumed_count += slot_count
-        return slots
+
+    def remove_slots(self, client: int, slot_count: int, hole_offsets: Array) -> int:
+        """Remove `client` from the first `slot_count` slots, and return how many it had.
+
+        Those at `hole_offsets` stay as `VACANT_SLOT`.
+        """
+        offsets = np.flatnonzero(self.drawn[:slot_count] == client)
+        assert slot_count <= len(self.drawn) and np.isin(hole_offsets, offsets).all()
+        slots = self.drawn.copy()
+        slots[hole_offsets] = VACANT_SLOT
+        self.drawn = np.delete(slots, np.setdiff1d(offsets, hole_offsets))
+        return len(offsets)
 
     def reinsert_slots(self, client: int, offsets: Array) -> None:
         """Add slots of `client` at the sorted `offsets`. The result is independent of how much is drawn."""
