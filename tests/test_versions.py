@@ -5,6 +5,7 @@ import re
 from pathlib import Path
 
 import msgspec
+import pytest
 import uvloop
 
 import gpsl
@@ -21,7 +22,15 @@ def test_release_is_printed_and_is_the_newest_in_the_changelog():
     assert re.search(r"^## (\d\S+)", changelog, re.MULTILINE)[1] == gpsl.__version__
 
 
-def test_replica_of_the_first_release_is_refused(tmp_path, caplog):
+@pytest.mark.parametrize(
+    ("fields", "message"),
+    [
+        ([2], "replica 1 has version 2 (gpsl 0.1.0); upgrade gpsl on replica 1"),
+        ([network.PROTOCOL_VERSION, 3, "9.9.9"], "replica 1 runs gpsl 9.9.9"),
+        ([network.PROTOCOL_VERSION, 5, gpsl.__version__], "replica 1 lists 5 replicas, and this one 3"),
+    ],
+)
+def test_replica_of_another_release_or_initial_set_is_refused(tmp_path, caplog, fields, message):
     own, old = (
         Credentials.from_directory(tmp_path / "bundles" / "replicas" / str(index)) for index in (0, 1)
     )
@@ -29,16 +38,16 @@ def test_replica_of_the_first_release_is_refused(tmp_path, caplog):
 
     async def connect_old_replica():
         received_messages, closed = [], asyncio.Event()
-        peers = network.PeerNetwork(0, config.peer_addresses, own, 0.4, None, None, lambda: None)
+        peers = network.PeerNetwork(0, config.replicas, own, 0.4, None, None, lambda: None)
         await peers.start(config.listen_address)
         connection = Connection(msgspec.msgpack.Decoder(), received_messages.append, lambda _: closed.set())
         await asyncio.get_running_loop().create_connection(
             lambda: connection, *config.listen_address, ssl=build_client_context(old)
         )
-        connection.send(["Keepalive", 2])
+        connection.send(["Keepalive", *fields])
         await closed.wait()
         peers.close()
         return received_messages
 
     assert uvloop.run(connect_old_replica())[0][:2] == ["Keepalive", network.PROTOCOL_VERSION]
-    assert "replica 1 has version 2 (gpsl 0.1.0); upgrade gpsl on replica 1" in caplog.text
+    assert message in caplog.text

@@ -1,14 +1,24 @@
-"""Keeps a pass's tensors in memory that the previous pass has used. See journal/data-plane.md."""
+"""Options of glibc's allocator. Other allocators keep their defaults. See journal/data-plane.md."""
 
 import ctypes
 
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_MAX = -4
+_M_ARENA_MAX = -8
 MAX_RETAINED_BYTES = 2**31 - 1
 
 
 def retain_freed_memory() -> None:
     """Otherwise glibc maps each large tensor anew, and the kernel must allocate and zero its pages."""
+    _set_allocator_option(_M_MMAP_MAX, 0)
+    _set_allocator_option(_M_TRIM_THRESHOLD, MAX_RETAINED_BYTES)
+
+
+def share_heap_among_threads() -> None:
+    """Otherwise each thread keeps the memory of its largest allocation."""
+    _set_allocator_option(_M_ARENA_MAX, 1)
+
+
+def _set_allocator_option(option: int, value: int) -> None:
     if set_option := getattr(ctypes.CDLL(None), "mallopt", None):
-        set_option(_M_MMAP_MAX, 0)
-        set_option(_M_TRIM_THRESHOLD, MAX_RETAINED_BYTES)
+        set_option(option, value)

@@ -60,7 +60,7 @@ def test_status_without_a_leader_shows_the_newest_replica():
         api.ReplicaStatus(1, "follower", 2, None, "", 9, 8, None, None),
         "no answer",
     ]
-    text = "\n".join(format_status(["a:1", "b:1", "c:1"], statuses))
+    text = "\n".join(format_status({0: "a:1", 1: "b:1", 2: "c:1"}, dict(enumerate(statuses))))
     for expected in (
         "waiting for replica 2",
         "no answer",

@@ -35,7 +35,7 @@ def deployment(tmp_path_factory):
 
 
 def check_connection(bundle_directory):
-    (result,) = uvloop.run(check_connections(load_bundle(bundle_directory, "client")))
+    (result,) = uvloop.run(check_connections(load_bundle(bundle_directory, "client"))).values()
     return result
 
 

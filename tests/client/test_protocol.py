@@ -14,6 +14,8 @@ from gpsl.ledger.chain import ChainError, read_link
 from gpsl.model.task import ClientContext
 from gpsl.protocol import client_messages as wire
 from gpsl.settings import RunSettings, TrainingSettings
+from gpsl.transport.tls import Credentials
+from tests.consensus.replica_sets import build_set
 from tests.storage.chains import RUN_ID, build_chain, get_weights
 
 LEADER = 0
@@ -138,7 +140,11 @@ def test_committed_weights_under_another_digest_are_refused():
 def test_run_of_another_task_is_refused_before_the_task_is_imported(monkeypatch, tmp_path):
     monkeypatch.setattr(runner, "build_client_context", Mock())
     monkeypatch.setattr(runner, "KeyAgreement", Mock())
-    config = runner.ClientConfig(ClientContext("0"), None, [], "clinic:Task", tmp_path, tmp_path)
+    credentials = Credentials.from_directory(tmp_path)
+    credentials.ca_path.touch()
+    config = runner.ClientConfig(
+        ClientContext("0"), credentials, build_set(""), "clinic:Task", tmp_path, tmp_path
+    )
     resources, send, failures = Mock(), Mock(), []
 
     async def announce_run():

@@ -1,39 +1,45 @@
+import json
+
 from gpsl.client.replica_addresses import FILE_NAME, ReplicaAddresses
+from tests.consensus.replica_sets import build_set, complete_change
 
-THREE = [(f"replica-{index}.test", 7400) for index in range(3)]
-FIVE = [(f"replica-{index}.test", 7400) for index in range(5)]
-MOVED = [*THREE[:2], ("moved.test", 7400)]
-
-
-def test_a_replica_with_an_old_bundle_does_not_hide_a_change(tmp_path):
-    addresses = ReplicaAddresses(THREE, tmp_path)
-    addresses.add_report(0, [*MOVED, *FIVE[3:]])
-    addresses.add_report(1, THREE)
-    for loaded in (addresses, ReplicaAddresses(THREE, tmp_path)):
-        assert loaded.replica_count == 5
-        assert set(loaded.list_candidates(2)) == {MOVED[2], THREE[2]}
-        assert loaded.list_candidates(4) == [FIVE[4]]
+INITIAL = build_set("abc")
+MOVED = complete_change(INITIAL, "abx")
 
 
-def test_removed_replicas_are_forgotten_once_the_remaining_ones_agree(tmp_path):
-    addresses = ReplicaAddresses(THREE, tmp_path)
-    for replica in range(5):
-        addresses.add_report(replica, FIVE)
-    for replica in range(3):
-        assert addresses.replica_count == 5
-        addresses.add_report(replica, MOVED)
-    assert addresses.replica_count == 3
-    assert addresses.list_candidates(2) == [MOVED[2], THREE[2]]
+def list_hosts(addresses):
+    return ["".join(host for host, _ in addresses.list_candidates(replica)) for replica in range(4)]
+
+
+def test_a_removed_replica_stays_removed_after_an_older_report_and_a_restart(tmp_path):
+    addresses = ReplicaAddresses(INITIAL, "ca", tmp_path)
+    assert addresses.add_report(MOVED)
+    assert not addresses.add_report(INITIAL)
+    for loaded in (addresses, ReplicaAddresses(INITIAL, "ca", tmp_path)):
+        assert list_hosts(loaded) == ["a", "b", "", "x"]
+
+
+def test_a_newer_bundle_or_that_of_another_cluster_replaces_the_stored_set(tmp_path):
+    ReplicaAddresses(INITIAL, "ca", tmp_path).add_report(MOVED)
+    assert list_hosts(ReplicaAddresses(complete_change(MOVED, "bx"), "ca", tmp_path)) == ["", "b", "", "x"]
+    assert list_hosts(ReplicaAddresses(INITIAL, "another ca", tmp_path)) == ["a", "b", "c", ""]
+
+
+def test_a_change_by_release_0_2_0_is_loaded_or_learned(tmp_path):
+    reports = {1: [[host, 7400] for host in "abxy"], 0: [[host, 7400] for host in "abc"]}
+    uninformed = ReplicaAddresses(INITIAL, "ca", tmp_path)
+    (tmp_path / FILE_NAME).write_text(json.dumps({"format_version": 1, "reports": reports}))
+    assert list_hosts(ReplicaAddresses(INITIAL, "ca", tmp_path)) == ["a", "b", "xc", "y"]
+    uninformed.add_report(build_set("abxy"))
+    assert list_hosts(uninformed) == ["a", "b", "xc", "y"]
 
 
 def test_nothing_is_stored_while_the_bundle_is_current(tmp_path):
-    addresses = ReplicaAddresses(THREE, tmp_path)
-    addresses.add_report(0, THREE)
-    addresses.add_report(1, [])
+    ReplicaAddresses(INITIAL, "ca", tmp_path).add_report(INITIAL)
     assert not any(tmp_path.iterdir())
 
 
 def test_a_corrupt_file_leaves_the_bundles_addresses(tmp_path, caplog):
     (tmp_path / FILE_NAME).write_text("{")
-    assert ReplicaAddresses(THREE, tmp_path).list_candidates(1) == [THREE[1]]
+    assert list_hosts(ReplicaAddresses(INITIAL, "ca", tmp_path)) == ["a", "b", "c", ""]
     assert FILE_NAME in caplog.text

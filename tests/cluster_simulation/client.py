@@ -42,6 +42,14 @@ class Client:
         """The end of the last fault that can have kept this client from answering."""
         self.process = None
         self.unreachable_replicas = set()
+        self.replicas = simulation.cluster.replicas
+
+    def update_replicas(self, replicas):
+        if replicas and replicas.supersedes(self.replicas):
+            changed_ids = sorted(replicas.addresses.keys() ^ self.replicas.addresses.keys())
+            self.replicas = replicas
+            for replica in changed_ids if self.process else ():
+                self.process.schedule(0.0, self.process.reconnect, replica)
 
     def start(self):
         if self.process is None and not self.has_failed_permanently:
@@ -89,7 +97,7 @@ class ClientProcess:
         self._jobs = []
         self._job_numbers = itertools.count()
         self._paused_events = []
-        for replica in range(len(self._cluster.nodes)):
+        for replica in client.replicas.addresses:
             self._schedule_connection(replica)
         self.schedule(self._random() * self._heartbeat_interval, self._handle_heartbeat_timer)
 
@@ -153,11 +161,10 @@ class ClientProcess:
         self.schedule((1 + self._random()) / 2 * self._heartbeat_interval, self._open_connection, replica)
 
     def _open_connection(self, replica):
-        if replica in self.endpoints:
+        if replica in self.endpoints or replica not in self._client.replicas.addresses:
             return
-        if (
-            process := self._cluster.nodes[replica].process
-        ) is None or replica in self._client.unreachable_replicas:
+        process = self._cluster.nodes[replica].process if replica < len(self._cluster.nodes) else None
+        if process is None or replica in self._client.unreachable_replicas:
             self._schedule_connection(replica)
             return
         max_delay = self._simulation.scenario.max_client_delay
@@ -171,6 +178,8 @@ class ClientProcess:
         self.protocol.handle_connected(replica)
 
     def _handle_message(self, replica, message):
+        if isinstance(message, wire.Admission):
+            self._client.update_replicas(message.replicas)
         self.protocol.handle_message(replica, message)
         if self.protocol.has_left:
             self._client.kill(resets_connections=True)

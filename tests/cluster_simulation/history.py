@@ -175,6 +175,8 @@ class History:
                 )
             case api.AcceptInputs():
                 is_committed = commands.AcceptInputs(list(map(int, request.names))) in new_commands
+            case api.AcceptBuild():
+                is_committed = any(getattr(c, "build", None) == request.build for c in new_commands)
             case api.StopRun():
                 is_committed = any(run.is_finished for run in self.runs.values())
         require(is_committed, f"{request} is confirmed before its commit")
@@ -255,14 +257,20 @@ class History:
         """A replica whose disk a fault has damaged may have held the entry, so it counts."""
         later_entries = self._cluster.checker.committed_entries[entry.index :]
         blobs = set(entry.added_blobs).difference(*(later.released_blobs for later in later_entries))
-        holder_count, majority = 0, len(self._cluster.nodes) // 2 + 1
+        replicas = next(
+            r for index, r in reversed(self._cluster.checker.replica_sets) if index <= entry.index
+        )
+        # Once the joint set has committed, the leader's log may end with the new voters alone.
+        voter_ids = replicas.target_ids if replicas.phase == "joint" else replicas.voter_ids
+        holder_ids = []
         for node in self._cluster.nodes:
             files = _SyncedFiles(node.file_system)
             stored_entry, _ = next(scan_log(files, entry.index, None), (None, None))
-            holder_count += (stored_entry == entry and all(map(files.has_blob, blobs))) or node.is_damaged()
-            if holder_count == majority:
+            if (stored_entry == entry and all(map(files.has_blob, blobs))) or node.is_damaged():
+                holder_ids.append(node.replica_id)
+            if 2 * len({*holder_ids} & {*voter_ids}) > len(voter_ids):
                 return
-        require(False, f"P1, P3: entry {entry.index} is released, but durable on {holder_count} replicas")
+        require(False, f"P1, P3: entry {entry.index} is released, but durable on replicas {holder_ids}")
 
 
 def _describe_command(command):

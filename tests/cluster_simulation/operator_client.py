@@ -31,6 +31,10 @@ class OperatorClient:
         if self._endpoint is None:
             self._send_request()
 
+    def send_once(self, request):
+        if leader := self._cluster.get_leader():
+            endpoint = self._open_connection(leader, request, lambda _: endpoint.abort())
+
     def check_status(self, node):
         """A replica that answers as the leader must have applied everything committed before the request."""
 

@@ -124,7 +124,7 @@ class ReplicaApplication:
         self.read_blob = process.read_blob
         self.arena = MemoryArena()
         self.free_arena_pages = self.arena.free_pages
-        self.replica_count = len(simulation.cluster.nodes)
+        self.bundle_replicas = process.node.bundle_replicas
         self.is_paced = simulation.scenario.is_paced
         self._simulation = simulation
         self._cluster = cluster = simulation.cluster

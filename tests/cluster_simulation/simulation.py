@@ -3,7 +3,7 @@
 One election timeout of the consensus simulation is one second of the coordinator's clock.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import replace
 from unittest.mock import patch
 
@@ -37,7 +37,7 @@ class Simulation:
         self.clients = [Client(self, index) for index in range(len(scenario.sample_counts))]
         self.operator = OperatorClient(self.cluster, self.history)
         self.faults = injector_type(self)
-        self._files = [DerivedFiles() for _ in self.cluster.nodes]
+        self._files = defaultdict(DerivedFiles)
         self._applications = {}
         self._status = None
 
@@ -62,7 +62,7 @@ class Simulation:
         self._wait_until(self._have_replicas_applied_end)
         self._check_final_state()
         self.coverage["elections"] = len(cluster.checker.leader_names)
-        self.coverage["replica restarts"] = sum(node.start_count - 1 for node in cluster.nodes)
+        self.coverage["replica restarts"] = sum(max(node.start_count - 1, 0) for node in cluster.nodes)
         self.coverage["simulated seconds"] = round(cluster.scheduler.now)
 
     def register_client(self, client):
@@ -140,7 +140,7 @@ class Simulation:
 
     def _have_replicas_applied_end(self):
         runs = [
-            node.process and node.process.application.coordinator.state.run for node in self.cluster.nodes
+            node.process and node.process.application.coordinator.state.run for node in self.cluster.members
         ]
         return all(run and run.run_id == self.history.run.run_id and run.is_finished for run in runs)
 
@@ -154,7 +154,7 @@ class Simulation:
         run = self.history.run
         run.check_end()
         referenced_blobs = self.cluster.checker.get_referenced_blobs()
-        for node in self.cluster.nodes:
+        for node in self.cluster.members:
             status = node.process.application.coordinator.get_status().run
             expected = run.reference.step_count, run.dropped_count
             require(

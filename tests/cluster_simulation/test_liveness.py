@@ -69,7 +69,7 @@ def run_with_fault(inject_fault, healing_time=0.0, seed=1, scenario=SCENARIO):
     checker = simulation.cluster.checker
     records = [commands.decode_record(entry.payload) for entry in checker.committed_entries if entry.payload]
     assert not any(isinstance(record.command, commands.DepartClients) for record in records)
-    assert not any(node.process.application.coordinator.health.problem for node in simulation.cluster.nodes)
+    assert not any(node.process.application.coordinator.health.problem for node in simulation.cluster.members)
     times = [record.time for record in records if isinstance(record.command, commands.CommitWindow)]
     return max(b - a for a, b in itertools.pairwise(times)), len(checker.leader_names) - term_counts[0]
 

@@ -13,7 +13,7 @@ import uvloop
 
 from gpsl.consensus.interface import Committed, ConsensusOutput, Propose, Subscribe
 from gpsl.consensus.process import ConsensusConfig, serve_consensus
-from gpsl.deployment.bundle import ReplicaAddress
+from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
 from gpsl.deployment.provision import provision_cluster
 from gpsl.transport.connection import Connection, attach_local_socket
 
@@ -35,7 +35,7 @@ def build_configs(directory, replica_count, election_timeout_ms=400):
     return [
         ConsensusConfig(
             i,
-            addresses,
+            ReplicaSet.from_addresses(replicas),
             addresses[i],
             f"{directory}/state/{i}",
             f"{directory}/bundles/replicas/{i}",

@@ -9,10 +9,11 @@ from types import SimpleNamespace
 
 import pytest
 
+from gpsl.consensus import metadata
 from gpsl.consensus.blob_store import BlobStore
 from gpsl.consensus.disk_queue import DiskQueue
+from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
 from gpsl.consensus.stored_state import load_stored_state
-from gpsl.storage import metadata
 from gpsl.storage.blobs import find_blob, list_blobs, load_blob
 from gpsl.storage.packs import MAX_PACK_BLOBS, list_packs
 from tests.deterministic import planted_bugs
@@ -89,7 +90,7 @@ def test_a_pack_is_not_reused_before_a_read_that_waits_behind_its_expiry():
     jobs, contents = [], []
     executor = SimpleNamespace(submit=lambda job, on_done: jobs.append((job, on_done)))
     file_system = SimulatedFileSystem(Random(0))
-    state = load_stored_state(file_system, False)
+    state = load_stored_state(file_system, 0, ReplicaSet.from_addresses([ReplicaAddress("a")]))
     store = BlobStore(file_system, DiskQueue(executor), state, replace(SMALL_LIMITS, pack_lifetime=0))
 
     def run_newest_job():
@@ -143,7 +144,7 @@ def test_a_directory_of_metadata_version_1_opens_whole_and_is_upgraded():
     cluster.restart(0)
     cluster.wait_for_payloads([*payloads, b"4"])
     cluster.check_disks()
-    assert [file_system.read(name)[8] for name in ("vote", "checkpoint")] == [2, 2]
+    assert [file_system.read(name)[8] for name in ("vote", "checkpoint")] == [3, 3]
 
 
 def test_a_power_loss_after_a_kill_at_each_file_operation_loses_no_blob():
@@ -179,4 +180,4 @@ def test_no_pack_is_acknowledged_under_metadata_version_1(monkeypatch):
     (digest,) = cluster.commit(b"entry", [b"state"])
     file_system = cluster.nodes[1].file_system
     assert find_blob(file_system, digest)[0] is not None
-    assert 2 in [file_system.read(name)[8] for name in ("vote", "checkpoint")]
+    assert metadata.METADATA_VERSION in [file_system.read(name)[8] for name in ("vote", "checkpoint")]

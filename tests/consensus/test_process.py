@@ -100,7 +100,8 @@ def test_silently_frozen_connections_are_replaced(tmp_path):
 
     async def run_cluster():
         proxy = await asyncio.start_server(proxy_connection, "127.0.0.1", 0)
-        configs[0].peer_addresses = [configs[0].listen_address, proxy.sockets[0].getsockname()]
+        addresses, (_, proxy_port) = configs[0].replicas.addresses, proxy.sockets[0].getsockname()
+        addresses[1] = msgspec.structs.replace(addresses[1], peer_port=proxy_port)
         async with ProcessCluster(configs) as cluster:
             await commit_entry(cluster, b"first")
             frozen_writers.update(writers)

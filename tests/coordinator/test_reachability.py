@@ -2,13 +2,15 @@ import msgspec
 import pytest
 
 from gpsl.consensus.interface import TransferLeadership
+from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
 from gpsl.coordinator.reachability import TRANSFER_ROUND_COUNT, ReachabilityMonitor
 from gpsl.ledger.state import ClientEntry, ClusterState
 from gpsl.protocol.replica_messages import ProbeReport
 
 
 class RecordingEnvironment:
-    replica_count, gateway_count = 3, 0
+    bundle_replicas = ReplicaSet.from_addresses([ReplicaAddress(host) for host in "abc"])
+    gateway_count = 0
 
     def __init__(self):
         self.now, self.requests = 0.0, []

@@ -17,7 +17,7 @@ DIGEST = bytes(32)
 
 def test_failed_ledger_read_is_reported_to_the_consensus_process():
     error = CorruptLogError(7, "log/1.log")
-    environment = Mock(replica_count=3, gateway_count=1, read_entries=Mock(side_effect=error))
+    environment = Mock(gateway_count=1, read_entries=Mock(side_effect=error))
     coordinator = Coordinator(0, ClusterState(), [], environment)
     coordinator.handle_gateway_events(0, [FromOperator(5, "operator", api.ReadLedger(9))])
     environment.send_to_consensus.assert_called_with(VerifyEntry(7))
@@ -27,7 +27,7 @@ def test_failed_ledger_read_is_reported_to_the_consensus_process():
 def test_failed_blob_read_is_reported_to_the_consensus_process(tmp_path):
     (tmp_path / get_blob_path(DIGEST)).parent.mkdir()
     (tmp_path / get_blob_path(DIGEST)).write_bytes(b"other content")
-    environment, peer = Mock(replica_count=3, gateway_count=1), Mock()
+    environment, peer = Mock(gateway_count=1), Mock()
 
     async def read_blob():
         events = asyncio.Queue()

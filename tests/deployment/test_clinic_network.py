@@ -107,9 +107,10 @@ def test_proxy_hours_and_replica_change_leave_the_weights_unchanged(tmp_path):
         end_hours_during_a_window(deployment, pause_step=14)
 
         # Without replicas 0 and 1, every commit needs both new replicas.
-        deployment.write_change("five", 3, 2)
-        deployment.install_bundles("five", *range(5))
-        deployment.wait_for_all_replicas()
+        deployment.begin_change(*range(5))
+        for replica_id in (3, 4):
+            deployment.start_replica(replica_id)
+        deployment.run_operator("replicas", "wait")
         deployment.terminate_nodes(0, 1)
         deployment.run_operator("run", "resume")
         deployment.run_operator("run", "wait")

@@ -1,6 +1,6 @@
 import pytest
 
-from gpsl.deployment.bundle import ReplicaAddress
+from gpsl.consensus.replica_set import ReplicaAddress
 from gpsl.deployment.client_names import validate_client_name, validate_client_names
 from gpsl.deployment.cluster_file import load_cluster_file, read_client_names
 from gpsl.errors import ConfigurationError

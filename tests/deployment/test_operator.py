@@ -8,7 +8,8 @@ import msgspec
 import pytest
 import uvloop
 
-from gpsl.deployment.bundle import ReplicaAddress, load_bundle
+from gpsl.consensus.replica_set import ReplicaAddress
+from gpsl.deployment.bundle import load_bundle
 from gpsl.deployment.operator import NoLeaderError, Operator
 from gpsl.deployment.provision import provision_cluster
 from gpsl.deployment.versions import VersionMismatchError
@@ -27,7 +28,7 @@ UPGRADE_REPLICAS = "runs an older gpsl than this host; upgrade gpsl on the repli
 def bundles(tmp_path_factory):
     directory = tmp_path_factory.mktemp("bundles")
     for name in ("own", "foreign"):
-        provision_cluster(directory / name, [ReplicaAddress(LOOPBACK)], ["North"], "module:Task", 400)
+        provision_cluster(directory / name, [ReplicaAddress(LOOPBACK)] * 3, ["North"], "module:Task", 400)
     return directory
 
 
@@ -38,7 +39,7 @@ def build_status(replica_id=0, removed_field=None, **run_fields):
     return api.ReplicaStatus(replica_id, "leader", 1, replica_id, "", 5, 1, fields, None)
 
 
-def run_against_replicas(bundles, status_replies, call, cluster="own"):
+def run_against_replicas(bundles, status_replies, call, cluster="own", first_id=0):
     """Each replica answers `GetStatus` with its reply, and closes the connection on any other request.
 
     A tuple is a reply and its delay.
@@ -58,10 +59,11 @@ def run_against_replicas(bundles, status_replies, call, cluster="own"):
         return connection
 
     async def serve_replicas():
-        context = build_server_context(Credentials.from_directory(bundles / cluster / "replicas" / "0"))
         async with contextlib.AsyncExitStack() as stack:
             addresses = []
-            for reply in status_replies:
+            for replica_id, reply in enumerate(status_replies, first_id):
+                directory = bundles / cluster / "replicas" / str(replica_id)
+                context = build_server_context(Credentials.from_directory(directory))
                 server = await asyncio.get_running_loop().create_server(
                     lambda reply=reply: accept_connection(reply), LOOPBACK, 0, ssl=context
                 )
@@ -96,7 +98,7 @@ def pause_run(operator):
 def test_version_mismatch_names_the_side_to_upgrade(bundles, reply, message):
     with pytest.raises(VersionMismatchError, match=message):
         run_against_replicas(bundles, [reply], pause_run)
-    problem, status = run_against_replicas(bundles, [reply, build_status(1)], Operator.get_statuses)
+    problem, status = run_against_replicas(bundles, [reply, build_status(1)], Operator.get_statuses).values()
     assert message in problem
     assert status.role == "leader"
     assert run_against_replicas(bundles, [reply, build_status(1)], Operator.get_leader_status) == status
@@ -108,8 +110,8 @@ def test_unanswered_change_may_take_effect_or_need_newer_replicas(bundles):
 
 
 def test_replica_with_the_bundle_of_another_index_is_named(bundles):
-    (problem,) = run_against_replicas(bundles, [build_status(2)], Operator.get_statuses)
-    assert problem == "it runs with the bundle of replica 2 instead of replicas/0"
+    statuses = run_against_replicas(bundles, [build_status(0)], Operator.get_statuses, first_id=2)
+    assert statuses == {0: "it runs with the bundle of replica 2 instead of replica 0"}
 
 
 def test_busy_leader_is_awaited_only_while_a_follower_names_it(bundles, monkeypatch):

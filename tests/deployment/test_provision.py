@@ -7,8 +7,9 @@ from datetime import UTC, datetime, timedelta
 import pytest
 from cryptography import x509
 
+from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
 from gpsl.deployment import provision
-from gpsl.deployment.bundle import ClientRegistration, ReplicaAddress, load_bundle
+from gpsl.deployment.bundle import ClientRegistration, load_bundle
 from gpsl.deployment.provision import issue_client_bundle, provision_cluster
 from gpsl.errors import ConfigurationError
 from gpsl.transport.tls import Identity
@@ -38,7 +39,7 @@ def edit_bundle_file(directory, **changes):
 
 def test_replica_roster_lists_the_serials_of_the_initial_clients(cluster_dir):
     replica = load_bundle(cluster_dir / "replicas" / "2", "replica")
-    assert (replica.identity.name, replica.replicas) == ("2", REPLICAS)
+    assert (replica.identity.name, replica.replicas) == ("2", ReplicaSet.from_addresses(REPLICAS))
     assert (replica.task, replica.election_timeout_ms) == ("module:Task", 500)
     serials = [
         read_certificate(cluster_dir / "clients" / name / "certificate.pem").serial_number for name in NAMES
@@ -94,7 +95,7 @@ def test_renewed_bundle_has_a_new_serial_from_the_same_ca(cluster_dir, tmp_path)
     new = load_bundle(tmp_path / "renewed", "client")
     assert registration == ClientRegistration(NAMES[0], new.identity.serial)
     assert new.identity.serial != old.identity.serial
-    assert new.replicas == REPLICAS
+    assert new.replicas == ReplicaSet.from_addresses(REPLICAS)
     certificate = read_certificate(new.credentials.certificate_path)
     certificate.verify_directly_issued_by(read_certificate(old.credentials.ca_path))
 
@@ -115,7 +116,7 @@ def test_issuing_needs_a_safe_name_and_the_matching_ca_key(cluster_dir, tmp_path
         (lambda directory: (directory / "key.pem").unlink(), "key.pem is missing"),
         (lambda directory: (directory / "bundle.json").unlink(), "cannot read .*bundle.json"),
         (lambda directory: (directory / "bundle.json").write_text("{"), "not a valid bundle file"),
-        (lambda directory: edit_bundle_file(directory, format_version=2, extra=1), "format version 2"),
+        (lambda directory: edit_bundle_file(directory, format_version=3, extra=1), "format version 3"),
         (
             lambda directory: edit_bundle_file(directory, expires_at="2020-01-02T00:00:00Z"),
             "expired on 2020-01-02",

@@ -12,7 +12,7 @@ from tests.cli.harness import Deployment, run_gpsl, wait_until
 
 
 def check_connection(bundle_directory):
-    (result,) = uvloop.run(check_connections(load_bundle(bundle_directory, "client")))
+    (result,) = uvloop.run(check_connections(load_bundle(bundle_directory, "client"))).values()
     return result
 
 
@@ -37,7 +37,7 @@ def test_reissued_bundles_keep_the_state_and_the_clients(tmp_path):
         run_operator("reissue", "--output-dir", tmp_path / "online")
         run_operator("reissue", "--replica", 0, "--output-dir", tmp_path / "replica")
         refusal = run_operator("reissue", "--replica", 1, "--output-dir", tmp_path / "absent", exit_code=1)
-        assert "the replicas are 0 to 0" in refusal.stderr
+        assert "--replica 1: the replicas are 0" in refusal.stderr
         deployment.terminate_nodes(0)
         bundle_path = old_bundles / "replicas" / "0" / "bundle.json"
         bundle_path.write_text(

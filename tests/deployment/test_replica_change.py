@@ -1,16 +1,13 @@
 """`gpsl replicas change`, and a client behind a proxy with a bandwidth cap."""
 
 import os
+import shutil
 from unittest import mock
 
 import pytest
 import torch
 
-from gpsl.client.replica_addresses import FILE_NAME
-from gpsl.deployment.bundle import ReplicaAddress
-from gpsl.deployment.cluster_file import load_cluster_file
-from gpsl.deployment.replica_change import check_addresses, check_replica_counts
-from gpsl.errors import ConfigurationError
+from gpsl.deployment.bundle import load_bundle
 from tests.cli.harness import run_gpsl, wait_until
 from tests.cli.image_task import write_clinic
 from tests.deployment.changing_deployment import ChangingDeployment
@@ -18,21 +15,6 @@ from tests.transport.http_proxy import HttpProxy
 
 CLIENTS = ["North", "South"]
 RUN_OPTIONS = ["--set=training.epochs=8", "--set=training.window_steps=2", "--set=training.pipeline_depth=2"]
-
-
-@pytest.mark.parametrize("counts", [(1, 3), (3, 6), (3, 7), (2, 4)])
-def test_a_change_is_refused_unless_the_shared_replicas_are_a_majority_of_both_sets(counts):
-    for old_count, new_count in (counts, counts[::-1]):
-        with pytest.raises(ConfigurationError, match="could lose committed steps"):
-            check_replica_counts(old_count, new_count)
-
-
-@pytest.mark.parametrize(
-    ("hosts", "message"), [("ac", "table 1 has the address of replica 2"), ("xyz", "must keep")]
-)
-def test_reordered_or_entirely_new_addresses_are_refused(hosts, message):
-    with pytest.raises(ConfigurationError, match=message):
-        check_addresses([ReplicaAddress(host) for host in "abc"], [ReplicaAddress(host) for host in hosts])
 
 
 @pytest.mark.slow
@@ -57,41 +39,73 @@ def test_a_run_has_the_same_result_across_changes_of_the_replicas(tmp_path):
         deployment.run_operator("run", "start", deployment.cluster_file, *RUN_OPTIONS, "--pause-at", 10)
         deployment.run_operator("run", "wait", "--step", 10)
 
-        # Interrupted: 3 replicas of the new set are a majority of it, but only the old set may commit.
-        deployment.write_change("five", 3, 2)
-        deployment.install_bundles("five", 0, 3, 4)
+        # Replicas 3 and 4 do not run yet, so the change waits and the old set trains.
+        deployment.begin_change(0, 1, 2, 3, 4)
+        deployment.run_to_step(20)
+        result = deployment.run_operator("replicas", "wait", "--timeout", 1, exit_code=1)
+        assert "replica 4 is unreachable" in result.stderr
+        for replica_id in (3, 4):
+            deployment.start_replica(replica_id)
         deployment.run_to_step(30)
-        wait_until(lambda: [deployment.list_roles()[index] for index in (0, 3, 4)] == ["recovering"] * 3)
-        assert "bundle lists 3 replicas" in deployment.run_operator("status").stdout
-        deployment.install_bundles("five", 1, 2)
-        deployment.wait_for_all_replicas()
-        deployment.run_to_step(40)
+        deployment.run_operator("replicas", "wait")
 
-        # Afterwards, no address in the clients' bundles answers, and South must remember the new ones.
-        deployment.write_change("moved", 1, 4)
-        deployment.install_bundles("moved", *range(5))
-        deployment.wait_for_all_replicas()
-        moved_port = load_cluster_file(deployment.cluster_file).replicas[4].client_port
-        for name in CLIENTS:
-            path = deployment.get_state_directory(name) / FILE_NAME
-            wait_until(lambda path=path: str(moved_port) in path.read_text())
+        # This removes the leader, and every replica that the clients' bundles name.
+        deployment.begin_change(3, 4, 5)
+        deployment.start_replica(5)
+        deployment.run_operator("replicas", "wait")
+        deployment.run_to_step(40)
+        assert list(deployment.get_roles()) == [3, 4, 5]
         options = (
             "--bundle",
-            deployment.bundles / "clients" / "North",
+            deployment.bundles / "clients/North",
             "--data-dir",
             deployment.get_data_directory("North"),
         )
-        assert f"{moved_port}): connected" in run_gpsl("client", "--check", *options).stdout
-        deployment.terminate_nodes(0, "South")
+        check_output = run_gpsl("client", "--check", *options).stdout
+        assert "Replica 5" in check_output
+        deployment.terminate_nodes(0, 1, 2, 3, "South")
+        shutil.rmtree(deployment.get_state_directory(3))
+        deployment.start_replica(3)
         start_client("South")
+        wait_until(lambda: deployment.get_roles()[3] == "follower")
+        deployment.terminate_nodes(4)
         deployment.run_to_step(60)
 
-        deployment.write_change("three", 3, 0)
-        deployment.install_bundles("three", 1, 2, 0)
-        deployment.terminate_nodes(3, 4)
+        deployment.start_replica(0)
+        wait_until(lambda: "replica 0 has been removed from the cluster" in deployment.read_log(5))
+        options = (
+            "--bundle",
+            deployment.bundles / "replicas/3",
+            "--state-dir",
+            deployment.get_state_directory(3),
+        )
+        run_gpsl("reissue", *options, "--output-dir", tmp_path / "reissued")
+        assert load_bundle(tmp_path / "reissued/replicas/5", "replica").replicas.voter_ids == (3, 4, 5)
+
         deployment.run_operator("run", "resume")
         deployment.run_operator("run", "wait")
         torch.testing.assert_close(deployment.export_weights(), expected_weights, rtol=0, atol=0)
         operator_bundle = deployment.bundles / "operator"
         deployment.run_operator("audit", "--bundle", operator_bundle, "--records", tmp_path / "records")
-        assert len(set(proxy.targets)) == 9
+        assert len(set(proxy.targets)) == 6
+
+
+@pytest.mark.slow
+def test_a_removed_leader_neither_locks_out_the_operator_nor_is_trusted_at_its_address(tmp_path):
+    with ChangingDeployment(tmp_path, 3, ["North"]) as deployment:
+        write_clinic(deployment.get_data_directory("North"), 8, 4, 0)
+        for replica_id in range(3):
+            deployment.start_replica(replica_id)
+        leader_id = deployment.wait_for_leader()
+        first_file = shutil.copy(deployment.cluster_file, tmp_path / "first.toml")
+        deployment.begin_change(*sorted({0, 1, 2} - {leader_id}))
+        deployment.run_operator("clients", "list")
+        deployment.run_operator("replicas", "wait")
+
+        deployment.run_operator("replicas", "change", first_file, "--output-dir", tmp_path / "undo")
+        problems = {
+            replica["replica_id"]: replica["problem"] for replica in deployment.get_status()["replicas"]
+        }
+        assert problems[3] == f"it runs with the bundle of replica {leader_id} instead of replica 3"
+        deployment.start_client("North")
+        wait_until(lambda: "does not have the certificate of replica 3" in deployment.read_log("North"))

@@ -7,7 +7,8 @@ import hashlib
 import pytest
 import uvloop
 
-from gpsl.deployment.bundle import ReplicaAddress, load_bundle
+from gpsl.consensus.replica_set import ReplicaAddress
+from gpsl.deployment.bundle import load_bundle
 from gpsl.deployment.operator import Operator
 from gpsl.deployment.provision import provision_cluster
 from gpsl.gateway.core import Gateway
@@ -18,6 +19,7 @@ from gpsl.protocol import operator_messages as api
 from gpsl.settings import RunSettings
 from gpsl.storage.blobs import get_blob_path
 from gpsl.transport.bandwidth import BandwidthLimiter
+from gpsl.transport.compression import CpuBudget
 from gpsl.transport.dialing import Connector
 from gpsl.transport.heartbeat import HeartbeatTimer
 from gpsl.transport.tls import Credentials, build_server_context
@@ -43,7 +45,7 @@ def call_gateway(directory, request, reply):
         HeartbeatTimer(gateway.heartbeat_interval_s, gateway.handle_heartbeat_timer)
         context = build_server_context(Credentials.from_directory(directory / "bundles/replicas" / "0"))
         server = await asyncio.get_running_loop().create_server(
-            lambda: _accept_connection(gateway, handle_event, ReplicaFiles(directory)),
+            lambda: _accept_connection(gateway, handle_event, ReplicaFiles(directory), CpuBudget()),
             LOOPBACK,
             0,
             ssl=context,

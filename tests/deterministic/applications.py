@@ -8,6 +8,7 @@ from gpsl.consensus.interface import (
     ConsensusStatus,
     LeadershipConfirmed,
     Propose,
+    ReplicasChanged,
     ReplicatePrefix,
     ReportHealth,
     Subscribe,
@@ -54,6 +55,8 @@ class BlobWorkload(ManualApplication):
         if isinstance(output, Committed):
             for entry in output.entries:
                 self._apply_entry(entry)
+        elif isinstance(output, ReplicasChanged):
+            pass
         elif output.role != "leader":
             self._leader_term = None
         elif output.term != self._leader_term:

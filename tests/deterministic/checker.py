@@ -1,9 +1,12 @@
 """Safety properties, checked on what each replica delivers to its application."""
 
 from collections import Counter
+from itertools import pairwise
 
 from gpsl.consensus.interface import Committed, ConsensusStatus
 from gpsl.storage.blobs import BLOB_DIRECTORY, BlobError, load_blob
+
+CHANGE_KINDS = ["changes that add replicas", "changes that remove replicas", "changes that replace replicas"]
 
 
 class SafetyViolation(AssertionError):
@@ -15,7 +18,9 @@ class LivenessViolation(AssertionError):
 
 
 class HistoryChecker:
-    def __init__(self):
+    def __init__(self, replicas):
+        self.replica_sets = [(0, replicas)]
+        """Each committed set, with the index of its entry."""
         self.committed_entries = []
         self.leader_names = {}
         self._ready_terms = set()
@@ -37,6 +42,15 @@ class HistoryChecker:
         if self.leader_names.setdefault(term, process.name) != process.name:
             raise SafetyViolation(f"{self.leader_names[term]} and {process.name} both lead term {term}")
 
+    def count_changes(self):
+        voter_sets = [set(replicas.voter_ids) for _, replicas in self.replica_sets]
+        addition, removal, replacement = CHANGE_KINDS
+        return Counter(
+            addition if old < new else removal if old > new else replacement
+            for old, new in pairwise(voter_sets)
+            if old != new
+        )
+
     def get_referenced_blobs(self, last_index=None):
         counts = Counter()
         for entry in self.committed_entries[:last_index]:
@@ -53,6 +67,8 @@ class HistoryChecker:
         process.delivered_index = entry.index
         if entry.index > len(self.committed_entries):
             self.committed_entries.append(entry)
+            if entry.replicas:
+                self.replica_sets.append((entry.index, entry.replicas))
         elif entry != (expected_entry := self.committed_entries[entry.index - 1]):
             raise SafetyViolation(f"{process.name} delivered {entry}, but {expected_entry} was committed")
 

@@ -17,7 +17,7 @@ from random import Random
 
 from gpsl.consensus.disk_queue import DiskQueue
 from gpsl.consensus.environment import Limits
-from gpsl.consensus.interface import ConsensusStatus, Subscribe
+from gpsl.consensus.interface import ConsensusStatus, ProposeReplicas, Subscribe
 from gpsl.consensus.log_segments import (
     _locate_records,
     find_segment,
@@ -27,6 +27,7 @@ from gpsl.consensus.log_segments import (
     scan_log,
 )
 from gpsl.consensus.replica import Replica
+from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
 from gpsl.consensus.startup import Startup
 from gpsl.consensus.stored_state import LogGap, load_stored_state
 from gpsl.storage.blobs import BLOB_DIRECTORY, list_blobs, load_blob
@@ -82,7 +83,7 @@ class Process:
         if isinstance(state, LogGap):
             self._startup = Startup(
                 node.replica_id,
-                len(cluster.nodes),
+                node.bundle_replicas,
                 node.file_system,
                 self._disk,
                 self,
@@ -98,7 +99,6 @@ class Process:
         state.log_writer.max_segment_entries = 2 * cluster.limits.batch_entries
         self.replica = Replica(
             self.replica_id,
-            len(cluster.nodes),
             state,
             self.node.file_system,
             self._disk,
@@ -150,6 +150,9 @@ class Process:
         self._cluster.max_index = max(self._cluster.max_index, self.replica.log.last_index)
         if (leader := self.replica.raft.leader) is not None:
             self._cluster.checker.check_election(self, leader.term)
+            if self.replica.log.replicas.version > self._cluster.max_version:
+                self._cluster.max_version = self.replica.log.replicas.version
+                self._cluster.on_replicas_appended()
 
     def send_message(self, message):
         if isinstance(message, Subscribe):
@@ -174,6 +177,9 @@ class Process:
 
     def can_send_data(self, peer_id):
         return self._cluster.network.can_send_data(self.replica_id, peer_id)
+
+    def set_replicas(self, committed, latest):
+        """The simulated network has no connections."""
 
     def send_output(self, output):
         self._cluster.checker.check_output(self, output)
@@ -214,7 +220,10 @@ class Process:
 class Node:
     """A machine: its disk, and the process that runs on it, if any."""
 
-    def __init__(self, cluster, replica_id):
+    def __init__(self, cluster, replica_id, bundle_replicas):
+        self.bundle_replicas = bundle_replicas
+        self.address = bundle_replicas.addresses[replica_id]
+        self.is_retired = False
         self.cluster = cluster
         self.replica_id = replica_id
         self.file_system = SimulatedFileSystem(cluster.random)
@@ -224,10 +233,10 @@ class Node:
         self._has_lost_data = self._has_lost_blob = False
 
     def start(self):
-        if self.process is not None:
+        if self.process is not None or self.is_retired:
             return
         try:
-            state = load_stored_state(self.file_system, len(self.cluster.nodes) > 1)
+            state = load_stored_state(self.file_system, self.replica_id, self.bundle_replicas)
         except SimulatedCrash:
             self.crash_and_restart()
             return
@@ -247,6 +256,11 @@ class Node:
                     node.process.schedule(
                         0.01, node.process.call_replica, "handle_disconnect", self.replica_id
                     )
+
+    def retire(self):
+        """Stop the replica for good."""
+        self.kill(resets_connections=True)
+        self.is_retired = True
 
     def crash_and_restart(self):
         random = self.cluster.random
@@ -316,13 +330,51 @@ class Cluster:
     def __init__(self, seed, replica_count, build_application, limits=SMALL_LIMITS, is_tracing=False):
         self.random = Random(seed)
         self.scheduler = Scheduler()
-        self.checker = HistoryChecker()
+        addresses = [ReplicaAddress(f"host-{index}") for index in range(replica_count)]
+        self.checker = HistoryChecker(ReplicaSet.from_addresses(addresses))
+        self.protected_sets = [addresses]
+        """In each, at most a minority may have lost data: the old and new sets, until a change is settled."""
+        self.on_replicas_appended = lambda: None
         self.build_application = build_application
         self.limits = limits
         self.is_tracing = is_tracing
-        self.max_index = 0
-        self.nodes = [Node(self, replica_id) for replica_id in range(replica_count)]
+        self.max_index = self.max_version = 0
+        self.nodes = []
+        self.add_nodes()
         self.network = SimulatedNetwork(self.scheduler, self.random, self.nodes)
+
+    @property
+    def replicas(self):
+        return self.checker.replica_sets[-1][1]
+
+    @property
+    def members(self):
+        return [node for node in self.nodes if node.replica_id in self.replicas.addresses]
+
+    def add_nodes(self):
+        """Return a new node for each replica that a committed entry has added since the last call."""
+        first_id = len(self.nodes)
+        for _, replicas in self.checker.replica_sets:
+            self.nodes += [Node(self, i, replicas) for i in range(len(self.nodes), replicas.next_id)]
+        return self.nodes[first_id:]
+
+    def request_change(self, addresses):
+        """Act as the leader's coordinator."""
+        leader = self.get_leader()
+        if leader and (step := leader.process.replica.committed_replicas.plan_change(addresses)):
+            leader.process.send_message(ProposeReplicas(step))
+
+    def is_minority_damaged(self, addresses, further_node=None):
+        nodes = [node for node in self.nodes if node.address in addresses]
+        return 2 * sum(node is further_node or node.is_damaged() for node in nodes) < len(addresses)
+
+    def is_change_settled(self):
+        """Return whether every member has the last step, and every removed replica is stopped."""
+        (index, replicas), members = self.checker.replica_sets[-1], self.members
+        return replicas.phase == "stable" and all(
+            node.process and node.process.delivered_index >= index if node in members else node.is_retired
+            for node in self.nodes
+        )
 
     def start(self):
         for node in self.nodes:
@@ -352,7 +404,7 @@ class Cluster:
                 node.get_role() in ("leader", "follower")
                 and not node.process.status.problem
                 and node.process.delivered_index >= index
-                for node in self.nodes
+                for node in self.members
             )
 
         index = len(self.checker.committed_entries)
@@ -368,7 +420,7 @@ class Cluster:
                 and not list_packs(node.file_system)
                 and [entry for entry, _ in scan_log(node.file_system, 1, None)]
                 == self.checker.committed_entries
-                for node in self.nodes
+                for node in self.members
             )
 
         if not self.scheduler.run_until(are_disks_settled, timeout=200.0, interval=1.0):

@@ -3,6 +3,7 @@ or every replica has lost other log records.
 """
 
 import itertools
+from collections import defaultdict
 
 from gpsl.transport.silence import INACTIVITY_TIMEOUT_S
 
@@ -11,7 +12,7 @@ class FaultInjector:
     def __init__(self, cluster):
         self._cluster = cluster
         self._random = random = cluster.random
-        self._snapshots = {node: [] for node in cluster.nodes}
+        self._snapshots = defaultdict(list)
         self._is_active = True
         self._mean_interval = random.choice([0.4, 1.0, 2.5])
         faults = [
@@ -34,7 +35,11 @@ class FaultInjector:
         cluster.network.fault_probability = random.choice([0.0, 0.0, 0.01, 0.05])
         for node in cluster.nodes:
             node.max_disk_delay = random.choice([0.005, 0.03, 0.15])
-        cluster.scheduler.schedule(random.uniform(0, 3), self._inject_fault)
+        cluster.scheduler.schedule(random.uniform(0, 3), self._inject_faults)
+
+    @property
+    def is_active(self):
+        return self._is_active
 
     def heal(self):
         self._is_active = False
@@ -49,14 +54,20 @@ class FaultInjector:
                     subprocess.resume()
             node.start()
 
-    def _inject_fault(self):
+    def _inject_faults(self):
+        if self._is_active:
+            delay = self._random.expovariate(1 / self._mean_interval)
+            self._cluster.scheduler.schedule(delay, self._inject_faults)
+            self.inject_fault()
+
+    def inject_fault(self):
         if not self._is_active:
             return
         random, cluster = self._random, self._cluster
-        cluster.scheduler.schedule(random.expovariate(1 / self._mean_interval), self._inject_fault)
-        node = random.choice(cluster.nodes)
+        nodes = [node for node in cluster.nodes if not node.is_retired]
+        node = random.choice(nodes)
         self._snapshots[node].append(node.file_system.take_snapshot())
-        node = (random.random() < 0.4 and cluster.get_leader()) or random.choice(cluster.nodes)
+        node = (random.random() < 0.4 and cluster.get_leader()) or random.choice(nodes)
         fault = random.choice(self._faults)
         cluster.write_trace(f"replica {node.replica_id}", fault.__name__)
         fault(node)
@@ -65,8 +76,9 @@ class FaultInjector:
         self._cluster.scheduler.schedule(self._random.expovariate(1 / 2.0), callback, *arguments)
 
     def _can_damage(self, node):
-        nodes = self._cluster.nodes
-        return 1 + sum(other.is_damaged() for other in nodes if other is not node) <= (len(nodes) - 1) // 2
+        return all(
+            self._cluster.is_minority_damaged(addresses, node) for addresses in self._cluster.protected_sets
+        )
 
     def _crash_replica(self, node):
         node.crash_and_restart()
@@ -124,15 +136,15 @@ class FaultInjector:
     def _corrupt_every_log(self, _):
         """Corrupt committed records on all replicas at once. Each record keeps a majority of its copies."""
         cluster, random = self._cluster, self._random
-        if any(node.is_damaged() for node in cluster.nodes):
+        if any(node.is_damaged() for node in cluster.nodes if not node.is_retired):
             return
         if random.random() < 0.7:
             self._cut_all_power(None)
         logs = {node: node.list_intact_entries() for node in cluster.nodes}
         entries = cluster.checker.committed_entries[-random.choice([3, 6, 1000]) :]
-        entries = [
-            entry for entry in entries if sum(entry in log for log in logs.values()) > len(logs) // 2 + 1
-        ]
+        for addresses in cluster.protected_sets:
+            set_logs = {node.address: log for node, log in logs.items() if node.address in addresses}.values()
+            entries = [e for e in entries if sum(e in log for log in set_logs) > len(addresses) // 2 + 1]
         sample = random.sample(entries, min(len(entries), len(logs) * random.randint(1, 3)))
         for node, entry in zip(itertools.cycle(cluster.nodes), sample):
             if entry in logs[node]:

@@ -22,6 +22,7 @@ class SimulatedFileSystem:
     def __init__(self, random):
         self.random = random
         self.is_full = False
+        self.capacity_bytes = 2**40
         self.operations_before_crash = None
         self.wipe()
 
@@ -67,6 +68,11 @@ class SimulatedFileSystem:
 
     def list_directory(self, path):
         return list(self.directories[path])
+
+    def get_free_bytes(self):
+        return self.capacity_bytes - sum(
+            len(file.content) for file in self.directories[BLOB_DIRECTORY].values()
+        )
 
     def write(self, path, offset, chunks):
         self._count_operation()

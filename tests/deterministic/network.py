@@ -39,6 +39,8 @@ class SimulatedNetwork:
 
     def send_message(self, sender_id, receiver_id, message, is_data):
         link = sender_id, receiver_id
+        if receiver_id >= len(self._nodes):
+            return  # An added replica has no bundle yet.
         if link in self.blocked_links or not self.accepts_message(sender_id, receiver_id, message):
             return
         sample = self._random.random()

@@ -1,5 +1,7 @@
 """Deliberate defects that the simulation must detect. Each function takes pytest's `monkeypatch`."""
 
+from msgspec.structs import replace
+
 from gpsl.consensus import blob_store, stored_state
 from gpsl.consensus.leader import Leader
 from gpsl.consensus.log import ReplicatedLog
@@ -7,6 +9,7 @@ from gpsl.consensus.log_segments import LogWriter, get_segment_path
 from gpsl.consensus.pack_pool import PackPool
 from gpsl.consensus.raft import Raft
 from gpsl.consensus.recovery import Recovery
+from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.storage import blobs
 from gpsl.storage.blobs import get_blob_path
 
@@ -45,7 +48,7 @@ def reuse_packs_after_restart(monkeypatch):
 
 
 def discard_records_behind_a_gap(monkeypatch):
-    monkeypatch.setattr(stored_state, "_find_gap", lambda file_system, first_index: None)
+    monkeypatch.setattr(stored_state, "_find_gap", lambda *_: None)
 
 
 def vote_before_recovery(monkeypatch):
@@ -69,7 +72,7 @@ def recover_after_one_round(monkeypatch):
 
 def recover_from_all_peers_but_one(monkeypatch):
     monkeypatch.setattr(
-        Recovery, "_is_round_complete", lambda self: len(self._replies) >= len(self._peer_ids) - 1
+        Recovery, "_is_round_complete", lambda self: len(self._replies) >= len(self._polled_ids) - 1
     )
 
 
@@ -84,6 +87,43 @@ def collect_blobs_before_checkpoint(monkeypatch):
         "collect_garbage",
         lambda self, _, *limits: collect_garbage(self, 2**62, *limits),
     )
+
+
+def count_learners(monkeypatch):
+    def find_quorum_value(self, get_value):
+        return sorted(map(get_value, self.addresses))[-1 - len(self.voter_ids) // 2]
+
+    monkeypatch.setattr(ReplicaSet, "find_quorum_value", find_quorum_value)
+
+
+def skip_joint_consensus(monkeypatch):
+    advance_change = ReplicaSet.advance_change
+
+    def skip_joint_phase(self):
+        successor = advance_change(self)
+        return (
+            replace(advance_change(successor), version=successor.version)
+            if successor.phase == "joint"
+            else successor
+        )
+
+    monkeypatch.setattr(ReplicaSet, "advance_change", skip_joint_phase)
+
+
+def poll_only_the_old_voters(monkeypatch):
+    monkeypatch.setattr(ReplicaSet, "get_polled_ids", lambda self: set(self.voter_ids))
+
+
+def poll_only_the_new_voters(monkeypatch):
+    monkeypatch.setattr(ReplicaSet, "get_polled_ids", lambda self: set(self.target_ids))
+
+
+def poll_the_set_of_the_start(monkeypatch):
+    monkeypatch.setattr(Recovery, "_update_polled_ids", lambda self: None)
+
+
+def forget_replicas_at_restart(monkeypatch):
+    monkeypatch.setattr(stored_state, "select_latest_set", lambda first, *_: first)
 
 
 def confirm_reads_without_a_majority(monkeypatch):

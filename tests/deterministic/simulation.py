@@ -6,6 +6,7 @@ from gpsl.consensus.environment import Limits
 from tests.deterministic.applications import PrefixWorkload, SupervisedWorkload
 from tests.deterministic.cluster import Cluster
 from tests.deterministic.faults import FaultInjector
+from tests.deterministic.replica_changes import ReplicaChanger
 
 FAULT_DURATION = 20.0
 
@@ -15,11 +16,23 @@ def run_staging_seed(seed, is_tracing=False):
     return run_seed(seed, is_tracing, stage_bytes=40, workload_type=PrefixWorkload)
 
 
-def run_seed(seed, is_tracing=False, stage_bytes=Limits.stage_bytes, workload_type=SupervisedWorkload):
+def run_change_seed(seed, is_tracing=False):
+    """An operator keeps changing the replicas."""
+    return run_seed(seed, is_tracing, changes_replicas=True)
+
+
+def run_seed(
+    seed,
+    is_tracing=False,
+    stage_bytes=Limits.stage_bytes,
+    workload_type=SupervisedWorkload,
+    changes_replicas=False,
+):
     """Raise on a violation. Return the `HistoryChecker`."""
     random = Random(f"settings {seed}")
     limits = Limits(
-        batch_entries=random.choice([1, 4, 16]),
+        # With one entry for each read, a leader's disk cannot feed five learners at the workload's rate.
+        batch_entries=random.choice([4, 16] if changes_replicas else [1, 4, 16]),
         chunk_bytes=random.choice([40, 1000]),
         in_flight_bytes=random.choice([2000, 100_000]),
         cache_entries=random.choice([0, 8, 64]),
@@ -39,12 +52,15 @@ def run_seed(seed, is_tracing=False, stage_bytes=Limits.stage_bytes, workload_ty
 
     cluster = Cluster(seed, replica_count, build_workload, limits, is_tracing)
     faults = FaultInjector(cluster)
+    changer = ReplicaChanger(cluster, faults, cluster.request_change) if changes_replicas else None
     cluster.start()
     cluster.scheduler.run_for(FAULT_DURATION)
 
     cluster.write_trace("healing")
     faults.heal()
     cluster.scheduler.run_for(1.0)
+    if changer:
+        cluster.wait_until(changer.is_finished)
     cluster.wait_for_convergence()
     entries = cluster.checker.committed_entries
     # The blobs of a discarded entry are collected only after another entry has committed at its index.

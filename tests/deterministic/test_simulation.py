@@ -1,7 +1,8 @@
 import pytest
 
 from tests.deterministic import planted_bugs
-from tests.deterministic.simulation import run_seed, run_staging_seed
+from tests.deterministic.checker import CHANGE_KINDS
+from tests.deterministic.simulation import run_change_seed, run_seed, run_staging_seed
 
 
 @pytest.mark.parametrize("first_seed", range(0, 100, 25))
@@ -13,6 +14,32 @@ def test_random_faults_break_neither_safety_nor_liveness(first_seed):
 def test_random_faults_break_nothing_while_blobs_are_staged():
     for seed in range(8):
         assert run_staging_seed(seed).committed_entries
+
+
+def test_random_faults_break_nothing_while_the_replicas_change():
+    assert {kind for seed in range(12) for kind in run_change_seed(seed).count_changes()} == {*CHANGE_KINDS}
+
+
+def test_a_gap_in_the_log_waits_for_no_removed_replica():
+    assert run_change_seed(1021).committed_entries
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "plant_bug",
+    [
+        planted_bugs.count_learners,
+        planted_bugs.skip_joint_consensus,
+        planted_bugs.poll_only_the_new_voters,
+        planted_bugs.poll_the_set_of_the_start,
+        planted_bugs.forget_replicas_at_restart,
+    ],
+)
+def test_replica_changes_detect_a_planted_bug(plant_bug, monkeypatch):
+    plant_bug(monkeypatch)
+    with pytest.raises(AssertionError):
+        for seed in range(500):
+            run_change_seed(seed)
 
 
 def test_a_seed_replays_exactly(capsys):

@@ -150,7 +150,7 @@ class Cluster:
         config = ClientConfig(
             ClientContext(str(client)),
             Credentials.from_directory(self.directory.bundles / "clients" / str(client)),
-            self.operator.addresses,
+            self.operator.replicas,
             TASK_NAME,
             state_directory,
             records_directory,
@@ -196,7 +196,7 @@ class Cluster:
         return value
 
     def get_statuses(self):
-        return self.run(self.operator.get_statuses())
+        return list(self.run(self.operator.get_statuses()).values())
 
     def wait_until(self, predicate):
         """Return the leader's first status that satisfies `predicate`, or that reports a failed run."""

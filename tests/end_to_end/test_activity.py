@@ -24,7 +24,7 @@ def test_slow_client_ranks_first_with_its_traffic(cluster):
     status = cluster.wait_until(lambda status: status.run.phase == "finished")
     slowest = status.leader.slowest_clients[0]
     assert slowest.name == str(SLOW_CLIENT) and slowest.waited_s > 1
-    assert f"  {SLOW_CLIENT}: {slowest.waited_s:.1f} s" in "\n".join(format_status(["host"], [status]))
+    assert f"  {SLOW_CLIENT}: {slowest.waited_s:.1f} s" in "\n".join(format_status({0: "host"}, {0: status}))
     metrics = {metric.name: metric.samples for metric in StatusCollector(status, datetime.now(UTC)).collect()}
     assert metrics["gpsl_client_waited_seconds"][0][1:3] == ({"client": slowest.name}, slowest.waited_s)
 

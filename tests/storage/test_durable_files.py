@@ -5,7 +5,8 @@ from pathlib import Path
 
 import pytest
 
-from gpsl.deployment.bundle import ReplicaAddress, read_bundle_file
+from gpsl.consensus.replica_set import ReplicaAddress
+from gpsl.deployment.bundle import read_bundle_file
 from gpsl.deployment.provision import (
     issue_client_bundle,
     issue_replica_bundle,

@@ -3,9 +3,9 @@ from random import Random
 
 import pytest
 
+from gpsl.consensus.metadata import Vote, load_metadata, store_metadata
 from gpsl.storage.blobs import BlobError, get_blob_path, read_blob, store_blob, store_packed_blobs
 from gpsl.storage.files import LocalFileSystem, StorageError, replace_file, write_file_atomically
-from gpsl.storage.metadata import Vote, load_metadata, store_metadata
 from gpsl.storage.packs import get_pack_path
 from gpsl.storage.records import encode_record
 from tests.deterministic.file_system import SimulatedCrash, SimulatedFileSystem

@@ -3,6 +3,7 @@ from random import Random
 
 import pytest
 
+from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
 from gpsl.consensus.stored_state import load_stored_state
 from gpsl.storage.blobs import BLOB_DIRECTORY, BlobError, load_blob
 from gpsl.storage.files import WRITEBACK_BYTES, LocalFileSystem
@@ -64,7 +65,7 @@ def test_incomplete_blob_is_deleted_when_it_is_discarded_or_the_replica_starts()
     staged.write_new_chunks()
     assert not file_system.list_directory(BLOB_DIRECTORY)
     stage_leading_chunks(file_system)
-    load_stored_state(file_system, has_peers=True)
+    load_stored_state(file_system, 0, ReplicaSet.from_addresses([ReplicaAddress(host) for host in "abc"]))
     assert not file_system.list_directory(BLOB_DIRECTORY)
 
 

@@ -10,7 +10,7 @@ from urllib.parse import quote
 import pytest
 import uvloop
 
-from gpsl.deployment.bundle import ReplicaAddress
+from gpsl.consensus.replica_set import ReplicaAddress
 from gpsl.deployment.provision import provision_cluster
 from gpsl.errors import ConfigurationError
 from gpsl.transport.bandwidth import BandwidthLimiter

@@ -85,7 +85,7 @@ def run_client(
     client_config = ClientConfig(
         ClientContext(bundle.identity.name, 0, data_dir),
         bundle.credentials,
-        [(replica.host, replica.client_port) for replica in bundle.replicas],
+        bundle.replicas,
         task or bundle.task,
         state_dir,
         records_dir or state_dir / RECORDS_DIRECTORY_NAME,
@@ -120,9 +120,10 @@ def _check_client(bundle: "Bundle", settings: "RunSettings", data_dir: Path | No
     from gpsl.model.task import ClientContext
     from gpsl.processes import run_event_loop
 
-    results = run_event_loop(check_connections(bundle))
-    for index, result in enumerate(results):
-        print_lines(f"Replica {index} ({result.address[0]}:{result.address[1]}): {result.detail}")
+    connections = run_event_loop(check_connections(bundle))
+    results = connections.values()
+    for replica, result in connections.items():
+        print_lines(f"Replica {replica} ({result.address[0]}:{result.address[1]}): {result.detail}")
     problems = []
     if failure_count := sum(not result.is_authenticated for result in results):
         problems.append(f"no TLS connection to {failure_count} of {len(results)} replicas")

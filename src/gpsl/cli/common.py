@@ -14,6 +14,7 @@ from gpsl.errors import ConfigurationError
 from gpsl.logs import escape_text
 
 if TYPE_CHECKING:
+    from gpsl.consensus.replica_set import ReplicaSet
     from gpsl.deployment.operator import Operator
     from gpsl.protocol.operator_messages import OperatorReply, OperatorRequest
 
@@ -37,7 +38,17 @@ def load_operator(bundle_directory: Path, timeout_s: float = DEFAULT_TIMEOUT_S) 
     from gpsl.deployment.bundle import load_bundle
     from gpsl.deployment.operator import Operator
 
-    return Operator(load_bundle(bundle_directory, "operator"), timeout_s=timeout_s)
+    def store_replicas(replicas: "ReplicaSet") -> None:
+        from gpsl.deployment.provision import update_operator_bundle
+
+        try:
+            update_operator_bundle(bundle_directory, replicas)
+        except ConfigurationError as error:
+            print_lines(f"note: the replicas have changed: {error}", to_stderr=True)
+
+    operator = Operator(load_bundle(bundle_directory, "operator"), timeout_s=timeout_s)
+    operator.on_replicas_changed = store_replicas
+    return operator
 
 
 def call_leader(operator: "Operator", request: "OperatorRequest", reply_type: type[R]) -> R:

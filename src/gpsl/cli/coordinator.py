@@ -51,7 +51,7 @@ def run_coordinator(
 
 @app.command("override-recovery")
 def override_recovery(
-    replica: Annotated[int, typer.Option(min=0, metavar="N", help="The recovering replica's index.")],
+    replica: Annotated[int, typer.Option(min=0, metavar="N", help="The recovering replica's id.")],
     bundle: OperatorBundleOption,
     is_confirmed: Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")] = False,
 ) -> None:
@@ -60,10 +60,13 @@ def override_recovery(
     from gpsl.protocol import operator_messages as api
 
     operator = load_operator(bundle)
-    if replica >= len(operator.addresses):
-        raise ConfigurationError(f"--replica {replica}: the replicas are 0 to {len(operator.addresses) - 1}")
+    description = run_event_loop(operator.describe_replicas())
+    if replica not in operator.addresses:
+        raise ConfigurationError(
+            f"--replica {replica}: the replicas are {operator.replicas.describe_voters()}"
+        )
     print_lines(
-        f"Now: {run_event_loop(operator.describe_replicas())}",
+        f"Now: {description}",
         f"Replica {replica} will vote without hearing from the unreachable replicas. If its state directory",
         "was wiped or restored from a backup, an unreachable replica may hold the only copy of committed",
         "steps. Those steps are then LOST, and clients that saw them refuse to continue the run.",

@@ -26,18 +26,24 @@ def run_reissue(
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
     """Write a new CA and new bundles for an existing cluster, which keeps its state and its clients."""
+    from msgspec.structs import replace
+
+    from gpsl.consensus.replica_set import select_latest_set
     from gpsl.deployment.bundle import read_bundle_file
     from gpsl.deployment.provision import issue_replica_bundle, reissue_cluster
-    from gpsl.deployment.roster import check_state_directory, read_log, replay_roster
+    from gpsl.deployment.roster import check_state_directory, read_committed_replicas, read_log, replay_roster
     from gpsl.processes import run_event_loop
 
     template = read_bundle_file(bundle)
     if state_dir is None:
-        roster = replay_roster(run_event_loop(load_operator(bundle, timeout_s).read_ledger()))
+        operator = load_operator(bundle, timeout_s)
+        roster = replay_roster(run_event_loop(operator.read_ledger()))
+        replicas = operator.replicas
     else:
         if template.clients:
             check_state_directory(state_dir, template.clients)
         roster = replay_roster(read_log(state_dir))
+        replicas = select_latest_set(template.get_replicas(), read_committed_replicas(state_dir))
     if replica is not None:
         issue_replica_bundle(bundle, replica, roster.initial_clients, output_dir)
         print_lines(
@@ -45,9 +51,10 @@ def run_reissue(
             "Its earlier bundle stays valid. If that one has leaked, repeat this command without --replica.",
         )
         return
+    template = replace(template, replicas=replicas)
     invalid_names = reissue_cluster(output_dir, template, roster.initial_clients, roster.current_clients)
     print_lines(
-        f"Wrote a new CA and the bundles of {len(template.replicas)} replicas, "
+        f"Wrote a new CA and the bundles of {len(replicas.addresses)} replicas, "
         f"{len(roster.current_clients) - len(invalid_names)} clients and the operator to {output_dir}.",
         *(
             f"The roster's name {name!r} is not a valid client name, and got no bundle."

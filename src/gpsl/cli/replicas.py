@@ -1,7 +1,8 @@
 """`gpsl replicas`."""
 
+import time
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
@@ -13,8 +14,19 @@ from gpsl.cli.common import (
     load_operator,
     print_lines,
 )
+from gpsl.errors import GpslError
 
-app = typer.Typer(help="Change the number or the addresses of the replicas.", no_args_is_help=True)
+if TYPE_CHECKING:
+    from collections.abc import Callable
+
+    from gpsl.consensus.replica_set import ReplicaSet
+    from gpsl.deployment.operator import Operator
+    from gpsl.protocol.operator_messages import OperatorRequest
+
+POLL_INTERVAL_S = 0.1
+DEFAULT_WAIT_TIMEOUT_S = 3600.0
+
+app = typer.Typer(help="Change the replicas, or the build that may train.", no_args_is_help=True)
 
 
 @app.command("change")
@@ -24,36 +36,89 @@ def run_change(
     bundle_dir: OperatorBundleOption,
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
-    """Write new bundles for the [[replicas]] of CLUSTER.toml, and update the operator's bundle."""
+    """Begin a change to the [[replicas]] of CLUSTER.toml, and write their bundles."""
     from gpsl.deployment.bundle import load_bundle
     from gpsl.deployment.cluster_file import load_cluster_file
-    from gpsl.deployment.provision import change_replicas
-    from gpsl.deployment.replica_change import check_addresses, check_replica_counts
+    from gpsl.deployment.provision import issue_changed_bundles
     from gpsl.deployment.roster import replay_roster
     from gpsl.processes import run_event_loop
     from gpsl.protocol import operator_messages as api
 
-    bundle, replicas = load_bundle(bundle_dir, "operator"), load_cluster_file(cluster_path).replicas
-    operator, old_count, new_count = load_operator(bundle_dir, timeout_s), len(bundle.replicas), len(replicas)
-    check_addresses(bundle.replicas, replicas)
-    if new_count != old_count:  # The bundle may be ahead of the cluster, after an interrupted change.
-        old_count = call_leader(operator, api.GetStatus(), api.ReplicaStatus).replica_count
-        check_replica_counts(old_count, new_count)
+    bundle, addresses = load_bundle(bundle_dir, "operator"), load_cluster_file(cluster_path).replicas
+    operator, request = load_operator(bundle_dir, timeout_s), api.ChangeReplicas(addresses)
     initial_clients = bundle.clients or replay_roster(run_event_loop(operator.read_ledger())).initial_clients
-    change_replicas(bundle_dir, replicas, initial_clients, output_dir)
+
+    def commit_change() -> "ReplicaSet":
+        return _wait_for_replicas(operator, request, lambda found: found.has_target(addresses), timeout_s)
+
+    replicas = issue_changed_bundles(bundle_dir, commit_change, initial_clients, output_dir)
+    print_lines(f"The change has begun. Wrote the bundles of {len(addresses)} replicas to {output_dir}:")
+    for index, (replica_id, address) in enumerate(zip(replicas.target_ids, addresses, strict=True)):
+        state = "kept" if replica_id in replicas.voter_ids else "ADDED"
+        print_lines(
+            f"  {output_dir / str(index)} -> {state} replica {replica_id} on {address.host} "
+            f"(client port {address.client_port}, peer port {address.peer_port})"
+        )
     print_lines(
-        f"Wrote the bundles of {new_count} replicas to {output_dir}, and their addresses to {bundle_dir}.",
-        *(
-            f"     {output_dir / str(index)} -> {replica.host} "
-            f"(client port {replica.client_port}, peer port {replica.peer_port})"
-            for index, replica in enumerate(replicas)
-        ),
-        "The cluster changes when you install them. Clients need no new bundle.",
         "",
         "1. Start each added replica with its bundle and an empty state directory.",
-        "2. Restart each existing replica with its new bundle and its own state directory, in any order.",
-        "   Stop one that moves for good before you start it at its new address.",
-        f"   Training may stop until all {new_count} run with their new bundles.",
-        "3. Wait until `gpsl status` shows no problem. Then stop each removed replica, and back up",
-        f"   {bundle_dir} again.",
+        "2. Run `gpsl replicas wait`. Keep every old replica running until it returns.",
+        "3. Stop the removed replicas for good. The kept ones and the clients need no new bundle.",
     )
+
+
+@app.command("wait")
+def run_wait(
+    bundle_dir: OperatorBundleOption,
+    timeout_s: Annotated[
+        float, typer.Option("--timeout", min=0.1, metavar="SECONDS", help="How long to wait.")
+    ] = DEFAULT_WAIT_TIMEOUT_S,
+) -> None:
+    """Wait until the change of the replicas is complete."""
+    from gpsl.protocol import operator_messages as api
+
+    operator = load_operator(bundle_dir, timeout_s)
+    replicas = _wait_for_replicas(operator, api.GetStatus(), lambda found: found.phase == "stable", timeout_s)
+    print_lines(f"The cluster has the replicas {replicas.describe_voters()}. Stop any other for good.")
+
+
+@app.command("accept-build")
+def accept_build(
+    replica: Annotated[int, typer.Option(min=0, metavar="N", help="A replica that has the new build.")],
+    bundle_dir: OperatorBundleOption,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Continue the run with the processor type and libraries of one replica, on record."""
+    from gpsl.processes import run_event_loop
+    from gpsl.protocol import operator_messages as api
+
+    operator = load_operator(bundle_dir, timeout_s)
+    status = run_event_loop(operator.get_statuses()).get(replica, "`gpsl status` does not list it")
+    if isinstance(status, str) or status.build is None:
+        cause = status if isinstance(status, str) else "its trainer has not started yet"
+        raise GpslError(f"cannot read the build of replica {replica}: {cause}")
+    call_leader(operator, api.AcceptBuild(replica, status.build), api.Done)
+    print_lines(f"From now on, only replicas with this build train the run: {status.build}")
+
+
+def _wait_for_replicas(
+    operator: "Operator",
+    request: "OperatorRequest",
+    is_expected: "Callable[[ReplicaSet], bool]",
+    timeout_s: float,
+) -> "ReplicaSet":
+    """Repeat `request` until the leader's status has a committed set that is expected."""
+    from gpsl.processes import run_event_loop
+    from gpsl.protocol.operator_messages import ReplicaStatus
+
+    deadline = time.monotonic() + timeout_s
+    while not (
+        (replicas := call_leader(operator, request, ReplicaStatus).replicas) and is_expected(replicas)
+    ):
+        if time.monotonic() > deadline:
+            raise GpslError(
+                f"a change of the replicas is still in progress after {timeout_s:g} s; repeat this command: "
+                f"{run_event_loop(operator.describe_replicas())}"
+            )
+        time.sleep(POLL_INTERVAL_S)
+    return replicas

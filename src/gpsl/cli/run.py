@@ -170,7 +170,7 @@ def _load_settings(path: Path, overrides: list[str], bundle: "Bundle") -> "RunSe
     from gpsl.deployment.cluster_file import load_cluster_file
 
     cluster_file = load_cluster_file(path, overrides)
-    if cluster_file.replicas != bundle.replicas:
+    if not bundle.replicas.has_target(cluster_file.replicas):
         raise ConfigurationError(
             f"the [[replicas]] of {path} differ from those in --bundle; is it another cluster's file?"
         )
@@ -251,5 +251,7 @@ def _wait_for_run(operator: "Operator", run_id: str, step: int | None) -> None:
             print_lines(
                 format_progress(run) if run else "no leader", *(format_delay(leader) if leader else ())
             )
+            if status and status.problem:
+                print_lines(f"Replica {status.replica_id} leads: {status.problem}")
         time.sleep(POLL_INTERVAL_S)
     print_lines(format_progress(run), *format_losses(run))

@@ -1,6 +1,6 @@
 """`gpsl status`."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from datetime import UTC, datetime, timedelta
 from typing import TYPE_CHECKING
 
@@ -30,7 +30,7 @@ def run_status(bundle: OperatorBundleOption, is_json: JsonOption = False) -> Non
 
     operator = load_operator(bundle)
     statuses = run_event_loop(operator.get_statuses())
-    addresses = [f"{host}:{port}" for host, port in operator.addresses]
+    addresses = {replica: f"{host}:{port}" for replica, (host, port) in operator.addresses.items()}
     newest = _select_newest(statuses)
     client_expiry = newest.first_client_expiry if newest else None
     if is_json:
@@ -42,22 +42,22 @@ def run_status(bundle: OperatorBundleOption, is_json: JsonOption = False) -> Non
 
 
 def build_status_document(
-    addresses: Sequence[str], statuses: "Sequence[ReplicaStatus | str]"
+    addresses: Mapping[int, str], statuses: "Mapping[int, ReplicaStatus | str]"
 ) -> dict[str, object]:
     """`statuses` holds each replica's status, or why it is unreachable."""
     newest = _select_newest(statuses)
     return {
         "replicas": [
             {
-                "replica_id": index,
-                "address": address,
+                "replica_id": replica,
+                "address": addresses[replica],
                 "role": "unreachable" if isinstance(status, str) else status.role,
                 "term": None if isinstance(status, str) else status.term,
                 "applied_index": None if isinstance(status, str) else status.applied_index,
                 "build": None if isinstance(status, str) else status.build,
                 "problem": status if isinstance(status, str) else status.problem,
             }
-            for index, (address, status) in enumerate(zip(addresses, statuses, strict=True))
+            for replica, status in statuses.items()
         ],
         "leader_id": newest.replica_id if newest and newest.role == "leader" else None,
         "registered_clients": newest and newest.registered_clients,
@@ -66,16 +66,18 @@ def build_status_document(
     }
 
 
-def format_status(addresses: Sequence[str], statuses: "Sequence[ReplicaStatus | str]") -> Iterator[str]:
+def format_status(
+    addresses: Mapping[int, str], statuses: "Mapping[int, ReplicaStatus | str]"
+) -> Iterator[str]:
     rows = [["REPLICA", "ADDRESS", "ROLE", "TERM", "APPLIED", "PROBLEM"]]
-    for index, (address, status) in enumerate(zip(addresses, statuses, strict=True)):
+    for replica, status in statuses.items():
         if isinstance(status, str):
-            rows.append([str(index), address, "unreachable", "-", "-", status])
+            rows.append([str(replica), addresses[replica], "unreachable", "-", "-", status])
         else:
             rows.append(
                 [
-                    str(index),
-                    address,
+                    str(replica),
+                    addresses[replica],
                     status.role,
                     str(status.term),
                     str(status.applied_index),
@@ -104,15 +106,16 @@ def format_status(addresses: Sequence[str], statuses: "Sequence[ReplicaStatus | 
     yield from _format_drops(newest.run)
 
 
-def format_builds(statuses: "Sequence[ReplicaStatus | str]") -> Iterator[str]:
+def format_builds(statuses: "Mapping[int, ReplicaStatus | str]") -> Iterator[str]:
     replicas_by_build: dict[str, list[str]] = {}
-    for status in statuses:
+    for status in statuses.values():
         if not isinstance(status, str) and status.build:
             replicas_by_build.setdefault(str(status.build), []).append(str(status.replica_id))
     for build, replicas in replicas_by_build.items():
         yield f"Build of replica {', '.join(replicas)}: {build}"
-    if len(replicas_by_build) > 1:
-        yield "The builds differ, so a failover may change the rounding. The ledger records each change."
+    builds = [status.build for status in statuses.values() if not isinstance(status, str) and status.build]
+    if not all(build.has_same_arithmetic(builds[0]) for build in builds):
+        yield "The builds differ. Only the replicas with the build of a run's first leader can train it."
 
 
 def format_expiries(ca_expiry: datetime, client_expiry: datetime | None) -> Iterator[str]:
@@ -181,10 +184,10 @@ def _format_slow_clients(leader: "LeaderStatus") -> Iterator[str]:
         )
 
 
-def _select_newest(statuses: "Sequence[ReplicaStatus | str]") -> "ReplicaStatus | None":
+def _select_newest(statuses: "Mapping[int, ReplicaStatus | str]") -> "ReplicaStatus | None":
     """Return the status of the leader with the highest term, or else the one that has applied the most."""
     return max(
-        (status for status in statuses if not isinstance(status, str)),
+        (status for status in statuses.values() if not isinstance(status, str)),
         key=lambda status: (status.term if status.role == "leader" else -1, status.applied_index),
         default=None,
     )

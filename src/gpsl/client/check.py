@@ -12,6 +12,7 @@ from gpsl.client.engine import ClientEngine
 from gpsl.client.runner import Dialer
 from gpsl.client.sample_list import SampleList
 from gpsl.client.sample_loader import SampleLoader
+from gpsl.consensus.replica_set import ReplicaSet, select_latest_set
 from gpsl.deployment.bundle import Bundle
 from gpsl.errors import GpslError
 from gpsl.model.loading import convert_task_errors, describe_exception
@@ -55,20 +56,24 @@ class DatasetScan:
                 yield None if error is None else f"{sample_id}: {describe_exception(error)}"
 
 
-async def check_connections(bundle: Bundle) -> list[ConnectionResult]:
+async def check_connections(bundle: Bundle) -> dict[int, ConnectionResult]:
     """Greet each replica. A greeting opens no session, so it does not disturb a running client."""
     context = build_client_context(bundle.credentials)
-    addresses = [(replica.host, replica.client_port) for replica in bundle.replicas]
-    results = await asyncio.gather(*(_check_connection(*item, context) for item in enumerate(addresses)))
-    reported_addresses = next((r.admission.replica_addresses for r in results if r.admission), None)
-    if not reported_addresses or reported_addresses == addresses:
+    results = await _check_replicas(bundle.replicas, context)
+    reports = [result.admission.replicas for result in results.values() if result.admission]
+    replicas = select_latest_set(*filter(None, reports), bundle.replicas)
+    if not replicas.supersedes(bundle.replicas):
         return results
     # The replicas have changed since the bundle was issued. Like a client, use whichever address works.
-    working_results = {index: result for index, result in enumerate(results) if result.is_authenticated}
-    results = await asyncio.gather(
-        *(_check_connection(*item, context) for item in enumerate(reported_addresses))
-    )
-    return [working_results.get(index, result) for index, result in enumerate(results)]
+    working_results = {replica: result for replica, result in results.items() if result.is_authenticated}
+    results = await _check_replicas(replicas, context)
+    return {replica: working_results.get(replica, result) for replica, result in results.items()}
+
+
+async def _check_replicas(replicas: ReplicaSet, context: ssl.SSLContext) -> dict[int, ConnectionResult]:
+    addresses = replicas.get_client_addresses()
+    results = await asyncio.gather(*(_check_connection(*item, context) for item in addresses.items()))
+    return dict(zip(addresses, results, strict=True))
 
 
 async def _check_connection(replica: int, address: Address, context: ssl.SSLContext) -> ConnectionResult:

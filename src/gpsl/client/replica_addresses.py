@@ -1,17 +1,16 @@
-"""The addresses at which a client looks for each replica: the bundle's, and those that the replicas report.
+"""The replicas that a client connects to: the latest set that its bundle or any of those replicas has named.
 
-During a change the replicas disagree, and a change may be undone. So every replica's last report is kept, and
-the client tries each reported address in turn. The state directory's `replicas.json` maps a replica's index
-to its report, a list of `[host, port]`, under the key `reports`.
+It is kept in the state directory's `replicas.json`, so a removed replica stays refused after a restart.
+Format 1 of that file has a list of `[host, port]` for each replica that reported one, the newest first.
 """
 
 import logging
-from collections.abc import Sequence
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 
+from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
 from gpsl.storage.files import write_file_atomically
 from gpsl.transport.dialing import Address
 
@@ -20,45 +19,50 @@ logger = logging.getLogger(__name__)
 FILE_NAME = "replicas.json"
 
 
-class _ReportsFile(msgspec.Struct):
-    format_version: Literal[1]
-    reports: dict[int, list[Address]]
-    """Newest first."""
+class _ReplicasFile(msgspec.Struct, omit_defaults=True):
+    format_version: Literal[1, 2]
+    ca_digest: str | None = None
+    """A state directory may be reused with the bundle of another cluster."""
+    replicas: ReplicaSet | None = None
+    reports: dict[int, list[Address]] = {}
 
 
 class ReplicaAddresses:
-    def __init__(self, bundle_addresses: Sequence[Address], state_directory: Path) -> None:
-        self._bundle_addresses = list(bundle_addresses)
+    def __init__(self, bundle_replicas: ReplicaSet, ca_digest: str, state_directory: Path) -> None:
+        self.replicas = bundle_replicas
+        self._bundle_addresses = bundle_replicas.get_client_addresses()
+        self._ca_digest = ca_digest
         self._path = state_directory / FILE_NAME
-        self._reports: dict[int, list[Address]] = {}
         try:
-            if self._path.exists():
-                self._reports = msgspec.json.decode(self._path.read_bytes(), type=_ReportsFile).reports
-        except (OSError, msgspec.DecodeError) as error:
+            if (stored := self._read_replicas()) and stored.supersedes(bundle_replicas):
+                self.replicas = stored
+        except (OSError, ValueError, msgspec.DecodeError) as error:
             logger.warning("using only the bundle's addresses, because %s is unusable: %s", self._path, error)
 
-    @property
-    def replica_count(self) -> int:
-        return max(map(len, self._reports.values()), default=len(self._bundle_addresses))
-
     def list_candidates(self, replica: int) -> list[Address]:
-        """Return the addresses of `replica`, the most recently reported one first."""
-        sources = (*self._reports.values(), self._bundle_addresses)
-        return list(dict.fromkeys(addresses[replica] for addresses in sources if replica < len(addresses)))
+        """Return the reported address of `replica`, then the bundle's. A removed replica has none."""
+        if (address := self.replicas.get_client_addresses().get(replica)) is None:
+            return []
+        return list(dict.fromkeys([address, self._bundle_addresses.get(replica, address)]))
 
-    def add_report(self, replica: int, addresses: list[Address]) -> bool:
-        """Record the addresses in the bundle of `replica`, unless empty. Return whether they have changed."""
-        is_unchanged = addresses == self._reports.get(
-            replica, None if self._reports else self._bundle_addresses
-        )
-        if not addresses or is_unchanged:
+    def add_report(self, replicas: ReplicaSet | None) -> bool:
+        """Return whether the replicas have changed."""
+        if replicas is None or not replicas.supersedes(self.replicas):
             return False
-        logger.info("replica %d reports the addresses %s", replica, addresses)
-        self._reports = {replica: addresses} | {
-            other: report for other, report in self._reports.items() if replica != other < len(addresses)
-        }
+        logger.info("the replicas are now %s", replicas.get_client_addresses())
+        self.replicas = replicas
         try:
-            write_file_atomically(self._path, msgspec.json.encode(_ReportsFile(1, self._reports)))
+            write_file_atomically(
+                self._path, msgspec.json.encode(_ReplicasFile(2, self._ca_digest, replicas))
+            )
         except OSError as error:
             logger.warning("cannot store the replicas' addresses in %s: %s", self._path, error)
         return True
+
+    def _read_replicas(self) -> ReplicaSet | None:
+        if not self._path.exists():
+            return None
+        contents = msgspec.json.decode(self._path.read_bytes(), type=_ReplicasFile)
+        if report := next(iter(contents.reports.values()), None):
+            return ReplicaSet.from_addresses([ReplicaAddress(*address) for address in report])
+        return contents.replicas if contents.ca_digest == self._ca_digest else None

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import hashlib
 import heapq
 import itertools
 import logging
@@ -10,7 +11,7 @@ import secrets
 import ssl
 import time
 from collections import Counter, deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -22,6 +23,7 @@ from gpsl.client.engine import ClientEngine
 from gpsl.client.protocol import ClientProtocol, Priority, Worker
 from gpsl.client.replica_addresses import ReplicaAddresses
 from gpsl.client.worker import ClientWorker
+from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.errors import ConfigurationError, GpslError
 from gpsl.model.task import ClientContext
 from gpsl.protocol import client_messages as wire
@@ -89,7 +91,7 @@ class ComputeResources:
 class ClientConfig:
     context: ClientContext
     credentials: Credentials
-    replica_addresses: Sequence[tuple[str, int]]
+    replicas: ReplicaSet
     task_name: str
     """The only Task that this client runs, whatever a coordinator asks for."""
     state_directory: Path
@@ -147,17 +149,18 @@ class ClientRunner:
         self._resources = resources
         self._dialer = dialer or Dialer()
         self._on_failure = on_failure
-        self._recent_failures: deque[str] = deque(maxlen=len(config.replica_addresses))
+        self._recent_failures: deque[str] = deque(maxlen=len(config.replicas.addresses))
         self._last_upload_bytes = 0
         self._deferred_jobs: list[tuple[Priority, Iterator[None]]] = []
         self._links: dict[int, _ReplicaLink] = {}
         interval_s = wire.get_heartbeat_interval_s(ClusterSettings().departure_timeout_s)
         self._timer = HeartbeatTimer(interval_s, self._handle_heartbeat_timer)
-        self._addresses = ReplicaAddresses(config.replica_addresses, config.state_directory)
+        ca_digest = hashlib.sha256(config.credentials.ca_path.read_bytes()).hexdigest()
+        self._addresses = ReplicaAddresses(config.replicas, ca_digest, config.state_directory)
         self._is_stopped = False
         self._failure_counts: Counter[int] = Counter()
         self._tasks: dict[int, asyncio.Task[None]] = {}
-        for replica in range(self._addresses.replica_count):
+        for replica in self._addresses.replicas.addresses:
             self.reconnect(replica)
 
     def stop(self) -> None:
@@ -194,7 +197,7 @@ class ClientRunner:
     def reconnect(self, replica: int) -> None:
         if link := self._links.get(replica):
             link.connection.abort()
-        elif replica < self._addresses.replica_count and not self._is_stopped:
+        elif not self._is_stopped:
             if task := self._tasks.get(replica):
                 task.cancel()  # A handshake may have been cut.
             self._tasks[replica] = asyncio.create_task(self._keep_connected(replica))
@@ -244,8 +247,7 @@ class ClientRunner:
 
     async def _keep_connected(self, replica: int) -> None:
         delay_s, last_errors = MIN_RETRY_DELAY_S, dict[tuple[str, int], str]()
-        while replica < self._addresses.replica_count:
-            candidates = self._addresses.list_candidates(replica)
+        while candidates := self._addresses.list_candidates(replica):
             address = candidates[self._failure_counts[replica] % len(candidates)]
             started_at = time.monotonic()
             error = await self._serve_connection(replica, address)
@@ -268,11 +270,9 @@ class ClientRunner:
                 self._timer.set_interval(
                     wire.get_heartbeat_interval_s(message.settings.cluster.departure_timeout_s)
                 )
-            elif isinstance(message, wire.Admission) and self._addresses.add_report(
-                replica, message.replica_addresses
-            ):
-                for unlinked_replica in set(range(self._addresses.replica_count)) - self._links.keys():
-                    self.reconnect(unlinked_replica)
+            elif isinstance(message, wire.Admission) and self._addresses.add_report(message.replicas):
+                for changed_replica in self._addresses.replicas.addresses.keys() ^ self._links.keys():
+                    self.reconnect(changed_replica)  # This only disconnects a removed one.
             self.protocol.handle_message(replica, message)
             if self.protocol.has_left:
                 self.has_left.set()
@@ -287,6 +287,9 @@ class ClientRunner:
             await self._dialer.open_connection(replica, address, self._tls_context, connection)
         except (OSError, GpslError) as error:
             return error
+        if not self._addresses.list_candidates(replica):
+            connection.abort()
+            return GpslError(f"replica {replica} was removed during the handshake")
         self._failure_counts[replica] -= 1
         self._links[replica] = _ReplicaLink(connection)
         self.protocol.handle_connected(replica)

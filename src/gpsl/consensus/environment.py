@@ -6,6 +6,7 @@ from typing import Any, Protocol
 
 from gpsl.consensus.interface import ConsensusOutput
 from gpsl.consensus.messages import PeerMessage
+from gpsl.consensus.replica_set import ReplicaSet
 
 
 class Network(Protocol):
@@ -14,6 +15,9 @@ class Network(Protocol):
     def send_data(self, peer_id: int, message: PeerMessage) -> None: ...
 
     def can_send_data(self, peer_id: int) -> bool: ...
+
+    def set_replicas(self, committed: ReplicaSet, latest: ReplicaSet) -> None:
+        """Connect to the replicas of both sets, and to any later one that connects to this replica."""
 
 
 class Application(Protocol):
@@ -37,7 +41,7 @@ class Limits:
     cache_entries: int = 2048
     cache_bytes: int = 16 * 2**20
     retained_garbage_bytes: int = 2 * 2**30
-    """Released blobs that a leader keeps for followers that are catching up."""
+    """Released blobs that a leader keeps for followers that are catching up, if as much is still free."""
     pack_bytes: int = 2**20
     """A larger blob is written to its own file, as is every blob while `pack_count` packs are in use."""
     pack_count: int = 256

@@ -4,6 +4,7 @@ from typing import Literal
 
 import msgspec
 
+from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.transport.framing import Message
 from gpsl.transport.shared_buffer import Content
 
@@ -22,6 +23,8 @@ class Entry(msgspec.Struct, array_like=True, frozen=True):
     payload: bytes
     added_blobs: tuple[bytes, ...] = ()
     released_blobs: tuple[bytes, ...] = ()
+    replicas: ReplicaSet | None = None
+    """One step of a change of the replicas."""
 
 
 class Subscribe(Message):
@@ -70,6 +73,12 @@ class TransferLeadership(Message):
     term: int
     successor_id: int
     reason: str
+
+
+class ProposeReplicas(Message):
+    """The result of `plan_change`. Ignored unless this replica leads and its log has no later set."""
+
+    replicas: ReplicaSet
 
 
 class ConfirmLeadership(Message):
@@ -122,6 +131,12 @@ class ConsensusStatus(Message):
     """Why this replica cannot participate, and what the operator can do; empty if it can."""
 
 
+class ReplicasChanged(Message):
+    """The last committed set. Sent after `Subscribe`, unless its version is 0, and on every change."""
+
+    replicas: ReplicaSet
+
+
 class HealthAcknowledgement(Message):
     pass
 
@@ -143,10 +158,13 @@ ApplicationMessage = (
     | ReplicatePrefix
     | ReportHealth
     | TransferLeadership
+    | ProposeReplicas
     | ConfirmLeadership
     | SendToPeer
     | OverrideRecovery
     | VerifyEntry
     | VerifyBlob
 )
-ConsensusOutput = Committed | ConsensusStatus | HealthAcknowledgement | LeadershipConfirmed | FromPeer
+ConsensusOutput = (
+    Committed | ConsensusStatus | ReplicasChanged | HealthAcknowledgement | LeadershipConfirmed | FromPeer
+)

@@ -1,5 +1,5 @@
 """The leader of one term: pipelined replication, the commit rule, check-quorum, rejoin entries,
-ReadIndex and leadership transfer. Times are in election timeouts."""
+ReadIndex, leadership transfer and the steps of a replica change. Times are in election timeouts."""
 
 from collections import deque
 from collections.abc import Sequence
@@ -9,6 +9,8 @@ from gpsl.consensus.environment import Clock, Network, PeriodicTimer
 from gpsl.consensus.interface import Entry
 from gpsl.consensus.log import ReplicatedLog
 from gpsl.consensus.messages import Append, AppendRejection, AppendReply, BlobChunk, Heartbeat
+from gpsl.consensus.replica_change import ChangeGate
+from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.consensus.transfer import Outbox
 from gpsl.storage.files import Buffer
 
@@ -61,7 +63,7 @@ class Progress:
         self.is_catching_up = False
         self.is_ready = False
         self.read_id = 0
-        self._is_disk_writable = True
+        self.is_disk_writable = True
         self.restart_stream(log.last_index)
 
     def restart_stream(self, previous_index: int) -> None:
@@ -81,7 +83,7 @@ class Progress:
         return max(self._skip_blobs_index, self._in_flight[0][0] - 1 if self._in_flight else self._sent_index)
 
     def handle_reply(self, reply: AppendReply) -> None:
-        self._is_disk_writable = reply.is_disk_writable
+        self.is_disk_writable = reply.is_disk_writable
         self.is_ready = reply.is_application_ready and reply.is_disk_writable and reply.recovery_nonce is None
         if reply.stream_id != self.stream_id:
             return
@@ -95,21 +97,21 @@ class Progress:
     def send_probe(self) -> None:
         """Send an empty Append, which the follower rejects if it did not get the earlier ones."""
         is_behind = self._is_probing or self.match_index < self._sent_index
-        if is_behind and self._is_disk_writable and not self._outbox.items:
+        if is_behind and self.is_disk_writable and not self._outbox.items:
             self._queue_append([])
 
     def send_prefixed_chunk(self, chunk: BlobChunk) -> None:
         """A follower that is behind when a prefix begins gets the whole blob with its entry instead."""
         if chunk.offset == 0:
             is_behind = self._is_probing or self._sent_index < self._log.last_index or self._outbox.items
-            self._prefix_id = b"" if is_behind or not self._is_disk_writable else chunk.prefix_id
+            self._prefix_id = b"" if is_behind or not self.is_disk_writable else chunk.prefix_id
         if chunk.prefix_id == self._prefix_id:
             self._outbox.push_chunk(chunk)
             self._pushed_digest = chunk.digest
 
     def send_entries(self) -> None:
         log = self._log
-        if self._is_probing or not self._is_disk_writable:
+        if self._is_probing or not self.is_disk_writable:
             return
         while self._sent_index < log.last_index and self._in_flight_bytes < log.limits.in_flight_bytes:
             if (entries := log.poll_batch(self._sent_index + 1, log.last_index)) is None:
@@ -135,21 +137,37 @@ class Progress:
 
 class Leader:
     def __init__(
-        self, term: int, log: ReplicatedLog, network: Network, outboxes: dict[int, Outbox], clock: Clock
+        self,
+        replica_id: int,
+        term: int,
+        log: ReplicatedLog,
+        network: Network,
+        outboxes: dict[int, Outbox],
+        clock: Clock,
     ) -> None:
         self.term = term
+        self._replica_id = replica_id
+        self._outboxes = outboxes
         self._log = log
         self._network = network
         self._clock = clock
         self._heartbeat_timer = PeriodicTimer(clock, Clock.HEARTBEAT_INTERVAL)
-        self._follower_quorum = (len(outboxes) + 1) // 2
-        self.followers = {peer: Progress(term, log, outbox, clock.now) for peer, outbox in outboxes.items()}
+        self._change_gate = ChangeGate(log, clock)
+        self.followers: dict[int, Progress] = {}
+        self.update_followers()
         self.transfer: Transfer | None = None
         """Once set, proposals are ignored, so that the successor's log can catch up."""
         self._disk_monitor = DiskLagMonitor(log, clock)
         self._reads: deque[tuple[int, int]] = deque()
         """Pairs of read id and the commit index at its request."""
         self.first_index = self.append_entry(b"")
+
+    def update_followers(self) -> None:
+        """Call this when the outboxes have changed. Learners and leaving replicas are followers too."""
+        self.followers = {
+            peer: self.followers.get(peer) or Progress(self.term, self._log, outbox, self._clock.now)
+            for peer, outbox in self._outboxes.items()
+        }
 
     def append_entry(
         self,
@@ -163,6 +181,22 @@ class Leader:
         digests = tuple(digest for digest, _ in added_blobs)
         self._log.append_entry(Entry(self.term, index, payload, digests, tuple(released_blobs)))
         return index
+
+    def append_replicas(self, replicas: ReplicaSet) -> None:
+        if self._can_change_replicas() and replicas.version == self._log.replicas.version + 1:
+            self._log.append_entry(Entry(self.term, self._log.last_index + 1, b"", replicas=replicas))
+
+    def advance_change(self) -> None:
+        """Call this on every tick."""
+        replicas = self._log.replicas
+        if replicas.phase == "stable" or not self._can_change_replicas():
+            return
+        match_indices = {peer: self.followers[peer].match_index for peer in self._list_ready_followers()}
+        match_indices[self._replica_id] = self._log.durable_index
+        if not replicas.is_voter(self._replica_id):
+            self.begin_transfer(self._choose_successor(), "a change of the replicas removes it")
+        elif replicas.phase in ("joint", "leaving") or self._change_gate.poll_readiness(match_indices):
+            self.append_replicas(replicas.advance_change())
 
     def handle_restart(self, peer_id: int, nonce: int) -> None:
         """Forget what earlier processes of a recovering peer acknowledged, and append its rejoin entry."""
@@ -189,7 +223,7 @@ class Leader:
 
     def find_reason_to_resign(self, application_problem: str) -> str | None:
         """Call this on every tick."""
-        if len(self._list_responsive_followers()) < self._follower_quorum:
+        if not self._log.replicas.is_quorum([self._replica_id, *self._list_responsive_followers()]):
             return "no majority has replied within the check-quorum timeout"
         if self._disk_monitor.poll_slowness():
             self.begin_transfer(self._choose_successor(), "its disk is much slower than the followers' disks")
@@ -198,7 +232,8 @@ class Leader:
         if self.transfer is None:
             return None
         successor_id, reason, deadline = self.transfer
-        is_current = successor_id is None or self.followers[successor_id].match_index == self._log.last_index
+        successor = None if successor_id is None else self.followers.get(successor_id)
+        is_current = successor is None or successor.match_index == self._log.last_index
         return reason if is_current or self._clock.now > deadline else None
 
     def begin_transfer(self, successor_id: int | None, reason: str) -> None:
@@ -212,18 +247,22 @@ class Leader:
         """Return the latest read that a majority has confirmed and whose entries are delivered."""
         read_id = None
         while self._reads and self._reads[0][1] <= delivered_index:
-            echo_count = sum(progress.read_id >= self._reads[0][0] for progress in self.followers.values())
-            if echo_count < self._follower_quorum:
+            echo_ids = [
+                peer for peer, progress in self.followers.items() if progress.read_id >= self._reads[0][0]
+            ]
+            if not self._log.replicas.is_quorum([self._replica_id, *echo_ids]):
                 break
             read_id, _ = self._reads.popleft()
         return read_id
 
     def get_retention_index(self) -> int:
-        """Return the index after which responsive followers that are catching up need released blobs."""
+        """Return the index after which followers that are catching up, and can write, need released blobs."""
         indices = [
             progress.get_blob_index()
             for progress in self.followers.values()
-            if progress.is_catching_up and progress.contact_time >= self._clock.now - CHECK_QUORUM_TIMEOUT
+            if progress.is_catching_up
+            and progress.is_disk_writable
+            and progress.contact_time >= self._clock.now - CHECK_QUORUM_TIMEOUT
         ]
         return min(indices, default=self._log.last_index)
 
@@ -236,12 +275,21 @@ class Leader:
     def replicate_entries(self) -> None:
         log = self._log
         if log.commit_index < log.last_index:
-            indices = sorted(
-                [log.durable_index, *(progress.match_index for progress in self.followers.values())]
-            )
-            self._commit_index(indices[-1 - self._follower_quorum])
+            self._commit_index(log.replicas.find_quorum_value(self._get_match_index))
         for progress in self.followers.values():
             progress.send_entries()
+
+    def _get_match_index(self, replica_id: int) -> int:
+        return (
+            self._log.durable_index
+            if replica_id == self._replica_id
+            else self.followers[replica_id].match_index
+        )
+
+    def _can_change_replicas(self) -> bool:
+        return self.transfer is None and self._log.commit_index >= max(
+            self.first_index, self._log.replicas_index
+        )
 
     def _broadcast_heartbeat(self) -> None:
         commit_index, read_id = self._log.commit_index, self._reads[-1][0] if self._reads else 0
@@ -253,8 +301,11 @@ class Leader:
         min_time = self._clock.now - CHECK_QUORUM_TIMEOUT
         return [peer for peer, progress in self.followers.items() if progress.voter_contact_time >= min_time]
 
+    def _list_ready_followers(self) -> list[int]:
+        return [peer for peer in self._list_responsive_followers() if self.followers[peer].is_ready]
+
     def _choose_successor(self) -> int | None:
-        ready_ids = [peer for peer in self._list_responsive_followers() if self.followers[peer].is_ready]
+        ready_ids = filter(self._log.replicas.is_voter, self._list_ready_followers())
         return max(ready_ids, key=lambda peer: self.followers[peer].match_index, default=None)
 
     def _commit_index(self, quorum_index: int) -> None:

@@ -19,9 +19,10 @@ from gpsl.consensus.environment import Limits
 from gpsl.consensus.interface import Entry
 from gpsl.consensus.log_segments import CorruptLogError, scan_log
 from gpsl.consensus.messages import LogPosition
+from gpsl.consensus.metadata import LogSummary, store_metadata
+from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.consensus.stored_state import StoredState
 from gpsl.storage.files import FileSystem, StorageError
-from gpsl.storage.metadata import LogSummary, store_metadata
 
 logger = logging.getLogger(__name__)
 
@@ -36,6 +37,8 @@ class ReplicatedLog:
         self._disk = disk
         self._writer = state.log_writer
         self._term_starts = state.committed.term_starts
+        self._replica_sets = [(0, state.committed_replicas)]
+        """The set at the start, and each later one with the index of its entry."""
         self._entries: dict[int, Entry] = {}
         self._cached_bytes = 0
         self._read_results: dict[int, list[Entry] | None] = {}
@@ -45,6 +48,8 @@ class ReplicatedLog:
         self._scrub_index = 1
         self.corruption: CorruptLogError | None = None
         self.checkpoint_index = state.checkpoint_index
+        self.free_bytes = 0
+        """On the disk, after the last checkpoint."""
         self.last_index = self.commit_index = self.stable_index = state.committed.index
         for entry in state.uncommitted_entries:
             self.append_entry(entry)
@@ -52,6 +57,19 @@ class ReplicatedLog:
         if state.corruption is not None:
             self._record_corruption(state.corruption)
         self.written_index = self.durable_index = self.last_index
+
+    @property
+    def replicas(self) -> ReplicaSet:
+        """The last set, committed or not."""
+        return self._replica_sets[-1][1]
+
+    @property
+    def replicas_index(self) -> int:
+        return self._replica_sets[-1][0]
+
+    def get_replicas(self, index: int) -> ReplicaSet:
+        """Return the set in effect at `index`, which is at least the stable index."""
+        return next(replicas for start, replicas in reversed(self._replica_sets) if start <= index)
 
     def get_position(self, index: int) -> LogPosition:
         assert 0 <= index <= self.last_index
@@ -77,6 +95,8 @@ class ReplicatedLog:
         assert entry.index == self.last_index + 1 and entry.term >= self._term_starts[-1][1]
         if entry.term != self._term_starts[-1][1]:
             self._term_starts.append((entry.index, entry.term))
+        if entry.replicas and entry.replicas.version > self.replicas.version:  # The bundle may be ahead.
+            self._replica_sets.append((entry.index, entry.replicas))
         self._entries[entry.index] = entry
         self._cached_bytes += len(entry.payload)
         self.last_index = entry.index
@@ -114,6 +134,8 @@ class ReplicatedLog:
             self.last_index -= 1
         while self._term_starts[-1][0] > index:
             self._term_starts.pop()
+        while self.replicas_index > index:
+            self._replica_sets.pop()
         self.written_index = min(self.written_index, index)
         self.durable_index = min(self.durable_index, index)
         if self._pending_write_index is not None:
@@ -190,16 +212,20 @@ class ReplicatedLog:
         if self._is_checkpoint_pending or index == self.checkpoint_index:
             return
 
-        def finish_checkpoint(_: None) -> None:
+        def store_checkpoint() -> int:
+            store_metadata(self._file_system, checkpoint)
+            return self._file_system.get_free_bytes()
+
+        def finish_checkpoint(free_bytes: int) -> None:
             self._is_checkpoint_pending = False
-            self.checkpoint_index = index
+            self.checkpoint_index, self.free_bytes = index, free_bytes
 
         term_starts = [start for start in self._term_starts if start[0] <= index]
         checkpoint = LogSummary(index, term_starts, dict(self.blobs.reference_counts))
+        if (replicas := self.get_replicas(index)).version:
+            checkpoint.replicas = replicas
         self._is_checkpoint_pending = True
-        self._disk.submit(
-            "checkpoint", partial(store_metadata, self._file_system, checkpoint), finish_checkpoint
-        )
+        self._disk.submit("checkpoint", store_checkpoint, finish_checkpoint)
 
     def scrub_batch(self) -> None:
         """Verify the next batch of records on disk, cyclically, to repair corruption while copies exist."""

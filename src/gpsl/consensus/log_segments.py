@@ -4,6 +4,8 @@ A record's payload is a uint8 format version, the uint64 commit index known when
 its own index) and the `Entry` in MessagePack. An entry's record has the same size on every replica, so a
 corrupt one can be overwritten in place. It names its own index, so the records behind a corrupt one stay
 readable. The intact records on a disk always belong to one Raft log.
+
+Only an entry with a replica set has version 2. Version 1 lacks that field.
 """
 
 import re
@@ -21,11 +23,11 @@ from gpsl.storage.files import FileSystem, LocalFileSystem, StorageError
 from gpsl.storage.records import RECORD_HEADER, encode_record, iterate_records
 
 LOG_DIRECTORY = "log"
-LOG_VERSION = 1
+LOG_VERSION = 2
 
 _PREFIX = struct.Struct("<BQ")
 _SEGMENT_NAME = re.compile(r"[0-9]{20}\.log")
-_PAYLOAD_START = re.compile(rb"%c.{8}[\x90-\x9f]" % LOG_VERSION, re.DOTALL)
+_PAYLOAD_START = re.compile(rb"[\x01-%c].{8}[\x90-\x9f]" % LOG_VERSION, re.DOTALL)
 """The prefix and the first byte of a MessagePack array."""
 _decoder = msgspec.msgpack.Decoder(Entry)
 
@@ -103,8 +105,9 @@ def _find_offset(records: list[_Record], segment: int, index: int) -> int | None
 
 
 def _encode_entry(entry: Entry, commit_index: int) -> bytes:
-    prefix = _PREFIX.pack(LOG_VERSION, min(commit_index, entry.index))
-    return encode_record(prefix + msgspec.msgpack.encode(entry))
+    version, fields = (LOG_VERSION, entry) if entry.replicas else (1, msgspec.structs.astuple(entry)[:-1])
+    prefix = _PREFIX.pack(version, min(commit_index, entry.index))
+    return encode_record(prefix + msgspec.msgpack.encode(fields))
 
 
 def scan_intact_records(file_system: FileSystem, first_index: int) -> Iterator[tuple[Entry, int]]:
@@ -115,9 +118,9 @@ def scan_intact_records(file_system: FileSystem, first_index: int) -> Iterator[t
         for index, start, end in _locate_records(content, segment):
             if index >= first_index:
                 payload = memoryview(content)[start + RECORD_HEADER.size : end]
-                if payload[0] != LOG_VERSION:
+                if not 1 <= payload[0] <= LOG_VERSION:
                     path = get_segment_path(segment)
-                    raise StorageError(f"{path} has format version {payload[0]}, expected {LOG_VERSION}")
+                    raise StorageError(f"{path} has format version {payload[0]}, expected 1 to {LOG_VERSION}")
                 if (entry := _decoder.decode(payload[_PREFIX.size :])).index == index:
                     yield entry, _PREFIX.unpack_from(payload)[1]
 

@@ -7,6 +7,7 @@ so they never queue behind large messages.
 from typing import Literal
 
 from gpsl.consensus.interface import Entry
+from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.transport.framing import Message
 
 LogPosition = tuple[int, int]
@@ -114,6 +115,8 @@ class RepairReply(Message):
     """
     entries: list[Entry]
     commit_index: int
+    replicas: ReplicaSet | None = None
+    """The sender's last committed set, so that the receiver waits for no removed replica."""
 
 
 class BlobRequest(Message):

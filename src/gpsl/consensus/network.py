@@ -2,6 +2,9 @@
 
 Each replica dials every peer twice, for the control and the data channel, and sends only on the connections
 that it dialed. The accepting side answers with keepalives, so either side detects a silent connection.
+
+A removed replica is refused. A replica of a set that this one does not know yet is dialed back at the address
+in its keepalives, since it may be the only source of that set.
 """
 
 import asyncio
@@ -16,6 +19,7 @@ import msgspec
 from gpsl.consensus.environment import Clock
 from gpsl.consensus.interface import MAX_PAYLOAD_BYTES
 from gpsl.consensus.messages import PeerMessage
+from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
 from gpsl.errors import GpslError
 from gpsl.release import FIRST_RELEASE, RELEASE, describe_mismatch
 from gpsl.transport.connection import Connection
@@ -27,11 +31,12 @@ from gpsl.transport.tls import Credentials, build_client_context, build_server_c
 
 logger = logging.getLogger(__name__)
 
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
 MAX_PEER_FRAME_BYTES = 2 * MAX_PAYLOAD_BYTES
 MAX_CONTROL_BACKLOG_BYTES = 2**20
 DATA_BYTES_PER_ITERATION = 2**20
 MIN_CONNECT_TIMEOUT_S = 1.0
+MAX_RECENT_REFUSALS = 36
 # In election timeouts:
 KEEPALIVE_INTERVAL = 0.5
 SILENCE_TIMEOUT = 4.0
@@ -40,11 +45,13 @@ RECONNECT_DELAY = 0.1
 
 
 class Keepalive(Message):
-    """The first message on a connection. Replicas with different `replica_count` refuse each other."""
+    """The first message on a connection."""
 
     protocol_version: int
-    replica_count: int = 0
+    initial_count: int = 0
+    """The size of the bundle's set if that has version 0, on which no log entry makes the replicas agree."""
     release: str = FIRST_RELEASE
+    address: ReplicaAddress | None = None
 
 
 _decoder: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(PeerMessage | Keepalive)
@@ -54,17 +61,20 @@ class PeerNetwork:
     def __init__(
         self,
         replica_id: int,
-        addresses: list[tuple[str, int]],
+        bundle_replicas: ReplicaSet,
         credentials: Credentials,
         election_timeout_s: float,
         on_message: Callable[[int, PeerMessage], None],
         on_disconnect: Callable[[int], None],
         on_writable: Callable[[], None],
     ) -> None:
-        self._addresses = {
-            peer_id: address for peer_id, address in enumerate(addresses) if peer_id != replica_id
-        }
-        self._keepalive = Keepalive(PROTOCOL_VERSION, len(addresses), RELEASE)
+        self._replica_id = replica_id
+        self._committed_replicas = bundle_replicas
+        self._addresses: dict[int, ReplicaAddress] = {}
+        initial_count = 0 if bundle_replicas.version else len(bundle_replicas.addresses)
+        self._keepalive = Keepalive(
+            PROTOCOL_VERSION, initial_count, RELEASE, bundle_replicas.addresses[replica_id]
+        )
         self._connector = Connector()
         self._client_context = build_client_context(credentials)
         self._server_context = build_server_context(credentials)
@@ -78,11 +88,12 @@ class PeerNetwork:
         self._control: dict[int, Connection] = {}
         self._data: dict[int, Connection] = {}
         self._silences: dict[Connection, SilenceTimer] = {}
-        """For each open connection."""
+        """For each open connection, like `_peer_ids`."""
+        self._peer_ids: dict[Connection, int] = {}
         self._iteration_bytes = 0
-        self._recent_refusals: deque[str] = deque(maxlen=2 * len(addresses))
+        self._recent_refusals: deque[str] = deque(maxlen=MAX_RECENT_REFUSALS)
         self._servers: list[asyncio.Server] = []
-        self._dialers: list[asyncio.Task[None]] = []
+        self._dialers: dict[int, list[asyncio.Task[None]]] = {}
 
     async def start(self, listen_address: tuple[str, int]) -> None:
         for listener in open_listeners(*listen_address):
@@ -90,18 +101,20 @@ class PeerNetwork:
                 lambda: self._build_connection(None), sock=listener, ssl=self._server_context
             )
             self._servers.append(server)
-        for channel in (self._control, self._data):
-            self._dialers += [
-                self._loop.create_task(self._dial_peer(peer, channel)) for peer in self._addresses
-            ]
+
+    def set_replicas(self, committed: ReplicaSet, latest: ReplicaSet) -> None:
+        self._committed_replicas = committed
+        for peer_id in filter(committed.is_removed, {*self._addresses, *self._peer_ids.values()}):
+            self._disconnect_peer(peer_id)
+        for peer_id, address in (committed.addresses | latest.addresses).items():
+            if peer_id != self._replica_id and address != self._addresses.get(peer_id):
+                self._connect_peer(peer_id, address)
 
     def close(self) -> None:
         for server in self._servers:
             server.close()
-        for dialer in self._dialers:
-            dialer.cancel()
-        for connection in list(self._silences):
-            connection.abort()
+        for peer_id in {*self._addresses, *self._peer_ids.values()}:
+            self._disconnect_peer(peer_id)
 
     def tick(self, elapsed_timeouts: float) -> None:
         self._clock.add_elapsed_time(elapsed_timeouts)
@@ -141,8 +154,26 @@ class PeerNetwork:
         if was_exhausted:
             self._on_writable()
 
+    def _connect_peer(self, peer_id: int, address: ReplicaAddress) -> None:
+        if peer_id in self._addresses:  # The entry that assigned its id did not commit.
+            self._disconnect_peer(peer_id)
+        self._addresses[peer_id] = address
+        self._dialers[peer_id] = [
+            self._loop.create_task(self._dial_peer(peer_id, channel))
+            for channel in (self._control, self._data)
+        ]
+
+    def _disconnect_peer(self, peer_id: int) -> None:
+        self._addresses.pop(peer_id, None)
+        self._control.pop(peer_id, None)
+        self._data.pop(peer_id, None)
+        for dialer in self._dialers.pop(peer_id, ()):
+            dialer.cancel()
+        for connection in [c for c, other_id in self._peer_ids.items() if other_id == peer_id]:
+            connection.abort()
+
     async def _dial_peer(self, peer_id: int, channel: dict[int, Connection]) -> None:
-        host, port = self._addresses[peer_id]
+        host, port = self._addresses[peer_id].host, self._addresses[peer_id].peer_port
         timeout_s = max(CONNECT_TIMEOUT * self._election_timeout_s, MIN_CONNECT_TIMEOUT_S)
         while True:
             closed = asyncio.Event()
@@ -176,7 +207,7 @@ class PeerNetwork:
                 self._report_refusal(f"refused a peer connection: {error}")
                 connection.abort()
                 return
-            self._silences[connection] = SilenceTimer()
+            self._silences[connection], self._peer_ids[connection] = SilenceTimer(), peer_id
             connection.send(self._keepalive)
 
         def handle_message(message: PeerMessage | Keepalive) -> None:
@@ -185,20 +216,15 @@ class PeerNetwork:
             if not isinstance(message, Keepalive):
                 has_messages = True
                 self._on_message(peer_id, message)
-            elif (version := message.protocol_version) != PROTOCOL_VERSION:
-                self._report_refusal(
-                    describe_mismatch(PROTOCOL_VERSION, version, message.release, f"replica {peer_id}")
-                )
+            elif mismatch := self._describe_mismatch(peer_id, message):
+                self._report_refusal(mismatch)
                 connection.abort()
-            elif message.replica_count != self._keepalive.replica_count:
-                self._report_refusal(
-                    f"the bundle of replica {peer_id} lists {message.replica_count} replicas, and this one "
-                    f"{self._keepalive.replica_count}; finish `gpsl replicas change` on both hosts"
-                )
-                connection.abort()
+            elif message.address and peer_id not in self._addresses:
+                self._connect_peer(peer_id, message.address)
 
         def handle_close(error: Exception | None) -> None:
             self._silences.pop(connection, None)
+            self._peer_ids.pop(connection, None)
             if isinstance(error, FrameError):
                 self._report_refusal(f"closed a connection of replica {peer_id}: {error}")
             if peer_id is not None and has_messages:
@@ -211,13 +237,29 @@ class PeerNetwork:
 
     def _authenticate_peer(self, connection: Connection, dialed_id: int | None) -> int:
         identity = get_peer_identity(connection.transport)
-        expected_names = [str(peer_id) for peer_id in self._addresses if dialed_id in (None, peer_id)]
-        if identity.role != "replica" or identity.name not in expected_names:
+        peer_id = int(identity.name) if identity.role == "replica" and identity.name.isdecimal() else None
+        if peer_id is None or peer_id == self._replica_id or dialed_id not in (None, peer_id):
+            expected_names = [str(other_id) for other_id in self._addresses if dialed_id in (None, other_id)]
             raise GpslError(
                 f"the certificate names {identity.role} {identity.name!r}, "
                 f"expected replica {' or '.join(expected_names)}"
             )
-        return int(identity.name)
+        if self._committed_replicas.is_removed(peer_id):
+            raise GpslError(f"replica {peer_id} has been removed from the cluster; stop it")
+        return peer_id
+
+    def _describe_mismatch(self, peer_id: int, keepalive: Keepalive) -> str:
+        peer, own_count = f"replica {peer_id}", self._keepalive.initial_count
+        if keepalive.protocol_version != PROTOCOL_VERSION:
+            return describe_mismatch(PROTOCOL_VERSION, keepalive.protocol_version, keepalive.release, peer)
+        if keepalive.release != RELEASE:  # Otherwise an election would decide which release trains.
+            return f"{peer} runs gpsl {keepalive.release}, and this one {RELEASE}; install one release on all"
+        if own_count and keepalive.initial_count not in (0, own_count):
+            return (
+                f"the bundle of {peer} lists {keepalive.initial_count} replicas, and this one {own_count}; "
+                "install the latest bundles on both hosts"
+            )
+        return ""
 
     def _report_refusal(self, description: str) -> None:
         if description not in self._recent_refusals:

@@ -1,7 +1,6 @@
 """The consensus process: runs a `Replica` on real sockets, files, threads and time."""
 
 import asyncio
-import ctypes
 import logging
 import os
 import signal
@@ -24,8 +23,10 @@ from gpsl.consensus.interface import ApplicationMessage, ConsensusOutput
 from gpsl.consensus.log_segments import LOG_DIRECTORY
 from gpsl.consensus.network import PeerNetwork
 from gpsl.consensus.replica import Replica
+from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.consensus.startup import Startup
 from gpsl.consensus.stored_state import StoredState
+from gpsl.heap import share_heap_among_threads
 from gpsl.processes import read_cpu_time
 from gpsl.storage.blobs import BLOB_DIRECTORY
 from gpsl.storage.files import LocalFileSystem, StorageError, create_directory, lock_directory
@@ -39,15 +40,14 @@ logger = logging.getLogger(__name__)
 TICKS_PER_ELECTION_TIMEOUT = 40
 WATCH_INTERVAL_S = 0.25
 DISK_THREAD_COUNT = 16
-_M_ARENA_MAX = -8
 
 Job = Callable[[], None]
 
 
 class ConsensusConfig(msgspec.Struct):
     replica_id: int
-    peer_addresses: list[tuple[str, int]]
-    """Indexed by replica id, this replica's own included."""
+    replicas: ReplicaSet
+    """The bundle's set. The log may have a later one."""
     listen_address: tuple[str, int]
     directory: str
     bundle_directory: str
@@ -74,8 +74,7 @@ async def serve_consensus(config: ConsensusConfig, application_socket: socket.so
 def _run_disk_threads() -> Iterator[Callable[[Job], None]]:
     """Yield a function that starts a job. A `Future` for each job adds 0.1 to 0.2 ms to a commit."""
     jobs: SimpleQueue[Job | None] = SimpleQueue()
-    if set_malloc_option := getattr(ctypes.CDLL(None), "mallopt", None):
-        set_malloc_option(_M_ARENA_MAX, 1)  # Otherwise each thread keeps the memory of its largest read.
+    share_heap_among_threads()
 
     def run_jobs() -> None:
         while (job := jobs.get()) is not None:
@@ -112,7 +111,7 @@ class _ReplicaDriver:
         self._application.on_resume = self._schedule_processing
         self._network = PeerNetwork(
             config.replica_id,
-            config.peer_addresses,
+            config.replicas,
             Credentials.from_directory(Path(config.bundle_directory)),
             self._election_timeout_s,
             lambda peer_id, message: self._run_event(self._replica.handle_peer_message, peer_id, message),
@@ -122,7 +121,7 @@ class _ReplicaDriver:
         self._file_system, self._disk = LocalFileSystem(Path(config.directory)), DiskQueue(self)
         self._replica: Startup | Replica = Startup(
             config.replica_id,
-            len(config.peer_addresses),
+            config.replicas,
             self._file_system,
             self._disk,
             self._network,
@@ -163,7 +162,6 @@ class _ReplicaDriver:
         config = self._config
         self._replica = Replica(
             config.replica_id,
-            len(config.peer_addresses),
             state,
             self._file_system,
             self._disk,

@@ -7,6 +7,7 @@
   lost a blob. It transfers its leadership when its disk is slow or its application has a problem.
 - A follower acknowledges only durable entries. The leader counts the acknowledgement only if the follower
   has recovered (see `recovery`) and holds every referenced blob.
+- Every majority is a quorum of the last set of replicas in the log (see `replica_set`).
 """
 
 import logging
@@ -30,9 +31,9 @@ from gpsl.consensus.messages import (
     VoteReply,
     VoteRequest,
 )
+from gpsl.consensus.metadata import Vote
 from gpsl.consensus.recovery import Recovery
 from gpsl.consensus.transfer import Outbox
-from gpsl.storage.metadata import Vote
 
 logger = logging.getLogger(__name__)
 
@@ -64,7 +65,6 @@ class Raft:
         self._outboxes = outboxes
         self._clock = clock
         self._random = random
-        self._replica_count = len(outboxes) + 1
         self.recovery: Recovery | None = None
         self.leader: Leader | None = None
         self.leader_id: int | None = None
@@ -90,9 +90,8 @@ class Raft:
     def start_recovery(self) -> None:
         """Act as a newly started replica, whose log may lack entries that it has acknowledged."""
         self._nonce = self._random.getrandbits(63)
-        peer_ids = list(self._outboxes)
         self.recovery = Recovery(
-            self.replica_id, peer_ids, self._nonce, self._log, self._network, self._clock
+            self.replica_id, self._outboxes.keys(), self._nonce, self._log, self._network, self._clock
         )
         self._enter_term(self.term)
 
@@ -104,6 +103,7 @@ class Raft:
             if reason := self.leader.find_reason_to_resign(self.application_problem):
                 self._resign(reason)
             else:
+                self.leader.advance_change()
                 self.leader.send_heartbeats()
             return
         if self._clock.now > self._leader_contact_time + 1:
@@ -206,7 +206,8 @@ class Raft:
 
     def _get_stagger(self, leader_id: int) -> float:
         """Followers campaign in the order of their ids after the leader's, which avoids split votes."""
-        rank = (self.replica_id - leader_id - 1) % self._replica_count
+        own_order = self.replica_id <= leader_id, self.replica_id
+        rank = sum((i <= leader_id, i) < own_order for i in self._outboxes if self._log.replicas.is_voter(i))
         return CAMPAIGN_STAGGER * (rank + self._random.uniform(0.1, 0.4))
 
     def _get_campaign_delay(self, leader_id: int, successor_id: int | None) -> float:
@@ -220,7 +221,17 @@ class Raft:
     def _can_campaign(self) -> bool:
         log = self._log
         is_log_complete = log.durable_index == log.last_index and not log.blobs.missing
-        return is_log_complete and self._is_vote_durable() and self._disk.is_writable()
+        return (
+            is_log_complete and self._is_vote_durable() and self._disk.is_writable() and self._is_eligible()
+        )
+
+    def _is_eligible(self) -> bool:
+        """Until its removal commits, a replica may have the only log that can win an election."""
+        log = self._log
+        is_leaving = log.replicas.phase == "leaving" and self.replica_id in log.replicas.addresses
+        return log.replicas.is_voter(self.replica_id) or (
+            is_leaving and log.commit_index < log.replicas_index
+        )
 
     def _can_vote(self) -> bool:
         return self.recovery is None
@@ -258,7 +269,7 @@ class Raft:
         if not votes:
             return
         votes.add(voter_id)
-        if len(votes) <= self._replica_count // 2:
+        if self.replica_id not in votes or not self._log.replicas.is_quorum(votes):
             return
         if is_pre_vote:
             self._enter_term(self.term + 1)
@@ -269,7 +280,9 @@ class Raft:
             logger.info("replica %d leads term %d", self.replica_id, self.term)
             self._votes, self._pre_votes = set(), set()
             self.leader_id = self.replica_id
-            self.leader = Leader(self.term, self._log, self._network, self._outboxes, self._clock)
+            self.leader = Leader(
+                self.replica_id, self.term, self._log, self._network, self._outboxes, self._clock
+            )
             self.leader.send_heartbeats()
 
     def _resign(self, reason: str) -> None:

@@ -4,13 +4,16 @@ The replica picks a random nonce. Until one of two conditions holds, it does not
 toward a commit:
 
 1. Two consecutive rounds of requests to all other replicas, recovering or not, returned the same nonces,
-   and the durable log is at least as up-to-date as every log in the second round.
+   and the durable log is at least as up-to-date as every log in the second round. The replicas are those
+   that the log's last set polls (see `replica_set`), so a fetched entry can start the rounds again.
 2. The durable log includes a rejoin entry: one that a leader created after it saw the nonce, and committed
    without this replica.
 
 In both cases every referenced blob, and the highest term seen, marked as voted, must be durable too. The
 rule is safe while at most a minority of the replicas has lost data and not yet recovered.
 """
+
+from collections.abc import Collection
 
 from gpsl.consensus.environment import Clock, Network, PeriodicTimer
 from gpsl.consensus.log import ReplicatedLog
@@ -24,12 +27,13 @@ class Recovery:
     def __init__(
         self,
         replica_id: int,
-        peer_ids: list[int],
+        peer_ids: Collection[int],
         nonce: int,
         log: ReplicatedLog,
         network: Network,
         clock: Clock,
     ) -> None:
+        """`peer_ids` is a view of all known replicas. Any of them can supply entries."""
         self.nonce = nonce
         self.rejoin_index: int | None = None
         self.is_overridden = False
@@ -43,7 +47,9 @@ class Recovery:
         self._replies: dict[int, RecoveryReply] = {}
         self._previous_nonces: dict[int, int] | None = None
         self._target_position: LogPosition | None = None
-        self._contact_times = dict.fromkeys(peer_ids, clock.now)
+        self._polled_ids = self._get_polled_ids()
+        self._start_time = clock.now
+        self._contact_times: dict[int, float] = {}
         self._peer_positions: dict[int, LogPosition] = {}
         self._fetched_index = 0
         self._fetch_deadline = 0.0
@@ -52,12 +58,14 @@ class Recovery:
         log = self._log
         if self.rejoin_index is not None and log.stable_index >= self.rejoin_index:
             return True
+        self._update_polled_ids()
         return (
             self._target_position is not None and log.get_position(log.durable_index) >= self._target_position
         )
 
     def send_requests(self, term: int) -> None:
         if self._request_timer.poll_expiry():
+            self._update_polled_ids()
             self._finish_round()
             for peer_id in self._peer_ids:
                 self._network.send_control(peer_id, RecoveryRequest(term, self.nonce, self._round_number))
@@ -66,16 +74,15 @@ class Recovery:
         if reply.request_nonce == self.nonce:
             self._contact_times[peer_id] = self._clock.now
             self._peer_positions[peer_id] = reply.durable_position
-            if reply.round_number == self._round_number:
+            if reply.round_number == self._round_number and peer_id in self._polled_ids:
                 self._replies[peer_id] = reply
 
     def request_entries(self, term: int) -> None:
         """Ask the reachable peer with the most up-to-date log for entries; for use without a leader."""
         if self._clock.now < self._fetch_deadline:
             return
-        unreachable_ids = self._get_unreachable_ids()
         sources = [
-            (position, peer) for peer, position in self._peer_positions.items() if peer not in unreachable_ids
+            (position, peer) for peer, position in self._peer_positions.items() if self._is_reachable(peer)
         ]
         log = self._log
         if sources and max(sources)[0] > log.get_last_position() and log.durable_index == log.last_index:
@@ -112,11 +119,21 @@ class Recovery:
 
     def get_required_ids(self) -> set[int]:
         """Return the peers that must answer: all, or after an override the reachable ones."""
-        return set(self._peer_ids).difference(self._get_unreachable_ids() if self.is_overridden else ())
+        return self._polled_ids.difference(self._get_unreachable_ids() if self.is_overridden else ())
+
+    def _get_polled_ids(self) -> set[int]:
+        return self._log.replicas.get_polled_ids() - {self._replica_id}
+
+    def _update_polled_ids(self) -> None:
+        if (polled_ids := self._get_polled_ids()) != self._polled_ids:
+            self._polled_ids, self._start_time = polled_ids, self._clock.now
+            self._replies, self._previous_nonces, self._target_position = {}, None, None
+
+    def _is_reachable(self, peer_id: int) -> bool:
+        return self._contact_times.get(peer_id, self._start_time) >= self._clock.now - UNREACHABLE_TIMEOUT
 
     def _get_unreachable_ids(self) -> list[int]:
-        oldest_time = self._clock.now - UNREACHABLE_TIMEOUT
-        return [peer_id for peer_id, time in self._contact_times.items() if time < oldest_time]
+        return [peer_id for peer_id in sorted(self._polled_ids) if not self._is_reachable(peer_id)]
 
     def _is_round_complete(self) -> bool:
         return self._replies.keys() >= self.get_required_ids()

@@ -12,6 +12,7 @@ from gpsl.consensus.environment import Limits, Network
 from gpsl.consensus.interface import Entry
 from gpsl.consensus.log_segments import scan_intact_records
 from gpsl.consensus.messages import RepairReply, RepairRequest
+from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.storage.files import FileSystem
 
 
@@ -25,9 +26,10 @@ class RepairServer:
         self._network = network
         self._waiting_ids: set[int] = set()
 
-    def handle_request(self, peer_id: int, request: RepairRequest) -> None:
+    def handle_request(self, peer_id: int, request: RepairRequest, committed_replicas: ReplicaSet) -> None:
         def send_reply(reply: RepairReply) -> None:
             self._waiting_ids.remove(peer_id)
+            reply.replicas = committed_replicas
             if self._network.can_send_data(peer_id):
                 self._network.send_data(peer_id, reply)
 

@@ -21,6 +21,8 @@ from gpsl.consensus.interface import (
     LeadershipConfirmed,
     OverrideRecovery,
     Propose,
+    ProposeReplicas,
+    ReplicasChanged,
     ReplicatePrefix,
     ReportHealth,
     SendToPeer,
@@ -42,13 +44,14 @@ from gpsl.consensus.messages import (
     RepairReply,
     RepairRequest,
 )
+from gpsl.consensus.metadata import store_metadata
 from gpsl.consensus.raft import Raft
 from gpsl.consensus.repair import RepairServer
+from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.consensus.stored_state import StoredState
 from gpsl.consensus.transfer import BlobReceiver, Outbox
 from gpsl.errors import GpslError
 from gpsl.storage.files import FileSystem
-from gpsl.storage.metadata import store_metadata
 from gpsl.transport.silence import ProcessWatchdog, SilenceTimer
 
 logger = logging.getLogger(__name__)
@@ -62,7 +65,6 @@ class Replica:
     def __init__(
         self,
         replica_id: int,
-        replica_count: int,
         state: StoredState,
         file_system: FileSystem,
         disk: DiskQueue,
@@ -71,14 +73,16 @@ class Replica:
         random: Random,
         limits: Limits,
     ) -> None:
-        self._peer_ids = [peer_id for peer_id in range(replica_count) if peer_id != replica_id]
         self._network = network
         self._application = application
         self.clock = Clock()
         self._disk = disk
         self.log = ReplicatedLog(file_system, self._disk, state, limits)
-        self._outboxes = {peer_id: Outbox(peer_id, network, self.log) for peer_id in self._peer_ids}
-        self._receiver = BlobReceiver(self._peer_ids, network, self.log, self.clock)
+        self._outboxes: dict[int, Outbox] = {}
+        """For each peer: the replicas of the log's sets, and later ones that have sent a message."""
+        self._replica_sets: tuple[ReplicaSet, ReplicaSet] | None = None
+        self._reported_version = 0
+        self._receiver = BlobReceiver(network, self.log, self.clock)
         self._repair_server = RepairServer(file_system, disk, network, limits)
         store_vote = partial(store_metadata, file_system)
         self.raft = Raft(
@@ -102,6 +106,11 @@ class Replica:
         self._health = ReportHealth(is_ready=True)
         self._watchdog = ProcessWatchdog("coordinator")
         self._write_stall = SilenceTimer()
+        self._update_peers()
+
+    @property
+    def committed_replicas(self) -> ReplicaSet:
+        return self.log.get_replicas(self.log.commit_index)
 
     def tick(self, elapsed_timeouts: float) -> None:
         """Advance time by a fraction of the election timeout, at least once per heartbeat interval."""
@@ -122,9 +131,14 @@ class Replica:
         if self._watchdog.message_count:
             self._watchdog.update_timers(cpu_time, elapsed_s)
             self._update_health()
-        return self._watchdog.is_hung and all(map(self._network.can_send_data, self._peer_ids))
+        peer_ids = self.log.replicas.get_polled_ids() - {self.raft.replica_id}
+        return self._watchdog.is_hung and all(map(self._network.can_send_data, peer_ids))
 
     def handle_peer_message(self, peer_id: int, message: PeerMessage) -> None:
+        if peer_id not in self._outboxes:
+            if self.committed_replicas.is_removed(peer_id):
+                return
+            self._add_peer(peer_id)
         if isinstance(message, BlobChunk):
             if self._disk.is_writable():
                 self._receiver.handle_chunk(peer_id, message)
@@ -165,13 +179,15 @@ class Replica:
                 self._replicate_chunk(leader, BlobChunk(b"", 0, 0, offset, data, message.prefix_id))
             case TransferLeadership() if leader is not None and message.term == leader.term:
                 leader.begin_transfer(message.successor_id, message.reason)
+            case ProposeReplicas() if leader is not None:
+                leader.append_replicas(message.replicas)
             case ConfirmLeadership() if leader is not None:
                 leader.begin_read(message.read_id)
             case SendToPeer():
                 self._network.send_control(message.peer_id, ApplicationPayload(message.payload))
             case Subscribe():
                 self._delivered_index = message.applied_index
-                self._status = None
+                self._status, self._reported_version = None, 0
             case ReportHealth():
                 self._watchdog.message_count += 1
                 self._health = message
@@ -186,6 +202,7 @@ class Replica:
                 self.raft.recovery.is_overridden = True
 
     def process_changes(self) -> None:
+        self._update_peers()
         # The first call updates the durable index; the second applies a new commit index.
         self.log.flush_entries()
         self.raft.process_changes()
@@ -198,6 +215,12 @@ class Replica:
         for outbox in self._outboxes.values():
             if outbox.items:
                 outbox.send_items()
+        if (
+            self._delivered_index is not None
+            and (replicas := self.committed_replicas).version > self._reported_version
+        ):
+            self._reported_version = replicas.version
+            self._application.send_output(ReplicasChanged(replicas))
         if self._delivered_index is not None and (status := self.get_status()) != self._status:
             self._status = status
             self._application.send_output(status)
@@ -217,6 +240,29 @@ class Replica:
         return ConsensusStatus(
             "candidate" if raft.is_candidate() else "follower", raft.term, raft.leader_id, problem
         )
+
+    def _update_peers(self) -> None:
+        committed, latest = replica_sets = self.committed_replicas, self.log.replicas
+        if replica_sets == self._replica_sets:
+            return
+        self._replica_sets = replica_sets
+        self._network.set_replicas(committed, latest)
+        for peer_id in list(filter(committed.is_removed, self._outboxes)):
+            del self._outboxes[peer_id]
+            self._log_requests.pop(peer_id, None)
+            self._receiver.remove_peer(peer_id)
+        for peer_id in sorted(
+            {*committed.addresses, *latest.addresses} - {self.raft.replica_id, *self._outboxes}
+        ):
+            self._add_peer(peer_id)
+        if self.raft.leader is not None:
+            self.raft.leader.update_followers()
+
+    def _add_peer(self, peer_id: int) -> None:
+        self._outboxes[peer_id] = Outbox(peer_id, self._network, self.log)
+        self._receiver.add_peer(peer_id)
+        if self.raft.leader is not None:
+            self.raft.leader.update_followers()
 
     def _complete_prefix(self, leader: Leader, proposal: Propose) -> None:
         if offset := self._receiver.get_received_bytes(self.raft.replica_id, proposal.prefix_id):
@@ -239,6 +285,9 @@ class Replica:
         self.raft.is_application_ready = self._health.is_ready and not self.raft.application_problem
 
     def _describe_problem(self) -> str:
+        replica_id, replicas = self.raft.replica_id, self.committed_replicas
+        if replica_id not in replicas.target_ids and not replicas.is_voter(replica_id):
+            return "removed from the cluster; stop it once `gpsl status` no longer lists it"
         if not self._disk.is_writable():
             return self._disk.describe_problem()
         if self.raft.has_diverged:
@@ -254,6 +303,10 @@ class Replica:
             return "fetching model states from the other replicas, to catch up or to replace corrupt copies"
         if self._write_stall.duration >= WRITE_STALL_TIMEOUT:
             return f"the disk has not finished writing entry {self.log.durable_index + 1}; it may hang"
+        if replica_id not in replicas.target_ids:
+            return "a change of the replicas will remove it; keep it running until then"
+        if replica_id not in replicas.voter_ids:
+            return "it votes once every added replica has caught up and could lead"
         return ""
 
     def _deliver_entries(self) -> None:
@@ -283,7 +336,7 @@ class Replica:
         if is_current_leader and not self.log.has_later_entry(request.first_index, request.later_terms):
             self._network.send_control(peer_id, RepairReply(request, "obsolete", [], 0))
         else:
-            self._repair_server.handle_request(peer_id, request)
+            self._repair_server.handle_request(peer_id, request, self.committed_replicas)
 
     def _run_maintenance(self) -> None:
         log, leader = self.log, self.raft.leader
@@ -291,7 +344,8 @@ class Replica:
         is_writing = log.durable_index < log.last_index
         self._write_stall.update_counter((log.durable_index, is_writing), is_writing * MAINTENANCE_INTERVAL)
         retention_index = log.last_index if leader is None else leader.get_retention_index()
-        log.blobs.collect_garbage(log.checkpoint_index, retention_index, log.limits.retained_garbage_bytes)
+        max_retained_bytes = min(log.limits.retained_garbage_bytes, log.free_bytes)
+        log.blobs.collect_garbage(log.checkpoint_index, retention_index, max_retained_bytes)
         log.blobs.expire_packs(log.checkpoint_index)
         log.write_checkpoint()
         self._receiver.discard_prefixes(self.raft.leader_id)
@@ -303,7 +357,7 @@ class Replica:
         self._is_repair_requested = corruption is not None
         if corruption is not None:
             term, _ = self.log.get_position(corruption.index)
-            for peer_id in self._peer_ids:
+            for peer_id in self._outboxes:
                 request = RepairRequest(corruption.index, self.log.stable_index, [term])
                 self._network.send_control(peer_id, request)
 

@@ -29,6 +29,7 @@ from gpsl.consensus.messages import PeerMessage, RepairReply, RepairRequest
 from gpsl.consensus.recovery import UNREACHABLE_TIMEOUT
 from gpsl.consensus.repair import RepairServer
 from gpsl.consensus.replica import MAINTENANCE_INTERVAL, Replica
+from gpsl.consensus.replica_set import ReplicaSet, select_latest_set
 from gpsl.consensus.stored_state import LogGap, StoredState, load_stored_state
 from gpsl.storage.files import FileSystem
 
@@ -43,7 +44,7 @@ class Startup:
     def __init__(
         self,
         replica_id: int,
-        replica_count: int,
+        bundle_replicas: ReplicaSet,
         file_system: FileSystem,
         disk: DiskQueue,
         network: Network,
@@ -52,7 +53,10 @@ class Startup:
         start_replica: Callable[[StoredState], Replica],
     ) -> None:
         self._replica_id = replica_id
-        self._peer_ids = [peer_id for peer_id in range(replica_count) if peer_id != replica_id]
+        self._bundle_replicas = bundle_replicas
+        self._committed_replicas = bundle_replicas
+        self._sender_ids: set[int] = set()
+        """They may belong to a set in the gap."""
         self._file_system = file_system
         self._network = network
         self._application = application
@@ -74,15 +78,19 @@ class Startup:
         if self._retry_timer.poll_expiry():
             self._disk.retry_failed_jobs()
         if self._gap is not None and self._request_timer.poll_expiry():
-            for peer_id in self._peer_ids:
+            for peer_id in sorted({*self._gap.replicas.addresses, *self._sender_ids} - {self._replica_id}):
                 self._network.send_control(peer_id, _build_request(self._gap))
 
     def handle_peer_message(self, peer_id: int, message: PeerMessage) -> None:
+        if self._committed_replicas.is_removed(peer_id):
+            return
+        self._sender_ids.add(peer_id)
         gap = self._gap
         if isinstance(message, RepairRequest):
-            self._server.handle_request(peer_id, message)
+            self._server.handle_request(peer_id, message, self._committed_replicas)
         elif isinstance(message, RepairReply) and gap and message.request == _build_request(gap):
             self._outcomes[peer_id] = message.outcome
+            self._update_replicas(gap, message.replicas)
             if message.entries:
                 logger.warning(
                     "repairing log record %d with the copy of replica %d", gap.error.index, peer_id
@@ -109,7 +117,7 @@ class Startup:
     def _load_after(self, change_log: Callable[[], object]) -> None:
         self._gap = None
         self._disk.submit("log", change_log, on_corruption=lambda _: None)  # The load finds it again.
-        job = partial(load_stored_state, self._file_system, bool(self._peer_ids))
+        job = partial(load_stored_state, self._file_system, self._replica_id, self._bundle_replicas)
         self._disk.submit("log", job, self._finish_load)
 
     def _finish_load(self, outcome: StoredState | LogGap) -> None:
@@ -117,26 +125,35 @@ class Startup:
             logger.warning("%s; requesting it from the other replicas", outcome.error)
             self._gap, self._gap_time, self._outcomes = outcome, self._clock.now, {}
             self._request_timer = PeriodicTimer(self._clock, REQUEST_INTERVAL)
+            self._update_replicas(outcome, outcome.committed_replicas)
         else:
             replica = self._start_replica(outcome)
             for message in self._messages.values():
                 replica.handle_application_message(message)
+
+    def _update_replicas(self, gap: LogGap, committed: ReplicaSet | None) -> None:
+        self._committed_replicas = select_latest_set(self._committed_replicas, committed)
+        gap.replicas = select_latest_set(self._committed_replicas, gap.replicas)
+        self._network.set_replicas(self._committed_replicas, gap.replicas)
 
     def _find_reason_to_discard(self, gap: LogGap) -> str | None:
         outcomes = self._outcomes.values()
         if "obsolete" in outcomes:
             return "the leader's log does not have the records behind it"
         is_lost = gap.commit_index >= gap.first_index and "differs" not in outcomes
-        if len(outcomes) == len(self._peer_ids) and gap.commit_index <= gap.last_index and not is_lost:
+        if not self._list_silent_ids(gap) and gap.commit_index <= gap.last_index and not is_lost:
             return "no other replica has the records behind it"
         if OverrideRecovery in self._messages and self._clock.now > self._gap_time + UNREACHABLE_TIMEOUT:
             return "the operator overrides recovery"
         return None
 
+    def _list_silent_ids(self, gap: LogGap) -> list[int]:
+        return sorted(gap.replicas.get_polled_ids() - {self._replica_id, *self._outcomes})
+
     def _describe_problem(self) -> str:
         if self._gap is None or self._clock.now < self._gap_time + UNREACHABLE_TIMEOUT:
             return self._disk.describe_problem()
-        silent_names = [f"replica {peer_id}" for peer_id in self._peer_ids if peer_id not in self._outcomes]
+        silent_names = [f"replica {peer_id}" for peer_id in self._list_silent_ids(self._gap)]
         cause = (
             f"waiting for the copy of {' or '.join(silent_names)}. Start it"
             if silent_names

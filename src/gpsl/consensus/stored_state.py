@@ -14,9 +14,10 @@ from gpsl.consensus.log_segments import (
     scan_intact_records,
     scan_log,
 )
+from gpsl.consensus.metadata import LogSummary, Vote, load_metadata
+from gpsl.consensus.replica_set import ReplicaSet, select_latest_set
 from gpsl.storage.blobs import BLOB_DIRECTORY, BlobError, find_blob, get_blob_path, list_blobs
 from gpsl.storage.files import FileSystem, StorageError
-from gpsl.storage.metadata import LogSummary, Vote, load_metadata
 from gpsl.storage.packs import get_pack_path, list_packs
 from gpsl.storage.staged_blob import delete_staged_blobs
 
@@ -31,6 +32,8 @@ class StoredState:
     checkpoint_index: int
     committed: LogSummary
     """The stored checkpoint, advanced to the highest commit index in the log's records."""
+    committed_replicas: ReplicaSet
+    """The bundle's set, unless `committed` has a later one."""
     uncommitted_entries: list[Entry]
     blob_sizes: dict[bytes, int]
     """The referenced blobs that passed verification."""
@@ -55,6 +58,9 @@ class LogGap:
     """The terms of the intact records behind the gap, in order."""
     commit_index: int
     """The highest one in those records."""
+    committed_replicas: ReplicaSet
+    replicas: ReplicaSet
+    """The last set in any intact record."""
 
 
 def apply_references(reference_counts: dict[bytes, int], entry: Entry) -> None:
@@ -67,7 +73,9 @@ def apply_references(reference_counts: dict[bytes, int], entry: Entry) -> None:
             logger.error("entry %d releases blob %s, which has no reference", entry.index, digest.hex())
 
 
-def load_stored_state(file_system: FileSystem, has_peers: bool) -> StoredState | LogGap:
+def load_stored_state(
+    file_system: FileSystem, replica_id: int, bundle_replicas: ReplicaSet
+) -> StoredState | LogGap:
     """Return the valid part of the directory's content, made durable, or a gap for the peers to fill.
 
     Without peers nothing can restore lost committed data, so such a loss raises `StorageError`.
@@ -76,11 +84,15 @@ def load_stored_state(file_system: FileSystem, has_peers: bool) -> StoredState |
     committed = load_metadata(file_system, LogSummary)
     checkpoint_index = committed.index
     corruption = _verify_checkpoint_segment(file_system, checkpoint_index)
+    entries = _replay_log(file_system, committed)
+    committed_replicas = select_latest_set(bundle_replicas, committed.replicas)
+    next_index = committed.index + len(entries) + 1
+    replicas = select_latest_set(committed_replicas, *(entry.replicas for entry in entries))
+    gap = _find_gap(file_system, next_index, committed_replicas, replicas)
+    has_peers = (gap.replicas if gap else replicas).addresses.keys() != {replica_id}
     if corruption is not None and not has_peers:
         raise StorageError(f"{corruption}; {_BACKUP_ADVICE}")
-    entries = _replay_log(file_system, committed)
-    next_index = committed.index + len(entries) + 1
-    if (gap := _find_gap(file_system, next_index)) is not None:
+    if gap is not None:
         if has_peers:
             return gap
         if gap.commit_index >= next_index:
@@ -120,6 +132,7 @@ def load_stored_state(file_system: FileSystem, has_peers: bool) -> StoredState |
         vote,
         checkpoint_index,
         committed,
+        committed_replicas,
         entries,
         sizes,
         locations,
@@ -139,12 +152,17 @@ def _verify_checkpoint_segment(file_system: FileSystem, checkpoint_index: int) -
     return None
 
 
-def _find_gap(file_system: FileSystem, first_index: int) -> LogGap | None:
+def _find_gap(
+    file_system: FileSystem, first_index: int, committed_replicas: ReplicaSet, replicas: ReplicaSet
+) -> LogGap | None:
     gap = None
     for entry, commit_index in scan_intact_records(file_system, first_index):
         if gap is None:
             error = locate_corruption(file_system, first_index)
-            gap = LogGap(error, first_index, entry.index - 1, [entry.term], commit_index)
+            gap = LogGap(
+                error, first_index, entry.index - 1, [entry.term], commit_index, committed_replicas, replicas
+            )
+        gap.replicas = select_latest_set(gap.replicas, entry.replicas)
         gap.commit_index = max(gap.commit_index, commit_index)
         if entry.term != gap.later_terms[-1]:
             gap.later_terms.append(entry.term)
@@ -158,7 +176,7 @@ def _replay_log(file_system: FileSystem, committed: LogSummary) -> list[Entry]:
         entries.append(scanned_entry)
         while committed.index < commit_index:
             entry = entries.popleft()
-            committed.index = entry.index
+            committed.index, committed.replicas = entry.index, entry.replicas or committed.replicas
             apply_references(committed.reference_counts, entry)
             if entry.term != committed.term_starts[-1][1]:
                 committed.term_starts.append((entry.index, entry.term))

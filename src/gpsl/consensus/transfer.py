@@ -125,16 +125,23 @@ def _split_chunk(chunk: BlobChunk, chunk_bytes: int) -> Iterator[BlobChunk]:
 class BlobReceiver:
     """Assembles one blob at a time from each peer, and requests the missing blobs from one peer at a time."""
 
-    def __init__(self, peer_ids: list[int], network: Network, log: ReplicatedLog, clock: Clock) -> None:
+    def __init__(self, network: Network, log: ReplicatedLog, clock: Clock) -> None:
         self._network = network
         self._log = log
         self._clock = clock
-        self._sources = deque(peer_ids)
+        self._sources: deque[int] = deque()
         self._source_deadline = 0.0
         self._request_deadlines: dict[bytes, float] = {}
         self._partial_blobs: dict[int, _IncomingBlob] = {}
         self.lacking_peers: dict[bytes, set[int]] = {}
         """For each missing blob, the peers that have answered that they lack it too."""
+
+    def add_peer(self, peer_id: int) -> None:
+        self._sources.append(peer_id)
+
+    def remove_peer(self, peer_id: int) -> None:
+        self._sources.remove(peer_id)
+        self.discard_partial_blob(peer_id)
 
     def handle_chunk(self, peer_id: int, chunk: BlobChunk) -> None:
         if peer_id == self._sources[0]:

@@ -13,6 +13,7 @@ import msgspec
 
 from gpsl.consensus import interface as consensus
 from gpsl.consensus.log_segments import CorruptLogError
+from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.coordinator import status
 from gpsl.coordinator.environment import Environment, broadcast_command
 from gpsl.coordinator.health import HealthMonitor
@@ -58,6 +59,7 @@ class Coordinator:
         self._reads = ReadBarrier(environment)
         self._committed_at = environment.get_time()
         self._replica_id = replica_id
+        self._replicas = environment.bundle_replicas
         self._initial_roster = initial_roster
         self._environment = environment
         self._proposer: Proposer | None = None
@@ -84,6 +86,8 @@ class Coordinator:
                 self._answer_step_requests()
             case consensus.ConsensusStatus():
                 self._handle_consensus_status(output)
+            case consensus.ReplicasChanged():
+                self._update_replicas(output.replicas)
             case consensus.LeadershipConfirmed():
                 self._reads.release_reads(output.read_id)
             case consensus.FromPeer():
@@ -131,7 +135,7 @@ class Coordinator:
                 session_count = len(self._run_leader.sessions) if self._run_leader else 0
                 self._reachability.run_leader_round(self._proposer.term, *awaited, session_count)
             else:
-                is_ready = self._is_ready and not self.health.problem
+                is_ready = self._is_ready and not self._describe_problem()
                 self._reachability.run_follower_round(self.consensus_status.leader_id, is_ready)
         if self._run_leader and not self.health.is_gateway_suspected:  # No client times out for a gateway.
             self._run_leader.handle_tick()
@@ -154,14 +158,16 @@ class Coordinator:
         if self._is_roster_stale:
             self._is_roster_stale = False
             settings = run.settings if run else RunSettings()
-            broadcast_command(
-                self._environment, local.Roster(self.state.clients, settings.cluster.departure_timeout_s)
-            )
+            roster = local.Roster(self.state.clients, settings.cluster.departure_timeout_s, self._replicas)
+            broadcast_command(self._environment, roster)
         if run and run.run_id != self._preparing_run_id:
             self._preparing_run_id, self._prepared, self._prepare_error = run.run_id, None, ""
             self._report_health()
             self._environment.send_to_trainer(trainer.Prepare(run.run_id, run.settings))
-        if run and proposer and proposer.is_idle and self._run_leader is None:
+        if self._describe_build_problem():
+            if self._run_leader:
+                self._end_run_leadership()
+        elif run and proposer and proposer.is_idle and self._run_leader is None:
             if self._prepared:
                 self._run_leader = RunLeader(proposer, self._prepared, self._environment, self.spans)
             elif self._prepare_error and not (run.is_paused or run.is_finished):
@@ -177,9 +183,12 @@ class Coordinator:
     def get_status(self) -> api.ReplicaStatus:
         state, role = self.state, self.consensus_status
         leader = None
-        if self._run_leader and self._prepared:
+        if self._proposer and self._run_leader and self._prepared:
             now = self._environment.get_time()
-            leader = status.build_leader_status(state, self._run_leader, self._prepared.has_validation)
+            proposed = (
+                self._proposer.proposed
+            )  # The leader may await a client before its registration commits.
+            leader = status.build_leader_status(proposed, self._run_leader, self._prepared.has_validation)
             leader.trainer_busy_s, leader.commit_age_s = self.health.trainer_busy_s, now - self._committed_at
         return api.ReplicaStatus(
             self._replica_id,
@@ -187,8 +196,7 @@ class Coordinator:
             role.term,
             role.leader_id,
             self.health.problem
-            or role.problem
-            or self._prepare_error
+            or "; ".join(filter(None, [role.problem, self._describe_problem()]))
             or ("loading the Task" if state.run and not self._prepared else ""),
             state.applied_index,
             len(state.clients),
@@ -197,7 +205,7 @@ class Coordinator:
             else None,
             leader,
             status.find_first_expiry(state, self._certificate_expiries),
-            self._environment.replica_count,
+            self._replicas,
             self._build,
         )
 
@@ -225,17 +233,28 @@ class Coordinator:
     def _record_build(self, proposer: Proposer) -> None:
         run = proposer.proposed.run
         if run and self._build and self._build != run.build and not run.is_finished:
-            if run.build:
-                event_logger.warning(
-                    "the run continues with %s instead of %s, which may round differently",
-                    self._build,
-                    run.build,
-                )
             proposer.propose(commands.RecordBuild(run.step_count, self._replica_id, self._build))
 
+    def _describe_build_problem(self) -> str:
+        """P6: an election must not decide how a run rounds."""
+        run, build = (self._proposer.proposed if self._proposer else self.state).run, self._build
+        if not (run and run.build and build) or run.is_finished or build.has_same_arithmetic(run.build):
+            return ""
+        return (
+            f"it does not train, because the run's build is {run.build}; install that build here, or run "
+            f"`gpsl replicas accept-build --replica {self._replica_id}`"
+        )
+
+    def _describe_problem(self) -> str:
+        return self.health.problem or self._prepare_error or self._describe_build_problem()
+
     def _report_health(self) -> None:
-        problem = self.health.problem or self._prepare_error
-        self._environment.send_to_consensus(consensus.ReportHealth(self._is_ready, problem))
+        self._environment.send_to_consensus(consensus.ReportHealth(self._is_ready, self._describe_problem()))
+
+    def _update_replicas(self, replicas: ReplicaSet) -> None:
+        logger.info("the replicas are %s (%s)", replicas.describe_voters(), replicas.phase)
+        self._replicas, self._reachability.voter_ids = replicas, replicas.voter_ids
+        self._is_roster_stale = True
 
     def _handle_consensus_status(self, output: consensus.ConsensusStatus) -> None:
         if (
@@ -319,6 +338,13 @@ class Coordinator:
                 self._reply(requester, self._read_ledger(request))
             elif proposer is None:
                 self._reply(requester, api.NotLeader())
+            elif isinstance(request, api.ChangeReplicas):
+                if step := self._replicas.plan_change(request.addresses):
+                    event_logger.warning(
+                        "operator %r changes the replicas: %s", operator, step.describe_voters()
+                    )
+                    self._environment.send_to_consensus(consensus.ProposeReplicas(step))
+                self._reply(requester, self.get_status())
             elif isinstance(request, api.ListClients):
                 self._reply(
                     requester, status.list_clients(self.state, self._run_leader, self._certificate_expiries)

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from typing import Protocol
 
 from gpsl.consensus.interface import ApplicationMessage, Entry
+from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.protocol.gateway_messages import GatewayCommand
 from gpsl.protocol.trainer_messages import TrainerRequest
 
@@ -15,7 +16,7 @@ class Environment(Protocol):
     def gateway_count(self) -> int: ...
 
     @property
-    def replica_count(self) -> int: ...
+    def bundle_replicas(self) -> ReplicaSet: ...
 
     def read_cpu_time(self, process_name: str) -> float:
         """Return the CPU seconds of the process "consensus", "trainer" or "gateway-N"."""

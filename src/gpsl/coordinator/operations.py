@@ -86,6 +86,10 @@ def _propose_commands(
             _accept_loss(request.loss, operator, proposer, run_leader)
         case api.AcceptInputs():
             proposer.propose(commands.AcceptInputs(_find_clients(proposer, request.names)), operator=operator)
+        case api.AcceptBuild():
+            proposer.propose(
+                commands.RecordBuild(run.step_count, request.replica_id, request.build), operator=operator
+            )
         case api.PauseRun():
             proposer.propose(
                 commands.PauseRun(run.step_count if request.step is None else request.step), operator=operator

@@ -38,7 +38,8 @@ class ReachabilityMonitor:
     def __init__(self, replica_id: int, state: ClusterState, environment: Environment) -> None:
         self._state = state
         self._environment = environment
-        self._peer_ids = [peer_id for peer_id in range(environment.replica_count) if peer_id != replica_id]
+        self._replica_id = replica_id
+        self.voter_ids = environment.bundle_replicas.voter_ids
         self._round_started_at = 0.0
         self._pending_gateways: set[int] = set()
         self._heard_clients: set[int] = set()
@@ -114,7 +115,7 @@ class ReachabilityMonitor:
             if now - contact_time > (0 if client in awaited else sample_timeout_s)
         ]
         reconnecting_clients = self._count_evidence(silent_clients, heard_clients)
-        for peer_id in self._peer_ids if silent_clients else ():
+        for peer_id in sorted({*self.voter_ids} - {self._replica_id}) if silent_clients else ():
             self._send_message(peer_id, ProbeRequest(silent_clients, reconnecting_clients))
         self._transfer_leadership(term)
         broadcast_command(self._environment, ObserveClients(sorted({*observed, *self._missed_clients})))

@@ -30,6 +30,7 @@ def build_run_status(state: ClusterState, run: RunState, is_off_hours: bool) -> 
         mean_loss=run.mean_loss,
         pipeline=run.initialization.pipeline if run.initialization else None,
         schedule=run.schedule,
+        build=run.build,
         dropped_samples=sum(loss.dropped_samples for loss in losses),
         departures=[
             api.DepartureStatus(state.clients[client].name, d.reason, d.step, d.dropped_samples, d.detail)

@@ -1,6 +1,5 @@
 """A bundle: the directory with one node's credentials and the cluster's addresses."""
 
-import re
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from pathlib import Path
@@ -8,28 +7,13 @@ from typing import Annotated
 
 import msgspec
 
+from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
 from gpsl.errors import ConfigurationError
 from gpsl.settings import RunSettings, Table
 from gpsl.transport.tls import Credentials, Identity, Role
 
 BUNDLE_FILE_NAME = "bundle.json"
-BUNDLE_FORMAT_VERSION = 1
-
-Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
-
-_HOST_PATTERN = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_.-]*|[0-9A-Fa-f]*:[0-9A-Fa-f]*:[0-9A-Fa-f:.]*")
-
-
-class ReplicaAddress(Table, frozen=True):
-    """Clients and operators connect to `client_port`, and the other replicas to `peer_port`."""
-
-    host: str
-    client_port: Port = 7400
-    peer_port: Port = 7401
-
-    def __post_init__(self) -> None:
-        if not _HOST_PATTERN.fullmatch(self.host):
-            raise ValueError(f"host {self.host!r} must be a host name or IP address without scheme or port")
+BUNDLE_FORMAT_VERSION = 2
 
 
 class ClientRegistration(msgspec.Struct, frozen=True):
@@ -46,7 +30,7 @@ class Bundle:
     identity: Identity
     credentials: Credentials
     expires_at: datetime
-    replicas: list[ReplicaAddress]
+    replicas: ReplicaSet
     task: str
     election_timeout_ms: int
     clients: list[ClientRegistration]
@@ -60,11 +44,15 @@ class BundleFile(Table, frozen=True, kw_only=True):
     format_version: int = BUNDLE_FORMAT_VERSION
     identity: Identity
     expires_at: Annotated[datetime, msgspec.Meta(tz=True)]
-    replicas: list[ReplicaAddress]
+    replicas: ReplicaSet | list[ReplicaAddress]
+    """A committed set. Format 1 lists the addresses of version 0."""
     task: str
     election_timeout_ms: int
     clients: list[ClientRegistration]
     settings: RunSettings | None = None
+
+    def get_replicas(self) -> ReplicaSet:
+        return ReplicaSet.from_addresses(self.replicas) if isinstance(self.replicas, list) else self.replicas
 
 
 class _VersionField(msgspec.Struct):
@@ -97,7 +85,7 @@ def load_bundle(directory: Path, role: Role) -> Bundle:
         identity,
         credentials,
         contents.expires_at,
-        contents.replicas,
+        contents.get_replicas(),
         contents.task,
         contents.election_timeout_ms,
         contents.clients,
@@ -111,9 +99,9 @@ def read_bundle_file(directory: Path) -> BundleFile:
     try:
         text = path.read_text(encoding="utf-8-sig")
         version = msgspec.json.decode(text, type=_VersionField).format_version
-        if version != BUNDLE_FORMAT_VERSION:
+        if not 1 <= version <= BUNDLE_FORMAT_VERSION:
             raise ConfigurationError(
-                f"{path} has format version {version}; this gpsl reads version {BUNDLE_FORMAT_VERSION}"
+                f"{path} has format version {version}; this gpsl reads 1 to {BUNDLE_FORMAT_VERSION}"
             )
         return msgspec.json.decode(text, type=BundleFile)
     except OSError as error:

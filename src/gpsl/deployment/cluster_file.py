@@ -7,8 +7,8 @@ from typing import Annotated
 
 import msgspec
 
+from gpsl.consensus.replica_set import ReplicaAddress
 from gpsl.data.csv_table import read_csv_rows
-from gpsl.deployment.bundle import ReplicaAddress
 from gpsl.deployment.client_names import validate_client_name, validate_client_names
 from gpsl.errors import ConfigurationError
 from gpsl.settings import RunSettings, load_toml

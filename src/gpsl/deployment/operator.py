@@ -3,12 +3,13 @@
 import asyncio
 import contextlib
 import ssl
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import Any, TypeVar
 
 import msgspec
 
 from gpsl.consensus.interface import Entry
+from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.deployment.bundle import Bundle
 from gpsl.deployment.versions import VersionMismatchError, check_version
 from gpsl.errors import GpslError
@@ -17,7 +18,7 @@ from gpsl.protocol.client_messages import HELLO, Heartbeat, Refusal
 from gpsl.transport.connection import Connection
 from gpsl.transport.dialing import Connector
 from gpsl.transport.silence import SilenceTimer
-from gpsl.transport.tls import build_client_context
+from gpsl.transport.tls import build_client_context, get_peer_identity
 
 T = TypeVar("T")
 R = TypeVar("R", bound=api.OperatorReply)
@@ -41,14 +42,19 @@ class RequestFailedError(GpslError):
 
 
 class Operator:
-    """Each request uses a connection of its own. Requests to the leader are repeated across failovers."""
+    """Each request uses a connection of its own. Requests to the leader are repeated across failovers.
+
+    Only the replicas of the latest set in any status are dialed and trusted.
+    """
 
     def __init__(
         self, bundle: Bundle, addresses: Sequence[tuple[str, int]] | None = None, timeout_s: float = 30.0
     ) -> None:
         """`addresses` replace the bundle's, and are dialed without a proxy."""
         self._connector = Connector(uses_proxy=addresses is None)
-        self.addresses = addresses or [(replica.host, replica.client_port) for replica in bundle.replicas]
+        self.replicas = bundle.replicas
+        self.addresses = dict(enumerate(addresses)) if addresses else bundle.replicas.get_client_addresses()
+        self.on_replicas_changed: Callable[[ReplicaSet], None] = lambda _: None
         self.expires_at = bundle.expires_at
         self._timeout_s = timeout_s
         self._tls_context = build_client_context(bundle.credentials)
@@ -69,9 +75,14 @@ class Operator:
                 outcomes.put_nowait(message)
 
         connection = Connection(_decoder, handle_message, outcomes.put_nowait)
-        address = self.addresses[replica]
+        if (address := self.addresses.get(replica)) is None:
+            raise ConnectionError("it has been removed from the cluster")
         await self._connector.open_connection(address, connection, self._tls_context, idle_timeout_s)
         try:
+            if (name := get_peer_identity(connection.transport).name) != str(replica):
+                raise ConnectionError(
+                    f"it runs with the bundle of replica {name} instead of replica {replica}"
+                )
             connection.send(HELLO)
             _send_request(connection, request)
             outcome = await _wait_while_active(connection, outcomes, idle_timeout_s)
@@ -82,18 +93,18 @@ class Operator:
             raise RequestFailedError(outcome.detail)
         if outcome is None or isinstance(outcome, Exception):
             raise ConnectionError(str(outcome or "the replica closed the connection"))
-        if isinstance(outcome, api.ReplicaStatus) and outcome.replica_id != replica:
-            raise ConnectionError(
-                f"it runs with the bundle of replica {outcome.replica_id} instead of replicas/{replica}"
-            )
+        replicas = outcome.replicas if isinstance(outcome, api.ReplicaStatus) else None
+        if replicas and replicas.version > self.replicas.version:
+            self.replicas, self.addresses = replicas, replicas.get_client_addresses()
+            self.on_replicas_changed(replicas)
         return outcome
 
-    async def get_statuses(self) -> list[api.ReplicaStatus | str]:
+    async def get_statuses(self) -> dict[int, api.ReplicaStatus | str]:
         """Return each replica's status, or why it is unreachable."""
         outcomes = await self._poll_replicas(stops_at_leader=False)
-        return [
-            _describe_outcome(outcomes.get(replica, TimeoutError())) for replica in range(len(self.addresses))
-        ]
+        return {
+            replica: _describe_outcome(outcomes.get(replica, TimeoutError())) for replica in self.addresses
+        }
 
     async def get_leader_status(self) -> api.ReplicaStatus | None:
         """Return the status of a replica that a majority has confirmed as the leader during this call."""
@@ -114,7 +125,7 @@ class Operator:
                 await asyncio.sleep(RETRY_DELAY_S)
             return outcome
 
-        calls = [asyncio.create_task(wait_for_replica(replica)) for replica in range(len(self.addresses))]
+        calls = [asyncio.create_task(wait_for_replica(replica)) for replica in self.addresses]
         try:
             return await next(asyncio.as_completed(calls))
         finally:
@@ -143,7 +154,7 @@ class Operator:
                 except RequestFailedError:
                     if not isinstance(request, api.ReadLedger | api.ReadBlob):
                         raise
-                    for replica in range(len(self.addresses)):  # The leader's copy may be corrupt.
+                    for replica in self.addresses:  # The leader's copy may be corrupt.
                         with contextlib.suppress(OSError, RequestFailedError):
                             if isinstance(reply := await self.call_replica(replica, request), reply_type):
                                 return reply
@@ -162,7 +173,7 @@ class Operator:
             f"replica {replica} is unreachable ({status})"
             if isinstance(status, str)
             else f"replica {replica} is {status.role}{status.problem and f' ({status.problem})'}"
-            for replica, status in enumerate(await self.get_statuses())
+            for replica, status in (await self.get_statuses()).items()
         )
 
     async def read_ledger(self) -> list[Entry]:
@@ -182,11 +193,6 @@ class Operator:
         except (OSError, VersionMismatchError) as error:
             return error
         assert isinstance(status, api.ReplicaStatus)
-        if status.replica_count not in (0, len(self.addresses)) and not status.problem:
-            status.problem = (
-                f"its bundle lists {status.replica_count} replicas, not {len(self.addresses)}; "
-                "install its bundle from `gpsl replicas change`"
-            )
         return status
 
     async def _poll_replicas(self, stops_at_leader: bool) -> dict[int, _Outcome]:
@@ -195,12 +201,16 @@ class Operator:
         A silent replica is awaited beyond `STATUS_TIMEOUT_S` while the others, which are polled repeatedly,
         name it as their leader: it is then only busy.
         """
-        loop, replicas = asyncio.get_running_loop(), range(len(self.addresses))
+        loop = asyncio.get_running_loop()
         deadline = loop.time() + STATUS_TIMEOUT_S
-        calls = {asyncio.create_task(self._request_status(r, api.GetStatus())): r for r in replicas}
+        calls: dict[asyncio.Task[_Outcome], int] = {}
         outcomes: dict[int, _Outcome] = {}
         try:
-            while len(outcomes) < len(replicas) and not (stops_at_leader and _find_leader_status(outcomes)):
+            while self.addresses.keys() - outcomes and not (
+                stops_at_leader and _find_leader_status(outcomes)
+            ):
+                for replica in self.addresses.keys() - calls.values():
+                    calls[asyncio.create_task(self._request_status(replica, api.GetStatus()))] = replica
                 leader_ids = {o.leader_id for o in outcomes.values() if isinstance(o, api.ReplicaStatus)}
                 if self._connector.is_waiting_for_lookup():
                     deadline = loop.time() + STATUS_TIMEOUT_S

@@ -3,7 +3,7 @@
 import os
 import shutil
 import tempfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -11,12 +11,12 @@ from typing import Self
 
 import msgspec
 
+from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
 from gpsl.deployment.bundle import (
     BUNDLE_FILE_NAME,
-    Bundle,
+    BUNDLE_FORMAT_VERSION,
     BundleFile,
     ClientRegistration,
-    ReplicaAddress,
     load_bundle,
     read_bundle_file,
 )
@@ -47,7 +47,11 @@ def provision_cluster(
     names = validate_client_names([*client_names, *deferred_client_names])
     clients = [ClientRegistration(name, generate_serial()) for name in names]
     writer = _BundleWriter(
-        CertificateAuthority.generate(), list(replicas), task, election_timeout_ms, settings
+        CertificateAuthority.generate(),
+        ReplicaSet.from_addresses(replicas),
+        task,
+        election_timeout_ms,
+        settings,
     )
     writer.write_cluster(output_dir, clients[: len(client_names)], clients)
 
@@ -83,23 +87,35 @@ def issue_replica_bundle(
 ) -> None:
     """Write a replica's bundle with a new key to `output_dir`, which must be new or empty."""
     writer = _load_writer(operator_dir)
-    if replica >= len(writer.replicas):
-        raise ConfigurationError(f"--replica {replica}: the replicas are 0 to {len(writer.replicas) - 1}")
+    if replica not in writer.replicas.addresses:
+        raise ConfigurationError(f"--replica {replica}: the replicas are {writer.replicas.describe_voters()}")
     with _stage_directory(output_dir) as staging_dir:
         writer.write_bundle(staging_dir, "replica", str(replica), initial_clients)
 
 
-def change_replicas(
+def issue_changed_bundles(
     operator_dir: Path,
-    replicas: Sequence[ReplicaAddress],
+    commit_change: Callable[[], ReplicaSet],
     initial_clients: Sequence[ClientRegistration],
     output_dir: Path,
-) -> None:
-    """Write each replica's new bundle to `output_dir/INDEX`, then the addresses to the operator's bundle."""
-    writer = replace(_load_writer(operator_dir), replicas=list(replicas))
+) -> ReplicaSet:
+    """Call `commit_change` once `output_dir` is known to be usable, and write the bundles of its target.
+
+    Each directory is named after the replica's position in the target, which may differ from its id.
+    """
+    writer = _load_writer(operator_dir)
     with _stage_directory(output_dir) as staging_dir:
-        writer.write_replica_bundles(staging_dir, initial_clients)
-    contents = msgspec.structs.replace(read_bundle_file(operator_dir), replicas=writer.replicas)
+        writer = replace(writer, replicas=commit_change())
+        for index, replica_id in enumerate(writer.replicas.target_ids):
+            directory = _create_private_directory(staging_dir / str(index))
+            writer.write_bundle(directory, "replica", str(replica_id), initial_clients)
+    return writer.replicas
+
+
+def update_operator_bundle(operator_dir: Path, replicas: ReplicaSet) -> None:
+    contents = msgspec.structs.replace(
+        read_bundle_file(operator_dir), format_version=BUNDLE_FORMAT_VERSION, replicas=replicas
+    )
     try:
         write_file_atomically(operator_dir / BUNDLE_FILE_NAME, _encode_bundle_file(contents))
         (operator_dir / BUNDLE_FILE_NAME).chmod(0o600)
@@ -119,21 +135,21 @@ def _load_writer(operator_dir: Path) -> "_BundleWriter":
         authority = CertificateAuthority.from_pem(certificate_pem, key_path.read_bytes())
     except (OSError, ValueError, TypeError) as error:
         raise ConfigurationError(f"cannot load the CA key {key_path}: {error}") from error
-    return _BundleWriter.from_template(authority, operator)
+    return _BundleWriter.from_template(authority, read_bundle_file(operator_dir))
 
 
 @dataclass(frozen=True)
 class _BundleWriter:
     authority: CertificateAuthority
-    replicas: list[ReplicaAddress]
+    replicas: ReplicaSet
     task: str
     election_timeout_ms: int
     settings: RunSettings | None
 
     @classmethod
-    def from_template(cls, authority: CertificateAuthority, template: Bundle | BundleFile) -> Self:
+    def from_template(cls, authority: CertificateAuthority, template: BundleFile) -> Self:
         return cls(
-            authority, template.replicas, template.task, template.election_timeout_ms, template.settings
+            authority, template.get_replicas(), template.task, template.election_timeout_ms, template.settings
         )
 
     def write_cluster(
@@ -151,7 +167,7 @@ class _BundleWriter:
             _write_private_file(operator_dir / CA_KEY_FILE_NAME, self.authority.key_pem)
 
     def write_replica_bundles(self, directory: Path, roster: Sequence[ClientRegistration]) -> None:
-        for name in map(str, range(len(self.replicas))):
+        for name in map(str, self.replicas.addresses):
             self.write_bundle(_create_private_directory(directory / name), "replica", name, roster)
 
     def write_bundle(

@@ -10,12 +10,14 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from gpsl.consensus.interface import Entry
-from gpsl.consensus.log_segments import read_entries
+from gpsl.consensus.log_segments import read_entries, scan_log
+from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.deployment.bundle import ClientRegistration
 from gpsl.errors import ConfigurationError, GpslError
 from gpsl.ledger import commands
 from gpsl.ledger.replica_files import ReplicaFiles
 from gpsl.ledger.state import ClusterState
+from gpsl.storage.files import LocalFileSystem
 
 
 @dataclass(frozen=True)
@@ -37,6 +39,18 @@ def replay_roster(entries: Iterable[Entry]) -> Roster:
 
 def read_log(state_directory: Path) -> Iterator[Entry]:
     return read_entries(ReplicaFiles(state_directory).consensus_directory)
+
+
+def read_committed_replicas(state_directory: Path) -> ReplicaSet | None:
+    """Return the last set whose commit a record of the log states."""
+    replicas, uncommitted_entries = None, list[Entry]()
+    file_system = LocalFileSystem(ReplicaFiles(state_directory).consensus_directory)
+    for entry, commit_index in scan_log(file_system, 1, None):
+        if entry.replicas:
+            uncommitted_entries.append(entry)
+        while uncommitted_entries and uncommitted_entries[0].index <= commit_index:
+            replicas = uncommitted_entries.pop(0).replicas
+    return replicas
 
 
 def check_state_directory(state_directory: Path, initial_clients: list[ClientRegistration]) -> None:

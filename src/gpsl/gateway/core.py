@@ -96,7 +96,6 @@ class Gateway:
         arena: SharedMemory,
         pacer: Pacer | None = None,
     ) -> None:
-        self.replica_addresses: list[tuple[str, int]] = []
         self._emit = emit
         self._open_chain = open_chain
         self._arena = arena
@@ -280,9 +279,11 @@ class Gateway:
         self._emit(local.HeardClients(sorted(heard_clients)))
 
     def _update_roster(self, roster: local.Roster) -> None:
-        self._roster = roster
+        previous_replicas, self._roster = self._roster.replicas, roster
         self._client_indices = {client.name: index for index, client in enumerate(roster.clients)}
         for peer in list(self._peers.values()):
+            if peer.client is not None and roster.replicas != previous_replicas:
+                peer.channel.send(wire.Admission(peer.client, roster.replicas))
             if peer.identity.role == "client" and peer.has_sent_hello:
                 self._admit_client(peer)
 
@@ -308,7 +309,7 @@ class Gateway:
         elif peer.client is None:
             peer.client = client
             self._admitted_clients.add(client)
-            peer.channel.send(wire.Admission(client, self.replica_addresses))
+            peer.channel.send(wire.Admission(client, self._roster.replicas))
             self._announce_leadership(peer)
 
     def _find_client(self, identity: Identity) -> int | None:

@@ -46,7 +46,6 @@ class GatewayConfig(msgspec.Struct):
     listener_descriptors: list[int]
     bundle_directory: str
     state_directory: str
-    replica_addresses: list[tuple[str, int]]
     arena_descriptor: int
     buffer_descriptor: int = -1
 
@@ -77,7 +76,6 @@ async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket
         Arena(config.arena_descriptor),
         Pacer(time.monotonic, loop.call_later),
     )
-    gateway.replica_addresses = config.replica_addresses
     timer = HeartbeatTimer(gateway.heartbeat_interval_s, gateway.handle_heartbeat_timer)
     coordinator = Connection(
         msgspec.msgpack.Decoder(local.GatewayCommand), handle_command, lambda _: closed.set()

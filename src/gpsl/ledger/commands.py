@@ -283,15 +283,24 @@ class Build(msgspec.Struct, frozen=True):
     cpu_class: str
     has_native_kernel: bool
     device: str
+    libraries: dict[str, str] = {}
+    """The versions of NumPy and of the packages that build on PyTorch."""
+
+    def has_same_arithmetic(self, other: "Build") -> bool:
+        """Replicas of different releases refuse each other, and a Task uses no package that only one has."""
+        shared_names = self.libraries.keys() & other.libraries.keys()
+        is_equal = other == msgspec.structs.replace(self, release=other.release, libraries=other.libraries)
+        return is_equal and all(self.libraries[name] == other.libraries[name] for name in shared_names)
 
     def __str__(self) -> str:
         kernel = "native kernel" if self.has_native_kernel else "no native kernel"
-        libraries = f"gpsl {self.release}, PyTorch {self.torch_version}"
+        versions = {"gpsl": self.release, "PyTorch": self.torch_version} | self.libraries
+        libraries = ", ".join(f"{name} {version}" for name, version in versions.items())
         return f"{libraries}, {self.cpu_class}, {kernel}, device {self.device}"
 
 
 class RecordBuild(_Command, frozen=True, tag="RecordBuild"):
-    """Written by a run's first leader, and by each later one whose build differs from the last recorded."""
+    """Written by a run's first leader, after an upgrade of gpsl, and by `gpsl replicas accept-build`."""
 
     step: int
     replica_id: int

@@ -11,6 +11,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta
 
+from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.ledger.commands import Allocation
 from gpsl.ledger.layout import Layout
 from gpsl.protocol.fixed_point import GradientFormat
@@ -184,11 +185,11 @@ class Problem(Message):
 
 
 class Admission(Message):
-    """The answer to the `Hello` of a registered client."""
+    """The answer to the `Hello` of a registered client. It is repeated when the replicas change."""
 
     client_index: int
-    replica_addresses: list[tuple[str, int]]
-    """The hosts and client ports in the replica's bundle. Empty in a simulation, whose ports change."""
+    replicas: ReplicaSet | None
+    """The last committed set."""
 
 
 class Announcement(Message):

@@ -4,6 +4,7 @@ from datetime import datetime
 
 import msgspec
 
+from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.ledger.commands import Allocation, ClientActivity
 from gpsl.ledger.state import ClientEntry
 from gpsl.protocol import client_messages as wire
@@ -18,6 +19,7 @@ from gpsl.transport.shared_buffer import Blob
 class Roster(Message):
     clients: list[ClientEntry]
     departure_timeout_s: float
+    replicas: ReplicaSet | None = None
 
 
 class Leadership(Message):

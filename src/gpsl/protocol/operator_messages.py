@@ -10,6 +10,7 @@ from typing import Literal
 import msgspec
 
 from gpsl.consensus.interface import Entry
+from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
 from gpsl.ledger.commands import Build, DepartureReason, RecordEvaluation
 from gpsl.ledger.early_stopping import EarlyStopping
 from gpsl.ledger.epoch_loss import EpochLoss
@@ -55,6 +56,8 @@ class RunStatus(msgspec.Struct):
     learning_rate_factor: float = 1.0
     empty_clients: list[str] = []
     """The clients that have never reported a training sample, so no loss covers them."""
+    build: Build | None = None
+    """Only replicas with its arithmetic train the run."""
 
 
 class GuardedLoss(msgspec.Struct):
@@ -117,8 +120,8 @@ class ReplicaStatus(Message):
     leader: LeaderStatus | None
     first_client_expiry: datetime | None = None
     """The earliest `ClientStatus.certificate_expires_at`."""
-    replica_count: int = 0
-    """In this replica's bundle."""
+    replicas: ReplicaSet | None = None
+    """The last set whose commit this replica knows of."""
     build: Build | None = None
     """None until the trainer has started."""
 
@@ -173,6 +176,12 @@ class ListRuns(Message):
     pass
 
 
+class ChangeReplicas(Message):
+    """Answered with the status at once. Repeat it until the status has a set with this target."""
+
+    addresses: list[ReplicaAddress]
+
+
 class StartRun(Message):
     run_id: bytes
     settings: RunSettings
@@ -222,6 +231,11 @@ class AcceptLoss(Message):
 
 class AcceptInputs(Message):
     names: list[str]
+
+
+class AcceptBuild(Message):
+    replica_id: int
+    build: Build
 
 
 # Replies.
@@ -274,9 +288,10 @@ ChangeRequest = (
     | DropClients
     | AcceptLoss
     | AcceptInputs
+    | AcceptBuild
 )
 ReadRequest = ListClients | ListRuns | ReadLedger | ReadBlob
-OperatorRequest = GetStatus | WaitForStep | OverrideRecovery | ReadRequest | ChangeRequest
+OperatorRequest = GetStatus | WaitForStep | OverrideRecovery | ChangeReplicas | ReadRequest | ChangeRequest
 OperatorReply = Done | Failed | NotLeader | ReplicaStatus | ClientList | RunList | LedgerPage | Blob
 FromOperator = Hello | Heartbeat | BlobPart | OperatorRequest
 ToOperator = Heartbeat | Refusal | BlobPart | OperatorReply

@@ -25,6 +25,7 @@ from gpsl.consensus.deferred_call import DeferredCall
 from gpsl.consensus.interface import ApplicationMessage, ConsensusOutput, Entry
 from gpsl.consensus.log_segments import LOG_DIRECTORY, read_entries
 from gpsl.consensus.process import ConsensusConfig
+from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
 from gpsl.coordinator.core import TICK_INTERVAL_S, Coordinator
 from gpsl.deployment.bundle import load_bundle
 from gpsl.errors import GpslError
@@ -61,9 +62,8 @@ class ReplicaConfig(msgspec.Struct):
     gateway_count: int | None = None
     """None chooses by the number of clients and cores."""
     metrics_address: tuple[str, int] | None = None
-    ports: tuple[int, int] | None = None
-    """The client port and the peer port. None takes them from the bundle, like `peer_addresses`."""
-    peer_addresses: list[tuple[str, int]] | None = None
+    addresses: list[ReplicaAddress] | None = None
+    """A simulation's replacement for those in the bundle."""
 
 
 async def serve_replica(config: ReplicaConfig, parent_socket: socket.socket | None = None) -> None:
@@ -97,9 +97,10 @@ class _ReplicaProcess:
         self.free_arena_pages = self._arena.free_pages
         self._children: dict[str, tuple[Child, Connection]] = {}
         stack.callback(self._kill_children)
-        self.replica_count = len(self._bundle.replicas)
-        address = self._bundle.replicas[int(self._bundle.identity.name)]
-        self._client_port, self._peer_port = config.ports or (address.client_port, address.peer_port)
+        self.bundle_replicas = (
+            ReplicaSet.from_addresses(config.addresses) if config.addresses else self._bundle.replicas
+        )
+        self._address = self.bundle_replicas.addresses[int(self._bundle.identity.name)]
         self._gateways: list[Connection] = []
         client_count = len(self._bundle.clients)
         self.gateway_count = config.gateway_count or count_gateways(client_count, count_usable_cores())
@@ -160,8 +161,8 @@ class _ReplicaProcess:
         config, bundle = self._config, self._bundle
         consensus_config = ConsensusConfig(
             int(bundle.identity.name),
-            config.peer_addresses or [(replica.host, replica.peer_port) for replica in bundle.replicas],
-            (config.listen_host, self._peer_port),
+            self.bundle_replicas,
+            (config.listen_host, self._address.peer_port),
             str(self._files.consensus_directory),
             config.bundle_directory,
             bundle.election_timeout_ms,
@@ -178,11 +179,10 @@ class _ReplicaProcess:
 
     def _start_workers(self) -> list[tuple[Child, Connection]]:
         config = self._config
-        for listener in open_listeners(config.listen_host, self._client_port):
+        for listener in open_listeners(config.listen_host, self._address.client_port):
             listener.close()  # SO_REUSEPORT alone would share the port with another replica.
         self._gateways, arena = [], self._arena.descriptor
         self._held_commands.clear()
-        addresses = [] if config.ports else [(r.host, r.client_port) for r in self._bundle.replicas]
         self._trainer = self._start_child(
             "trainer",
             "gpsl.trainer.process:serve_trainer",
@@ -193,10 +193,10 @@ class _ReplicaProcess:
         )
         for index in range(self.gateway_count):
             with ExitStack() as stack:
-                listeners = open_listeners(config.listen_host, self._client_port, reuses_port=True)
+                listeners = open_listeners(config.listen_host, self._address.client_port, reuses_port=True)
                 descriptors = [stack.enter_context(listener).fileno() for listener in listeners]
                 gateway_config = GatewayConfig(
-                    descriptors, config.bundle_directory, config.state_directory, addresses, arena
+                    descriptors, config.bundle_directory, config.state_directory, arena
                 )
                 connection = self._start_child(
                     f"gateway-{index}",

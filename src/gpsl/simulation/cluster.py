@@ -15,7 +15,8 @@ from typing import Any
 
 import msgspec
 
-from gpsl.deployment.bundle import ReplicaAddress, load_bundle
+from gpsl.consensus.replica_set import ReplicaAddress
+from gpsl.deployment.bundle import load_bundle
 from gpsl.deployment.operator import Operator
 from gpsl.deployment.provision import provision_cluster
 from gpsl.errors import GpslError, TaskError
@@ -138,18 +139,17 @@ class LocalCluster:
         await asyncio.gather(*(host.ready for host in self._hosts))
 
     def start_replica(self, replica: int) -> None:
-        peer_addresses = [
-            self._proxies[replica, peer][1] if (replica, peer) in self._proxies else (LOOPBACK, ports[1])
-            for peer, ports in enumerate(self._ports)
-        ]
+        addresses = [ReplicaAddress(LOOPBACK, *ports) for ports in self._ports]
+        for (source, peer), (_, (_, proxy_port)) in self._proxies.items():
+            if source == replica:
+                addresses[peer] = msgspec.structs.replace(addresses[peer], peer_port=proxy_port)
         config = ReplicaConfig(
             str(self.directory.bundles / "replicas" / str(replica)),
             str(self.directory.get_replica_state(replica)),
             self._options.device,
             LOOPBACK,
             self.gateway_count,
-            ports=self._ports[replica],
-            peer_addresses=peer_addresses,
+            addresses=addresses,
         )
         self._replicas[replica] = self._start_child(
             f"replica-{replica}", "gpsl.replica.process:serve_replica", config, has_own_session=True

@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 
 from gpsl.client.runner import ClientConfig, ClientRunner, ComputeResources
+from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
 from gpsl.errors import TaskError
 from gpsl.heap import retain_freed_memory
 from gpsl.model.loading import select_device
@@ -82,7 +83,7 @@ class _Host:
         client_config = ClientConfig(
             ClientContext(name, 0, data_directory, int(self._population.sample_counts[client])),
             Credentials.from_directory(self._directory.bundles / "clients" / name),
-            config.replica_addresses,
+            ReplicaSet.from_addresses([ReplicaAddress(*address) for address in config.replica_addresses]),
             config.workload.training.task,
             self._directory.get_client_state(client),
             self._directory.records / name,

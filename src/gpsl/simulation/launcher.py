@@ -173,6 +173,7 @@ class _Launcher:
         await injector.start_clients(run.committed_steps if run else 0)
         if run:
             logger.info("resuming after step %d", run.committed_steps)
+            await _accept_local_build(cluster)
             await injector.resume_run()
         else:
             await operator.call_leader(
@@ -249,6 +250,17 @@ class _Launcher:
         ):
             return f"more clients keep failing than max_drop_fraction allows to drop ({example})", grace_s
         return "", 0.0
+
+
+async def _accept_local_build(cluster: LocalCluster) -> None:
+    """Whoever resumes a simulation on another host, or after an upgrade, has chosen its build."""
+    while (status := await cluster.operator.call_leader(api.GetStatus(), api.ReplicaStatus)).build is None:
+        await asyncio.sleep(POLL_INTERVAL_S)
+    run, build = status.run, status.build
+    assert run and build
+    if run.build and run.phase not in ("finished", "stopped") and not build.has_same_arithmetic(run.build):
+        logger.warning("continuing with %s instead of %s, which may round differently", build, run.build)
+        await cluster.operator.call_leader(api.AcceptBuild(status.replica_id, build), api.Done)
 
 
 async def _measure_finish_time(cluster: LocalCluster) -> float:

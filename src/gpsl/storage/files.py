@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import shutil
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -27,6 +28,8 @@ class FileSystem(Protocol):
     def read(self, path: str, max_bytes: int | None = None) -> bytes: ...
 
     def list_directory(self, path: str) -> list[str]: ...
+
+    def get_free_bytes(self) -> int: ...
 
     def write(self, path: str, offset: int, chunks: Sequence[Buffer]) -> None:
         """Write `chunks` at `offset`. Create the file if it does not exist."""
@@ -55,6 +58,9 @@ class LocalFileSystem:
 
     def list_directory(self, path: str) -> list[str]:
         return os.listdir(self._prefix + path)
+
+    def get_free_bytes(self) -> int:
+        return shutil.disk_usage(self._prefix).free
 
     def write(self, path: str, offset: int, chunks: Sequence[Buffer]) -> None:
         self._write_chunks(path, offset, chunks, 0)

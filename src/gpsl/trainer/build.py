@@ -1,14 +1,18 @@
 """Describes what, besides the Task and the settings, decides how the trainer rounds."""
 
 import contextlib
+import importlib.metadata
 import platform
 import re
 from pathlib import Path
 
+import numpy as np
 import torch
 
 from gpsl.ledger.commands import Build
 from gpsl.release import RELEASE
+
+_TORCH_REQUIREMENT = re.compile(r"^Requires-Dist: torch(?![\w.-])", re.MULTILINE)
 
 
 def describe_build(device: torch.device, has_native_kernel: bool) -> Build:
@@ -18,4 +22,18 @@ def describe_build(device: torch.device, has_native_kernel: bool) -> Build:
         vendors = re.findall(r"vendor_id\s*: (\S+)", Path("/proc/cpuinfo").read_text())
     cpu_class = " ".join([platform.machine(), *vendors[:1], torch.backends.cpu.get_cpu_capability()])
     device_name = torch.cuda.get_device_name(device) if device.type == "cuda" else device.type
-    return Build(RELEASE, str(torch.__version__), cpu_class, has_native_kernel, device_name)
+    return Build(
+        RELEASE, str(torch.__version__), cpu_class, has_native_kernel, device_name, _list_libraries()
+    )
+
+
+def _list_libraries() -> dict[str, str]:
+    """Return the version of NumPy, and of each installed package that builds on PyTorch."""
+    versions = {"numpy": np.__version__}
+    for distribution in importlib.metadata.distributions():
+        if (
+            _TORCH_REQUIREMENT.search(distribution.read_text("METADATA") or "")
+            and distribution.name != "gpsl"
+        ):
+            versions.setdefault(distribution.name, distribution.version)
+    return dict(sorted(versions.items()))

@@ -18,7 +18,7 @@ Role = Literal["replica", "client", "operator"]
 
 @dataclass(frozen=True)
 class Identity:
-    """The subject and serial number of a certificate. A replica's name is its index as text."""
+    """The subject and serial number of a certificate. A replica's name is its id as text."""
 
     role: Role
     name: str

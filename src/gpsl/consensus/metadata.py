@@ -5,11 +5,12 @@ from typing import ClassVar, TypeVar
 
 import msgspec
 
+from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.storage.files import FileSystem, StorageError, replace_file
 from gpsl.storage.records import encode_record, iterate_records
 
-METADATA_VERSION = 2
-"""Version 1 has the same layout. Version 2 stops a reader that would not find the blobs in packs."""
+METADATA_VERSION = 3
+"""Each version stops older readers: 2 those without packs, and 3 those that ignore the log's replica sets."""
 
 logger = logging.getLogger(__name__)
 
@@ -30,6 +31,8 @@ class LogSummary(msgspec.Struct):
     term_starts: list[tuple[int, int]] = msgspec.field(default_factory=lambda: [(0, 0)])
     """The first index of each term in the log, with that term."""
     reference_counts: dict[bytes, int] = {}
+    replicas: ReplicaSet | None = None
+    """The last set in those entries."""
 
 
 Metadata = TypeVar("Metadata", Vote, LogSummary)
