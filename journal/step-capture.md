@@ -115,3 +115,9 @@ So the gain is 9%, and smaller than the noise between processes. Running the con
 
 Before this change, a reference epoch with tuned settings on 8 cores had a median step of 0.38 ms and a mean of 0.47: 0.43 to 0.60 ms while the client
 layers trained, and 0.27 to 0.34 ms afterwards. **A mean of 0.4 ms is not shown.** Half of a step is matrix products, so the native one stays.
+
+## The public optimizer step
+
+Calling the fused kernels directly was limited to PyTorch 2.13, because they are private, and the deployment guide installs 2.14.
+So deployments got the default kernel. The trainer now sets `fused=True` for the duration of one `step()`. Setting it once in the
+constructor is not safe: the kernels ignore strides, refuse sparse gradients, and SGD's fails if only some momentum buffers exist.

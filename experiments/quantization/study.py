@@ -9,11 +9,11 @@ import findings
 import torch
 
 from gpsl.ledger.layout import RowType
-from gpsl.model.direct_calls import step_optimizer
 from gpsl.model.loading import load_task
 from gpsl.model.metrics import compute_default_metrics
 from gpsl.model.tensors import decode_rows, encode_rows
 from gpsl.settings import RunSettings, TrainingSettings
+from gpsl.trainer.cpu.fused_step import step_optimizer
 
 sys.path.append(str(Path(__file__).parents[2] / "examples" / "chest_xray"))
 

@@ -46,8 +46,30 @@ def read_trained_weights(run):
     return prefix_state_dicts(trees["client"]["model"], trees["server"]["model"])
 
 
-def test_each_half_is_clipped_to_max_gradient_norm():
-    run, task = SplitRun({"learning_rate": 1.0}, max_gradient_norm=0.05), build_task({"learning_rate": 1.0})
+class OptimizerWrapper(torch.optim.Optimizer):
+    """Like timm's Lookahead, it skips `Optimizer.__init__`, and so never runs a step hook."""
+
+    def __init__(self, parameters, rate):
+        self.inner = OPTIMIZERS["sgd"](parameters, rate)
+        self._optimizer_step_pre_hooks = {}
+
+    param_groups = property(lambda self: self.inner.param_groups)
+
+    def step(self):
+        self.inner.step()
+
+    def state_dict(self):
+        return self.inner.state_dict()
+
+    def load_state_dict(self, state):
+        self.inner.load_state_dict(state)
+
+
+@pytest.mark.parametrize("optimizer_name", ["sgd", "wrapper"])
+def test_each_half_is_clipped_to_max_gradient_norm(monkeypatch, optimizer_name):
+    monkeypatch.setitem(OPTIMIZERS, "wrapper", OptimizerWrapper)
+    run = SplitRun({"learning_rate": 1.0, "optimizer": optimizer_name}, max_gradient_norm=0.05)
+    task = build_task({"learning_rate": 1.0})
     model = nn.ModuleDict({"client": task.build_client_model(), "server": task.build_server_model()})
     optimizer = task.build_optimizer(model.parameters())
     for inputs, labels in run.batches:

@@ -218,6 +218,7 @@ def train_model(monkeypatch, is_captured, build_model, change=None, build_optimi
         parameters=parameters,
         optimizer=(build_optimizer or torch.optim.Adam)(parameters, 0.01),
         advance_scheduler=lambda step_count: None,
+        clip_gradients=lambda: None,
     )
     task = types.SimpleNamespace(compute_loss=functional.cross_entropy)
     split_model = types.SimpleNamespace(server=server, task=task)

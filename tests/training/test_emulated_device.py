@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from gpsl.model.direct_calls import IS_TESTED_VERSION
+from gpsl.model.torch_version import IS_TESTED_VERSION
 from tests.cli.harness import REPOSITORY_ROOT
 
 # The emulation has no sparse tensors, fused LSTM cell or autocast, and takes minutes for the X-ray example.

@@ -7,8 +7,8 @@ import torch
 from torch import nn
 
 from gpsl.ledger.layout import Layout, RowType
-from gpsl.model.direct_calls import IS_TESTED_VERSION
 from gpsl.model.tensors import encode_rows, encode_tensor
+from gpsl.model.torch_version import IS_TESTED_VERSION
 from gpsl.settings import TrainingSettings
 from gpsl.trainer import threaded_transfers
 from gpsl.trainer.server_step import ServerTrainer
@@ -25,6 +25,7 @@ def train_window(activation_dtype, gradient_dtype, channels_last):
         parameters=list(model.parameters()),
         optimizer=torch.optim.SGD(model.parameters(), 0.1),
         advance_scheduler=lambda _: None,
+        clip_gradients=lambda: None,
     )
     halves = SimpleNamespace(server=server, task=SimpleNamespace(compute_loss=nn.functional.cross_entropy))
     layout = Layout(RowType(activation_dtype, SHAPE), RowType("int64", ()), "float32", gradient_dtype)

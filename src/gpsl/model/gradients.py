@@ -9,7 +9,7 @@ from collections.abc import Sequence
 
 import torch
 
-from gpsl.model.direct_calls import IS_TESTED_VERSION
+from gpsl.model.torch_version import IS_TESTED_VERSION
 from gpsl.protocol.fixed_point import MAX_MARKER_SUM, UNUSED_MARKER
 
 

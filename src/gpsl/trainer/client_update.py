@@ -187,6 +187,7 @@ class ClientUpdater:
             # An optimizer or its hooks may modify a gradient in place, so it gets a copy.
             gradient = gradients.get(parameter)
             parameter.grad = None if gradient is None else torch.empty_like(parameter).copy_(gradient)
+        self._half.clip_gradients()
         if rates is None:
             optimizer.step()
             return

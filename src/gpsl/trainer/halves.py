@@ -26,7 +26,6 @@ from gpsl.model.tensors import WeightsCodec, get_state_tensors
 from gpsl.settings import PipelineSettings
 from gpsl.trainer.averaging import MovingAverage, is_schedule_free, read_optimizer_average
 from gpsl.trainer.optimizers import (
-    add_gradient_clipping,
     check_optimizer,
     check_scheduler,
     is_plain_optimizer,
@@ -81,8 +80,6 @@ class ModelHalf:
         with convert_task_errors(f"building the {self.name}-side optimizer and scheduler"):
             self.optimizer = self.build_checked_optimizer()
             self.has_plain_optimizer = is_plain_optimizer(self.optimizer)
-            if max_norm := self._task.training_settings.max_gradient_norm:
-                add_gradient_clipping(self.optimizer, self.parameters, max_norm)
             if total_steps is not None:
                 self.scheduler = self._task.build_scheduler(self.optimizer, total_steps)
             if self.scheduler is not None:
@@ -96,6 +93,11 @@ class ModelHalf:
                 raise TaskError(f"{type(optimizer).__name__} averages the weights; remove training.ema_decay")
             optimizer.train()  # type: ignore[attr-defined]
         return optimizer
+
+    def clip_gradients(self) -> None:
+        """Call this before each step of the optimizer."""
+        if max_norm := self._task.training_settings.max_gradient_norm:
+            torch.nn.utils.clip_grad_norm_(self.parameters, max_norm)
 
     def advance_scheduler(self, step_count: int) -> None:
         """Stop at the last planned step's rate. Clients or samples that enter later lengthen a run."""

@@ -13,7 +13,7 @@ from torch._ops import OpOverload
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves, tree_map_only
 
-from gpsl.model.direct_calls import IS_TESTED_VERSION
+from gpsl.model.torch_version import IS_TESTED_VERSION
 from gpsl.trainer.state_guard import CaptureError
 
 aten = torch.ops.aten

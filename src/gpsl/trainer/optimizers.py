@@ -1,7 +1,7 @@
 """Checks the optimizers and schedulers that a Task builds, and restores an optimizer exactly."""
 
 import inspect
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import Any
 
 import torch
@@ -55,13 +55,6 @@ def check_scheduler(scheduler: LRScheduler) -> None:
             f"build_scheduler returned {type(scheduler).__name__}, whose step() requires {name!r}; return a "
             "scheduler that advances by one step without arguments, such as torch.optim.lr_scheduler.LambdaLR"
         )
-
-
-def add_gradient_clipping(optimizer: Optimizer, parameters: Sequence[torch.Tensor], max_norm: float) -> None:
-    def clip_gradients(*_: object) -> None:
-        torch.nn.utils.clip_grad_norm_(parameters, max_norm)
-
-    optimizer.register_step_pre_hook(clip_gradients)
 
 
 def load_optimizer_state(optimizer: Optimizer, saved: dict[str, Any]) -> None:

@@ -11,11 +11,11 @@ import torch
 
 from gpsl.errors import TaskError
 from gpsl.ledger.layout import Layout
-from gpsl.model.direct_calls import run_fused_kernel
 from gpsl.model.randomness import derive_seed, seed_generators, seed_torch
 from gpsl.model.tensors import decode_rows, get_torch_dtype
 from gpsl.settings import TrainingSettings
 from gpsl.trainer.captured_step import CapturedPass, PassResult
+from gpsl.trainer.cpu.fused_step import try_fused_step
 from gpsl.trainer.halves import SplitModel
 from gpsl.trainer.row_transfers import CudaRowTransfers, RowSource, RowTransfers
 from gpsl.trainer.threaded_transfers import ThreadedRowTransfers, needs_threads
@@ -160,7 +160,8 @@ class ServerTrainer:
 
     def _update_weights(self, are_gradients_reused: bool) -> None:
         server = self._server
-        if server.optimizer and not run_fused_kernel(server.optimizer):
+        server.clip_gradients()
+        if server.optimizer and not try_fused_step(server.optimizer):
             for parameter in server.parameters if are_gradients_reused else ():
                 if parameter.grad is not None:  # The optimizer may keep it in its state.
                     parameter.grad = parameter.grad.clone()

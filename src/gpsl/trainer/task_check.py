@@ -15,13 +15,13 @@ from msgspec.structs import replace
 
 from gpsl.errors import TaskError
 from gpsl.ledger.layout import Layout
-from gpsl.model.direct_calls import step_optimizer
 from gpsl.model.loading import convert_task_errors, describe_exception, load_task
 from gpsl.model.module_state import load_model_state
 from gpsl.model.randomness import derive_seed, seed_generators, seed_torch
 from gpsl.model.state_codec import decode_state
 from gpsl.model.tensors import decode_rows, get_state_tensors, get_torch_dtype
 from gpsl.settings import RunSettings
+from gpsl.trainer.cpu.fused_step import step_optimizer
 from gpsl.trainer.halves import SplitModel
 from gpsl.trainer.server_step import ServerTrainer
 
@@ -106,6 +106,7 @@ class TaskCheck:
             if not loss.isfinite():
                 raise FloatingPointError("the loss is not finite")
             if server.optimizer:
+                server.clip_gradients()
                 step_optimizer(server.optimizer)  # It may choose a kernel that rounds differently.
             server.advance_scheduler(1)
             results[f"the loss of step {step + 1}"] = torch.tensor(loss.item())
@@ -137,6 +138,7 @@ class TaskCheck:
             seed_torch(self.device, derive_seed("task check", step))
             for parameter in model.client.parameters:
                 parameter.grad = _CLIENT_GRADIENT_SCALE * torch.randn_like(parameter)
+            model.client.clip_gradients()
             optimizer.step()
             model.client.advance_scheduler(1)
 

@@ -12,7 +12,7 @@ from concurrent.futures import Future, ThreadPoolExecutor, wait
 import torch
 
 from gpsl.ledger.layout import Layout
-from gpsl.model.direct_calls import IS_TESTED_VERSION
+from gpsl.model.torch_version import IS_TESTED_VERSION
 from gpsl.processes import count_usable_cores
 from gpsl.trainer.row_transfers import RowTransfers
 

@@ -1,4 +1,4 @@
-"""The fused kernels against the public methods that they replace."""
+"""`step_optimizer` against an optimizer's own `step`."""
 
 import functools
 from unittest import mock
@@ -9,7 +9,7 @@ from torch import nn
 from torch.optim import SGD, Adam, AdamW
 from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 
-from gpsl.model.direct_calls import run_fused_kernel, step_optimizer
+from gpsl.trainer.cpu.fused_step import step_optimizer, try_fused_step
 
 STEP_COUNT = 6
 
@@ -106,12 +106,6 @@ def test_global_hooks_run(register_hook):
         assert_same_training(functools.partial(Adam, fused=True))
 
 
-def test_fused_adam_uses_the_public_method_only_to_create_its_state():
-    with mock.patch.object(Adam, "_init_group", autospec=True, side_effect=Adam._init_group) as init_group:
-        train_model(step_optimizer, functools.partial(Adam, fused=True))
-    assert init_group.call_count == 4, "two groups in step 0, and in step 1 for late_bias"
-
-
 @pytest.mark.parametrize(
     ("optimizer_class", "options"),
     [
@@ -123,11 +117,10 @@ def test_fused_adam_uses_the_public_method_only_to_create_its_state():
 )
 def test_default_optimizer_gets_the_fused_kernel(optimizer_class, options):
     build_optimizer = functools.partial(optimizer_class, weight_decay=0.01, **options)
-    with mock.patch.object(
-        optimizer_class, "_init_group", autospec=True, side_effect=optimizer_class._init_group
-    ) as init_group:
+    kernel_name = f"_fused_{optimizer_class.__name__.lower()}_"
+    with mock.patch.object(torch, kernel_name, side_effect=getattr(torch, kernel_name)) as kernel:
         actual = train_model(step_optimizer, build_optimizer)
-    assert init_group.call_count == 4
+    assert kernel.call_count == 2 * (STEP_COUNT - 2), "two groups, in each step that creates no state"
     torch.testing.assert_close(actual, train_model(lambda optimizer: optimizer.step(), build_optimizer))
 
 
@@ -136,13 +129,6 @@ def test_parameter_with_other_strides_than_its_state_gets_the_public_method():
     optimizer = Adam([parameter])
     parameter.grad = torch.ones(2, 3)
     optimizer.step()
-    assert run_fused_kernel(optimizer)
+    assert try_fused_step(optimizer)
     parameter.data = torch.ones(3, 2).t()
-    assert not run_fused_kernel(optimizer)
-
-
-def test_untested_version_of_pytorch_gets_the_public_method(monkeypatch):
-    monkeypatch.setattr("gpsl.model.direct_calls.IS_TESTED_VERSION", False)
-    with mock.patch.object(Adam, "step", autospec=True, side_effect=Adam.step) as step:
-        train_model(step_optimizer, functools.partial(Adam, fused=True))
-    assert step.call_count == STEP_COUNT
+    assert not try_fused_step(optimizer)

@@ -1,0 +1,1 @@
+"""Fast paths of the server-side step on a CPU."""
