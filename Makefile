@@ -1,6 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
-BUILD_INPUTS := pyproject.toml $(wildcard src/gpsl/trainer/*.[ch])
+BUILD_INPUTS := pyproject.toml $(wildcard src/gpsl/trainer/cpu/*.[ch])
 # One test worker for every four cores: an end-to-end test starts about ten processes.
 WORKERS ?= $(shell $(PYTHON) -c "import os; print(max(2, min(8, len(os.sched_getaffinity(0)) // 4)))")
 

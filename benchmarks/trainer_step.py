@@ -10,7 +10,7 @@ import time
 import warnings
 from pathlib import Path
 
-from gpsl.trainer.sgemm import load_native_sgemm
+from gpsl.trainer.cpu.sgemm import load_native_sgemm
 
 load_native_sgemm()
 

@@ -10,7 +10,7 @@ import sys
 import warnings
 from pathlib import Path
 
-from gpsl.trainer.sgemm import load_native_sgemm
+from gpsl.trainer.cpu.sgemm import load_native_sgemm
 
 
 def measure_accuracy(workload_path: str, overrides: list[str]) -> dict:

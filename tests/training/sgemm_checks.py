@@ -6,7 +6,7 @@ import ctypes
 import itertools
 import math
 
-from gpsl.trainer.sgemm import load_native_sgemm, set_thread_count
+from gpsl.trainer.cpu.sgemm import load_native_sgemm, set_thread_count
 
 assert load_native_sgemm(), "the native sgemm was not built; run `make install` with a C compiler"
 

@@ -14,7 +14,7 @@ from torch.utils.checkpoint import checkpoint
 from gpsl.ledger.layout import Layout, RowType
 from gpsl.model.tensors import encode_tensor
 from gpsl.settings import TrainingSettings
-from gpsl.trainer import captured_step, operator_tape
+from gpsl.trainer.cpu import captured_step, operator_tape
 from gpsl.trainer.server_step import ServerTrainer
 
 BATCH_SIZE, WIDTH, CLASSES = 16, 16, 5

@@ -5,7 +5,7 @@ import torch
 from torch import nn
 
 from gpsl.settings import PipelineSettings
-from gpsl.trainer import captured_step
+from gpsl.trainer.cpu import captured_step
 from tests.training.reference import assert_weights_close
 from tests.training.test_trainer import WINDOW_LENGTHS, SplitRun, fail_over
 

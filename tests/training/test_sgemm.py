@@ -17,8 +17,8 @@ def test_native_products_match_integer_and_float64_arithmetic():
 def test_missing_library_leaves_pytorch_unchanged():
     script = """
 import sys
-from gpsl.trainer.sgemm import load_native_sgemm, set_thread_count
-sys.modules["gpsl.trainer._sgemm"] = None
+from gpsl.trainer.cpu.sgemm import load_native_sgemm, set_thread_count
+sys.modules["gpsl.trainer.cpu._sgemm"] = None
 assert not load_native_sgemm()
 set_thread_count(1)
 import torch

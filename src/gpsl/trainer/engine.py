@@ -17,9 +17,9 @@ from gpsl.model.randomness import derive_seed, seed_torch
 from gpsl.model.state_codec import Snapshot
 from gpsl.settings import PipelineSettings, RateChange, RunSettings, WindowSchedule
 from gpsl.trainer.client_update import ClientUpdater, WindowPosition
+from gpsl.trainer.cpu.sgemm import set_thread_count
 from gpsl.trainer.halves import SplitModel
 from gpsl.trainer.server_step import ServerTrainer, WindowBatches
-from gpsl.trainer.sgemm import set_thread_count
 
 CLIENT_TREE_COUNT = 2
 """The number of trees that `save_client_state` adds."""

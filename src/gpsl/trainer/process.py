@@ -17,8 +17,8 @@ import numpy as np
 from gpsl.heap import retain_freed_memory
 from gpsl.protocol import trainer_messages as messages
 from gpsl.storage.blobs import read_blob
+from gpsl.trainer.cpu.sgemm import load_native_sgemm
 from gpsl.trainer.progress import ProgressTracker
-from gpsl.trainer.sgemm import load_native_sgemm
 from gpsl.transport.arena import Arena
 from gpsl.transport.connection import LOCAL_SOCKET_BUFFER_BYTES
 from gpsl.transport.framing import HEADER, encode_frames

@@ -14,7 +14,7 @@ from gpsl.ledger.layout import Layout
 from gpsl.model.randomness import derive_seed, seed_generators, seed_torch
 from gpsl.model.tensors import decode_rows, get_torch_dtype
 from gpsl.settings import TrainingSettings
-from gpsl.trainer.captured_step import CapturedPass, PassResult
+from gpsl.trainer.cpu.captured_step import CapturedPass, PassResult
 from gpsl.trainer.cpu.fused_step import try_fused_step
 from gpsl.trainer.halves import SplitModel
 from gpsl.trainer.row_transfers import CudaRowTransfers, RowSource, RowTransfers

@@ -68,7 +68,7 @@ class WorkerPool:
 
 
 def serve_call(config: WorkerConfig, parent_socket: socket.socket) -> None:
-    from gpsl.trainer.sgemm import load_native_sgemm
+    from gpsl.trainer.cpu.sgemm import load_native_sgemm
 
     retain_freed_memory()
     load_native_sgemm()

@@ -18,8 +18,8 @@ from typing import NamedTuple
 import torch
 
 from gpsl.model.tensors import encode_tensor
-from gpsl.trainer.operator_tape import OperatorTape
-from gpsl.trainer.state_guard import CaptureError, StateGuard
+from gpsl.trainer.cpu.operator_tape import OperatorTape
+from gpsl.trainer.cpu.state_guard import CaptureError, StateGuard
 
 logger = logging.getLogger(__name__)
 

@@ -14,7 +14,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves, tree_map_only
 
 from gpsl.model.torch_version import IS_TESTED_VERSION
-from gpsl.trainer.state_guard import CaptureError
+from gpsl.trainer.cpu.state_guard import CaptureError
 
 aten = torch.ops.aten
 

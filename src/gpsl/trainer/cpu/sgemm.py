@@ -16,7 +16,7 @@ def load_native_sgemm() -> bool:
     """Return whether the library is available. Call this first: importing torch binds `sgemm_` for good."""
     global _library
     assert "torch" not in sys.modules, "the native sgemm must be loaded before torch"
-    spec = importlib.util.find_spec("gpsl.trainer._sgemm")
+    spec = importlib.util.find_spec("gpsl.trainer.cpu._sgemm")
     if spec is None or not ctypes.CDLL(spec.origin).detect_vector_bits():
         return False
     _library = ctypes.CDLL(spec.origin, ctypes.RTLD_GLOBAL)
