@@ -18,10 +18,12 @@ from gpsl.client.model_check import (
     check_repeatability,
     check_sample_independence,
 )
+from gpsl.client.split_check import check_split_model
 from gpsl.errors import DataError, TaskError
 from gpsl.ledger.layout import Layout, RowType
 from gpsl.model.gradients import compute_gradient
 from gpsl.model.loading import build_client_model, compute_fingerprint, get_trainable_parameters, load_task
+from gpsl.model.model_part import list_model_parts
 from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import seed_generators
 from gpsl.model.tensors import (
@@ -113,6 +115,7 @@ class _PassChecksums:
 
 class ClientEngine:
     def __init__(self, settings: RunSettings, device: torch.device) -> None:
+        self._settings = settings
         self.training = settings.training
         self.device = device
         torch.set_num_threads(self.training.client_threads)
@@ -153,6 +156,8 @@ class ClientEngine:
         with torch.enable_grad():
             self._run_model(self._initial_weights, inputs, (0, 0, 0))
         check_auxiliary_losses(self._model)
+        if list_model_parts(self._model):
+            check_split_model(self._settings, other_inputs)
         self.is_model_checked = True
 
     def run_forward(

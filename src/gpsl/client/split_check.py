@@ -1,0 +1,229 @@
+"""Checks on a client's own samples that the halves from `gpsl.split_model` train like the unsplit model.
+
+As in a run, the halves come from separate instances of the Task, and only the activations and their
+gradients pass between them. The check runs on the CPU.
+"""
+
+import copy
+import logging
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any
+
+import torch
+from torch import nn
+
+from gpsl.model.cut_search import isolate_state
+from gpsl.model.loading import build_client_model, describe_exception, get_trainable_parameters, load_task
+from gpsl.model.model_part import ModelPart, join_path, list_model_parts
+from gpsl.model.placeholders import CutError, Placeholder, flatten_values
+from gpsl.model.private_generators import PrivateGenerators
+from gpsl.model.randomness import seed_generators
+from gpsl.model.splitting import split_model
+from gpsl.model.task import Task
+from gpsl.model.tensors import get_state_tensors
+from gpsl.settings import RunSettings
+
+logger = logging.getLogger(__name__)
+
+STEP_COUNT = 3
+_STEP_NORM = 0.01
+_RELATIVE_TOLERANCE = 1e-4
+_EXPORT = "the exported tensor"
+_CPU = torch.device("cpu")
+
+_Results = dict[str, dict[str, torch.Tensor]]
+"""By a description and a key, a tensor's norm and sum. Copies would take too much of a client's memory."""
+
+
+def check_split_model(settings: RunSettings, inputs: Any) -> None:
+    """Raise `CutError` unless `STEP_COUNT` steps, a validation pass and the export equal the model's."""
+    task = load_task(settings)
+    model = build_client_model(task, settings.training.seed, _CPU)
+    other_parts = list_model_parts(build_client_model(load_task(settings), settings.training.seed, _CPU))
+    for path, client in list_model_parts(model).items():
+        if client.is_client and (part_inputs := _record_inputs(model, client, inputs)):
+            server = split_model(other_parts[path].cut.model, client.cut.name)[1]
+            assert isinstance(server, ModelPart)
+            _check_client_attributes(client, part_inputs[0])
+            _compare_training(task, client, server, part_inputs[0])
+
+
+def _record_inputs(model: nn.Module, part: ModelPart, inputs: Any) -> list[Any]:
+    """Return what `model`, which is `part` or wraps it, passes to it in each call."""
+    recorded: list[Any] = []
+    hook = part.register_forward_pre_hook(lambda _, args: recorded.extend(copy.deepcopy(args)))
+    with hook, isolate_state(part.cut.model), torch.no_grad():
+        model(copy.deepcopy(inputs))
+    return recorded
+
+
+def _check_client_attributes(client: ModelPart, inputs: Any) -> None:
+    """Refuse activations that depend on an attribute that every pass changes, even if only after many."""
+    with isolate_state(client.cut.model), torch.no_grad():
+        client(copy.deepcopy(inputs))
+        ancestors = client.cut.list_ancestors()
+        previous = {path: dict(vars(module)) for path, module in ancestors.items()}
+        client(copy.deepcopy(inputs))
+        changes = [
+            (path, name)
+            for path, module in ancestors.items()
+            for name, value in vars(module).items()
+            if isinstance(value, int | float) and value != previous[path].get(name)
+        ]
+        for path, name in changes:
+            vars(ancestors[path])[name] = Placeholder()
+            try:
+                client(copy.deepcopy(inputs))
+            except CutError:
+                raise CutError(
+                    f"the code before {client.cut.name!r} depends on {join_path(path, name)!r}, which every "
+                    "pass changes, but the clients keep no state; use it only after the cut"
+                ) from None
+
+
+def _compare_training(task: Task, client: ModelPart, server: ModelPart, inputs: Any) -> None:
+    model = client.cut.model
+
+    def run_halves(batch: Any) -> Any:
+        activations = client(batch)
+        outputs = server(activations.clone())
+        if activations.requires_grad and not _receives_gradient(activations, outputs):
+            _check_zero_gradient_step(task, client)
+        return outputs
+
+    actual: _Results | Exception
+    try:
+        with isolate_state(model), isolate_state(server.cut.model):
+            actual = _train_models((client, server), (model, server.cut.model), run_halves, inputs)
+    except CutError:
+        raise
+    except Exception as error:
+        actual = error
+    try:
+        expected = _train_models((model,), (model,), model, inputs)
+    except Exception as error:  # The server half may need a full batch. Otherwise the first step reports it.
+        logger.warning("the unsplit model fails on 2 samples: %s", describe_exception(error))
+        return
+    if isinstance(actual, Exception):
+        raise CutError(
+            f"the halves fail, unlike the unsplit model: {describe_exception(actual)}; the code after "
+            f"{client.cut.name!r} can use only that module's output"
+        ) from actual
+    if difference := _find_difference(actual, expected):
+        raise CutError(
+            f"{difference} differs from the unsplit model's; the code after {client.cut.name!r} can use only "
+            "that module's output, and the halves can share no layer"
+        )
+
+
+def _train_models(
+    models: Sequence[nn.Module], unsplit_models: Iterable[nn.Module], run: Callable[[Any], Any], inputs: Any
+) -> _Results:
+    """Take normalized gradient steps on a random projection of the outputs, and undo them."""
+    generators = list(map(PrivateGenerators, unsplit_models))
+    parameters = {
+        key: tensor
+        for model in models
+        for key, tensor in model.state_dict(keep_vars=True).items()
+        if isinstance(tensor, nn.Parameter)
+    }
+    initial_state = copy.deepcopy(_export_state(models))
+    results: _Results = {}
+    try:
+        for step in range(1, STEP_COUNT + 2):
+            is_training = step <= STEP_COUNT
+            seed_generators(_CPU, "split check", step)
+            for model, model_generators in zip(models, generators, strict=True):
+                model.train(is_training).zero_grad()
+                model_generators.seed_all("split check", step)
+            with torch.set_grad_enabled(is_training):
+                outputs = _list_tensors(run(copy.deepcopy(inputs)))
+            phase = f"step {step}" if is_training else "evaluation mode"
+            results[f"in {phase}, the output"] = _summarize_tensors(enumerate(outputs))
+            if differentiable := [output for output in outputs if output.requires_grad]:
+                seed_generators(_CPU, "split check")
+                torch.autograd.backward(differentiable, [torch.randn(x.shape).to(x) for x in differentiable])
+                gradients = {key: p.grad for key, p in parameters.items() if p.grad is not None}
+                results[f"in {phase}, the gradient of"] = _summarize_tensors(gradients.items())
+                _apply_gradients([parameters[key] for key in sorted(gradients)])
+        results[_EXPORT] = _summarize_tensors(
+            (key, _subtract_tensor(tensor, initial_state.get(key)))
+            for key, tensor in _export_state(models).items()
+        )
+        return results
+    finally:
+        for key, parameter in parameters.items():
+            parameter.grad = None
+            parameter.data.copy_(initial_state[key])
+        for model in models:
+            model.train()
+
+
+def _apply_gradients(parameters: list[nn.Parameter]) -> None:
+    gradients = {p: p.grad.to_dense() for p in parameters if p.grad is not None}
+    norm = torch.nn.utils.get_total_norm(list(gradients.values())).item()
+    for parameter, gradient in gradients.items() if norm > 0 else ():
+        parameter.data.sub_(gradient, alpha=_STEP_NORM / norm)
+
+
+def _receives_gradient(activations: torch.Tensor, outputs: Any) -> bool:
+    """Search the autograd graph of `outputs`."""
+    pending = [output.grad_fn for output in _list_tensors(outputs) if output.grad_fn]
+    visited = set(pending)
+    while pending:
+        nodes = {node for node, _ in pending.pop().next_functions if node} - visited
+        visited |= nodes
+        pending += nodes
+    return activations.grad_fn in visited
+
+
+def _check_zero_gradient_step(task: Task, client: ModelPart) -> None:
+    """The trainer returns zeros for detached activations, where the unsplit model would skip the layers."""
+    parameters = get_trainable_parameters(client)
+    initial_values = [parameter.detach().clone() for parameter in parameters]
+    for parameter in parameters:
+        parameter.grad = torch.zeros_like(parameter)
+    task.build_client_optimizer(list(parameters)).step()
+    client.zero_grad()
+    if not all(map(torch.equal, parameters, initial_values)):
+        raise CutError(
+            f"the model detaches the output of {client.cut.name!r}, but the optimizer would still decay the "
+            "client-side weights; freeze them with requires_grad_(False)"
+        )
+
+
+def _list_tensors(outputs: Any) -> list[torch.Tensor]:
+    values = vars(outputs) if hasattr(outputs, "__dataclass_fields__") else outputs
+    return [value for value in flatten_values(values) if isinstance(value, torch.Tensor)]
+
+
+def _export_state(models: Iterable[nn.Module]) -> dict[str, torch.Tensor]:
+    return {key: tensor for model in models for key, tensor in get_state_tensors(model).items()}
+
+
+def _subtract_tensor(tensor: torch.Tensor, initial: torch.Tensor | None) -> torch.Tensor:
+    is_comparable = initial is not None and initial.shape == tensor.shape and tensor.is_floating_point()
+    return tensor - initial if is_comparable else tensor  # type: ignore[operator]
+
+
+def _summarize_tensors(tensors: Iterable[tuple[object, torch.Tensor]]) -> dict[str, torch.Tensor]:
+    summaries = {}
+    for key, tensor in tensors:
+        values = tensor.detach().to_dense()
+        values = (values.abs() if values.is_complex() else values).double().nan_to_num(0, 0, 0)
+        summaries[repr(key)] = torch.stack([values.norm(), values.sum()])
+    return summaries
+
+
+def _find_difference(actual: _Results, expected: _Results) -> str | None:
+    """A missing gradient equals one of zeros. Rounding errors also scale with the largest tensor."""
+    zeros = torch.zeros(2, dtype=torch.float64)
+    for description, summaries in expected.items():
+        others = actual.get(description, {})
+        tolerance = _RELATIVE_TOLERANCE**2 * max((norm.item() for norm, _ in summaries.values()), default=0)
+        if description == _EXPORT and (missing_keys := summaries.keys() - others.keys()):
+            return f"{description} {min(missing_keys)}"
+        for key in summaries | others:
+            if not others.get(key, zeros).allclose(summaries.get(key, zeros), _RELATIVE_TOLERANCE, tolerance):
+                return f"{description} {key}"
+    return None

@@ -1,0 +1,95 @@
+"""The comparison of the halves from `gpsl.split_model` with the unsplit model, before the first step."""
+
+import pytest
+import torch
+from torch import nn
+
+from gpsl.client.engine import ClientEngine
+from gpsl.errors import TaskError
+from gpsl.settings import RunSettings, TrainingSettings
+from tests.training.split_models import MODEL_CLASSES, TASK_NAME, Plain, SplitTask
+from tests.training.tasks import FEATURES
+
+
+class HiddenSkipConnection(Plain):
+    def __init__(self):
+        super().__init__()
+        self.features = 0
+        self.body[0].register_forward_hook(lambda module, args, output: setattr(self, "features", output))
+
+    def forward(self, inputs):
+        return self.head(self.body(inputs) + self.features)
+
+
+class MissingSkipConnection(HiddenSkipConnection):
+    def __init__(self):
+        super().__init__()
+        del self.features
+
+
+class HiddenSharedWeight(Plain):
+    def __init__(self):
+        super().__init__()
+        self.head.register_forward_pre_hook(lambda module, args: args[0] * self.body[0].bias)
+
+
+class CountingClient(Plain):
+    def forward(self, inputs):
+        self.call_count += 1
+        return super().forward(inputs * 2 if self.call_count > 1000 else inputs)
+
+
+class ExtraState(Plain):
+    def get_extra_state(self):
+        return torch.ones(2)
+
+
+class Detached(Plain):
+    def forward(self, inputs):
+        return self.head(self.body(inputs).detach())
+
+
+class WrappingTask(SplitTask):
+    def build_client_model(self):
+        return nn.Sequential(nn.Flatten(), super().build_client_model())
+
+
+def check_model(model_class, task_name=TASK_NAME, shape=(FEATURES,), **config):
+    settings = RunSettings(TrainingSettings(4, task=task_name), task={"model": "checked", **config})
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setitem(MODEL_CLASSES, "checked", model_class)
+        samples = torch.randn(2, *shape)
+        ClientEngine(settings, torch.device("cpu")).check_model(samples[[0, 0]], samples)
+
+
+@pytest.mark.parametrize("model_class", MODEL_CLASSES.values())
+def test_equal_halves_are_accepted(caplog, model_class):
+    check_model(model_class)
+    assert not caplog.records
+
+
+@pytest.mark.parametrize(
+    ("model_class", "message"),
+    [
+        (HiddenSkipConnection, "in step 1, the output 0 differs"),
+        (MissingSkipConnection, "the halves fail, unlike the unsplit model: AttributeError"),
+        (HiddenSharedWeight, "in step 1, the gradient of 'body.0.bias' differs"),
+        (ExtraState, "the exported tensor '_extra_state' differs"),
+        (CountingClient, "the code before 'body.1' depends on 'call_count'"),
+    ],
+)
+def test_different_halves_are_refused(model_class, message):
+    with pytest.raises(TaskError, match=f"split_model: {message}"):
+        check_model(model_class)
+
+
+def test_wrapped_half_is_checked():
+    check_model(Plain, f"{__name__}:WrappingTask", (1, FEATURES))
+    with pytest.raises(TaskError, match="differs from the unsplit model's"):
+        check_model(HiddenSkipConnection, f"{__name__}:WrappingTask", (1, FEATURES))
+
+
+def test_detached_activations_are_refused_only_if_the_weights_would_decay():
+    check_model(Detached, decay=0)
+    with pytest.raises(TaskError, match="would still decay"):
+        check_model(Detached, decay=0.1)
