@@ -87,6 +87,7 @@ class _SyncedFiles:
 class History:
     def __init__(self, simulation):
         self.runs = {}
+        self.requested_run_count = 0
         self.roster = {}
         self._simulation = simulation
         self._cluster = simulation.cluster
@@ -195,13 +196,15 @@ class History:
             case commands.RevokeClient():
                 self.roster[command.client] = False
             case commands.StartRun():
+                replies, scenario = self._replies[command.run_id], self._simulation.scenario
+                run = RunChecker(command, replies, self.roster, scenario, self._coverage)
+                if command.predecessor:
+                    run.check_predecessor(self.run)
                 if self.run:
                     self.run.check_end()
                     self._coverage["second runs"] += 1
-                replies, scenario = self._replies[command.run_id], self._simulation.scenario
-                self.runs[command.run_id] = RunChecker(
-                    command, replies, self.roster, scenario, self._coverage
-                )
+                self.runs[command.run_id] = run
+                self.requested_run_count += command.predecessor is None
             case _:
                 self.run.check_command(command, entry)
         for departure in command.departures if isinstance(command, commands.DepartClients) else ():

@@ -5,12 +5,14 @@ import struct
 from collections import Counter
 from copy import deepcopy
 
+from msgspec.structs import replace
+
 from gpsl.ledger import commands
 from gpsl.sampling import iterate_batches
 from tests.cluster_simulation import model
 from tests.cluster_simulation.guard_checker import GUARDED_REASONS, GuardChecker
 from tests.cluster_simulation.reference import ReferenceEpoch, ReferenceModel, Sample
-from tests.cluster_simulation.trainer import INJECTED_ERROR
+from tests.cluster_simulation.trainer import INJECTED_ERROR, get_failing_window
 from tests.deterministic.checker import SafetyViolation
 
 TIMEOUT_REASONS = ("no_contact", "no_progress")
@@ -51,6 +53,7 @@ class RunChecker:
         self._coverage = coverage
         self._pause_step = start.pause_step
         self._is_stopped = False
+        self._failing_window = None
         self.used_samples = {}
         """A dict, to keep the order of use."""
         self._recorded_drops = Counter()
@@ -87,6 +90,7 @@ class RunChecker:
             self.opening, self._has_membership_events = None, True
         match command:
             case commands.InitializeRun():
+                self._failing_window = get_failing_window(self._training) if command.pipeline.trial else None
                 self._add_link(command, entry)
             case commands.OpenEpoch():
                 self._check_opening(command)
@@ -116,6 +120,19 @@ class RunChecker:
                 self._is_stopped = True
             case commands.RecordEvaluation():
                 self._check_evaluation(command)
+
+    def check_predecessor(self, previous):
+        """Take over from `previous` what an abandoned run passes on, without reading it from the ledger."""
+        window = len(previous.link_entries) - 1
+        require(window == previous._failing_window, f"P6: the run is abandoned in window {window}")
+        require(not previous.is_finished, "a run is abandoned after its end")
+        require(self._training == replace(previous._training, trial=False), "the settings have changed")
+        previous._is_stopped = True
+        self.departures, self._guard = dict(previous.departures), deepcopy(previous._guard)
+        self.barred_clients, self.ever_departed_clients = set(previous.barred_clients), set(self.departures)
+        self._pause_step, self._has_membership_events = previous._pause_step, bool(self.departures)
+        self._coverage["abandoned runs"] += 1
+        self._coverage["inherited departures"] += len(self.departures)
 
     def check_end(self):
         require(self.is_finished, f"the run ended after step {self.reference.step_count} with samples left")
@@ -210,6 +227,7 @@ class RunChecker:
     def _check_window(self, command, entry):
         batch_size, step = self._training.batch_size, self.reference.step_count
         require(command.window == len(self.link_entries) - 1, f"P3: window {command.window} is out of order")
+        require(command.window != self._failing_window, f"window {command.window} commits in a failed trial")
         require(not self.is_finished, f"window {command.window} commits after the end of the run")
         require(self._pause_step is None or step < self._pause_step, f"step {step + 1} commits in a pause")
         samples = self._replies.get_window_samples(

@@ -76,7 +76,7 @@ class Simulation:
         return application
 
     def _start_next_run(self):
-        index, state = len(self.history.runs), self.scenario.initial_state
+        index, state = self.history.requested_run_count, self.scenario.initial_state
         weights = state and model.encode_values(*state)
         self.operator.submit_request(api.StartRun(b"run %d" % index, self.scenario.runs[index], weights))
 
@@ -94,7 +94,7 @@ class Simulation:
         if run is None or leader is None:
             return
         if run.is_finished:
-            if len(self.history.runs) < len(self.scenario.runs):
+            if self.history.requested_run_count < len(self.scenario.runs):
                 self._start_next_run()
         elif status.run.phase == "paused":
             self.operator.submit_request(api.ResumeRun())
@@ -125,7 +125,7 @@ class Simulation:
         return self.clients[index].has_failed_permanently or not self.history.roster[index]
 
     def _are_runs_finished(self):
-        return len(self.history.runs) == len(self.scenario.runs) and self.history.run.is_finished
+        return self.history.requested_run_count == len(self.scenario.runs) and self.history.run.is_finished
 
     def _is_result_delivered(self):
         """Return whether the final state is evaluated, and every connected client has the whole chain."""

@@ -7,6 +7,7 @@ from gpsl.ledger.commands import ClientMetrics, RecordEvaluation
 from gpsl.protocol import trainer_messages as messages
 from gpsl.protocol.fixed_point import GradientRangeError, add_partial_sums, decode_mean_gradient
 from gpsl.protocol.window_buffer import WindowBuffer
+from gpsl.settings import WindowSchedule
 from gpsl.storage.blobs import BlobError
 from gpsl.transport.shared_buffer import build_blob
 from tests.cluster_simulation import model
@@ -17,6 +18,11 @@ INJECTED_ERROR = "injected trainer failure"
 
 def build_blobs(state):
     return build_blob([state[:4]]), build_blob([state])
+
+
+def get_failing_window(training):
+    """Return the window in which the run's trial fails, if it has one."""
+    return training.seed % 10
 
 
 class HashTrainer:
@@ -55,7 +61,7 @@ class HashTrainer:
                 schedule = model.choose_schedule(self._training.seed, *model.decode_values(state))
                 self._send(messages.Initialized(request.attempt, *build_blobs(state), schedule))
             case messages.Restore():
-                self._attempt = request.attempt
+                self._attempt, self._has_trial = request.attempt, request.pipeline.trial
                 self._client_weight, self._server_weight = model.decode_values(
                     self._read_blob(request.state_digest)
                 )
@@ -121,6 +127,8 @@ class HashTrainer:
             )
         state = model.encode_values(self._client_weight, server_weight)
         schedule = model.choose_schedule(self._training.seed, self._client_weight, server_weight)
+        if self._has_trial and window == get_failing_window(self._training):
+            schedule = WindowSchedule(1, 1, reason="injected failure of the trial", abandons_run=True)
         self._send(messages.StatePrefix(request.attempt, window, state, 4))
         self._send(messages.WindowFinished(request.attempt, window, 0.0, *build_blobs(state), schedule))
 

@@ -20,6 +20,7 @@ from gpsl.consensus.interface import Entry
 from gpsl.deciles import assign_size_deciles
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
+from gpsl.ledger.commands import StartRun
 from gpsl.settings import RunSettings
 
 
@@ -38,7 +39,7 @@ class RunLog(NamedTuple):
     initial_clients: set[int]
     """The clients with a valid certificate when the run started."""
     commands: list[LoggedCommand]
-    has_successor: bool
+    successor: StartRun | None
 
 
 class Commit(NamedTuple):
@@ -83,6 +84,8 @@ class History:
     activities: dict[int, commands.ClientActivity] = dataclasses.field(default_factory=dict)
     is_finished: bool = False
     is_stopped: bool = False
+    abandonment: commands.AbandonedRun | None = None
+    predecessor: commands.Predecessor | None = None
 
     @property
     def batch_size(self) -> int:
@@ -144,9 +147,11 @@ def extract_run(entries: Iterable[Entry], run_id: str | None, findings: Findings
             case commands.StartRun() if run and run_id and run.start.run_id.hex().startswith(run_id):
                 if run_id != run.start.run_id.hex():
                     _check_no_other_run(itertools.chain([entry], entries), run_id)
-                return run._replace(client_names=list(client_indices), has_successor=True)
+                return run._replace(client_names=list(client_indices), successor=command)
             case commands.StartRun():
-                run = RunLog(command, [], set(valid_clients), [], False)
+                inherited = command.predecessor.membership if command.predecessor else ()
+                logged = [LoggedCommand(entry.index, entry.term, record.time, b"", c) for c in inherited]
+                run = RunLog(command, [], set(valid_clients), logged, None)
                 continue
         if run:
             is_link = isinstance(command, commands.InitializeRun | commands.CommitWindow)

@@ -20,7 +20,7 @@ def replay_run(log: RunLog, findings: Findings) -> History:
     try:
         for logged in log.commands:
             replay.apply_command(logged)
-        replay.finish_run(log.has_successor)
+        replay.finish_run(log.successor)
     except ReplayError as error:
         step_count = replay.history.step_count
         findings.add_violation(error.promise, f"after step {step_count}, {error}")
@@ -39,7 +39,8 @@ class _RunReplay:
         self._expected_members = set(log.initial_clients)
         self._departed_clients: set[int] = set()
         self._early_stopping = EarlyStopping.from_settings(log.start.settings.training)
-        self._holdings: dict[int, int] = {}
+        self.history.predecessor = predecessor = log.start.predecessor
+        self._holdings = dict(predecessor.holdings) if predecessor else {}
         self._has_new_pool = True
         self._is_eligible: Array = np.empty(0, bool)
         self._has_unreadable_heads = False
@@ -105,7 +106,7 @@ class _RunReplay:
                 if self._early_stopping:
                     self._early_stopping.restart_count(self.history.step_count)
 
-    def finish_run(self, has_successor: bool) -> None:
+    def finish_run(self, successor: commands.StartRun | None) -> None:
         self._replay_pending_windows()
         history, training = self.history, self.history.settings.training
         history.is_finished = history.is_stopped or history.step_count == training.max_steps
@@ -118,7 +119,9 @@ class _RunReplay:
             epoch.is_closed = not epoch.remaining.any()
             is_exhausted = epoch.index + epoch.is_closed >= training.epochs
             history.is_finished |= is_exhausted and epoch.pool_size >= training.batch_size
-        if has_successor and not (history.is_finished or is_exhausted):
+        if successor and successor.predecessor:
+            history.abandonment, history.is_finished = successor.predecessor.run, True
+        if successor and not (history.is_finished or is_exhausted):
             self._findings.add_violation("P4", "another run starts, but this one neither ended nor stopped")
 
     def build_history(self) -> History:

@@ -61,6 +61,10 @@ def _create_header(result: AuditResult, history: History) -> Element:
             f"last commit {datetime.fromtimestamp(history.commits[-1].time, UTC):%Y-%m-%d %H:%M} UTC"
         )
     facts.append(f"task {history.settings.training.task}")
+    if predecessor := history.predecessor:
+        facts.append(f"before it, {predecessor.run}")
+        if predecessor.learning_rate_factor != 1:
+            facts.append(f"starts at {predecessor.learning_rate_factor:g} times the Task's learning rates")
     figures = {
         "committed steps": result.committed_steps,
         "samples used": result.committed_steps * result.batch_size,

@@ -5,7 +5,7 @@ from typing import Literal
 
 import msgspec
 
-from gpsl.ledger.commands import RecordBuild
+from gpsl.ledger.commands import AbandonedRun, RecordBuild
 from gpsl.ledger.epoch_loss import EpochLoss
 
 RESULT_FORMAT_VERSION = 1
@@ -106,10 +106,16 @@ class AuditResult(msgspec.Struct, frozen=True):
     epoch_losses: list[EpochLoss] = []
     """For each of the run's own epochs."""
     builds: list[RecordBuild] = []
+    abandonment: AbandonedRun | None = None
+    """Set if this run's trial failed. It then also counts as finished."""
+    predecessor: AbandonedRun | None = None
+    """The abandoned run that this one replaces."""
     format_version: int = RESULT_FORMAT_VERSION
 
     @property
     def progress(self) -> str:
+        if self.abandonment:
+            return f"abandoned ({self.abandonment.reason})"
         return "stopped" if self.is_stopped else "finished" if self.is_finished else "unfinished"
 
     @property

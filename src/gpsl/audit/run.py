@@ -35,7 +35,7 @@ def audit_entries(
     """Like `audit_run`, for a ledger from any source. Without records, every promise is unverified."""
     findings = Findings()
     history = replay_run(extract_run(entries, run_id, findings), findings)
-    if not history.commits:
+    if not (history.commits or history.abandonment):
         findings.add_missing_evidence("no step has committed")
     chains, samples = ChainCheck(history, findings), SampleCheck(history, findings)
     names, directories = history.client_names, None
@@ -98,6 +98,8 @@ def audit_entries(
         rejection_log10_p=threshold,
         epoch_losses=losses,
         builds=history.builds,
+        abandonment=history.abandonment,
+        predecessor=history.predecessor.run if history.predecessor else None,
     )
     return result, history
 
@@ -111,6 +113,8 @@ def format_audit(result: AuditResult) -> str:
         details = [detail for detail in verdict.details if detail not in printed_details][:_PRINTED_DETAILS]
         printed_details.update(details)
         lines += [f"       - {detail}" for detail in details]
+    if result.predecessor:
+        lines.append(f"  before this run, {result.predecessor}")
     lines += [f"  after step {record.step:,}: {record.build}" for record in result.builds[:_PRINTED_DROPS]]
     for drop in result.drops[:_PRINTED_DROPS]:
         reason = f" ({drop.reason})" if drop.reason else ""

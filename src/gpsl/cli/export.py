@@ -64,6 +64,8 @@ def run_export(
     except OSError as error:
         raise GpslError(f"cannot write --output {output}: {error.strerror}") from error
     print_lines(f"Wrote step {checkpoint.step:,} of run {run.run_id.hex()} to {output}")
+    if run.abandonment:
+        print_lines(f"Warning: {run.abandonment}", to_stderr=True)
 
 
 async def fetch_state(

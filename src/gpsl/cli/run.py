@@ -234,6 +234,9 @@ def _wait_for_run(operator: "Operator", run_id: str, step: int | None) -> None:
         status = run_event_loop(operator.get_leader_status())
         run, leader = (status.run, status.leader) if status else (None, None)
         if run:
+            if run.predecessor and run.predecessor.run_id == run_id:
+                print_lines(f"{run.predecessor}; waiting for run {run.run_id}, which replaces it")
+                run_id = run.run_id
             if run.run_id != run_id:
                 raise GpslError(f"run {run_id} has ended, and run {run.run_id} has started")
             if step is not None and run.committed_steps >= step:

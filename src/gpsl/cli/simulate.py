@@ -55,6 +55,8 @@ def _format_summary(summary: dict[str, Any]) -> str:
         "Leader changes": "{leader_changes} (longest commit gap {max_commit_gap_seconds:.2f} s)",
         "Samples": "{dropped_samples:,} dropped, {borrowed_samples:,} borrowed from the next epoch",
     }
+    if summary.get("abandoned_steps"):
+        rows["Steps"] += ", including the time of {abandoned_steps:,} abandoned steps"
     for label, key in (("Accuracy", "accuracy"), ("Small clients", "small_client_accuracy")):
         if key in summary:
             comparison = (

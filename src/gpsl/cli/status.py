@@ -195,6 +195,8 @@ def _select_newest(statuses: "Mapping[int, ReplicaStatus | str]") -> "ReplicaSta
 
 def _format_run(run: "RunStatus") -> Iterator[str]:
     yield format_progress(run)
+    if run.predecessor:
+        yield f"Before it, {run.predecessor}"
     if run.error:
         yield f"Error: {run.error}"
         if run.phase == "paused":

@@ -105,7 +105,12 @@ class Coordinator:
         elif isinstance(reply, trainer.AttemptEnded):
             self.spans.handle_attempt_ended(reply.attempt)
         elif self._run_leader:
+            assert self._proposer and self._proposer.proposed.run
+            run = self._proposer.proposed.run
             self._run_leader.handle_trainer_reply(reply)
+            if self._proposer.proposed.run is not run:
+                self._run_leader = None
+                self._proposer.call_when_committed(lambda: self._end_abandoned_run(run.link_count))
 
     def handle_gateway_events(self, gateway: int, events: list[local.GatewayEvent]) -> None:
         self.health.gateways[gateway].message_count += 1
@@ -304,6 +309,11 @@ class Coordinator:
     def _end_run_leadership(self) -> None:
         self._run_leader = None
         broadcast_command(self._environment, local.Resignation())
+
+    def _end_abandoned_run(self, link_count: int) -> None:
+        """The clients get its last links, which show which of their records count."""
+        broadcast_command(self._environment, local.ChainExtended(link_count, is_final=True))
+        self._end_run_leadership()
 
     def _admit_operator_request(
         self, requester: _Requester, operator: str, request: api.OperatorRequest

@@ -34,7 +34,7 @@ def _propose_commands(
     run = state.run if state.run and not state.run.is_finished else None
     match request:
         case api.StartRun():
-            if state.run and state.run.run_id == request.run_id:
+            if any(known and known.run_id == request.run_id for known in (*state.past_runs, state.run)):
                 return
             if run:
                 raise GpslError(f"run {run.run_id.hex()} has not finished; `gpsl run stop` ends it")

@@ -9,6 +9,7 @@ import contextlib
 import enum
 from collections.abc import Iterator
 
+from gpsl.coordinator.abandonment import plan_successor
 from gpsl.coordinator.activity import ActivityRecorder
 from gpsl.coordinator.blocks import propose_blocks
 from gpsl.coordinator.drop_guard import check_unstarted_epoch
@@ -183,6 +184,9 @@ class RunLeader:
             case trainer.StatePrefix() if pipeline and reply.attempt == pipeline.attempt:
                 self._proposer.replicate_prefix(_build_prefix_id(reply), reply.content, reply.byte_count)
             case trainer.WindowFinished() if pipeline and reply.attempt == pipeline.attempt:
+                if reply.schedule and reply.schedule.abandons_run:
+                    self._proposer.propose(plan_successor(self._run, reply.schedule.reason))
+                    return
                 commit, blobs = pipeline.finish_window(reply), [reply.weights, reply.state]
                 self._proposer.propose(commit, blobs, prefix_id=_build_prefix_id(reply))
                 pipeline.retain_weights(self._run.weights_digests)  # No later window needs others.

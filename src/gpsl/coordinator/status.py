@@ -44,6 +44,7 @@ def build_run_status(state: ClusterState, run: RunState, is_off_hours: bool) -> 
         early_stopping=run.early_stopping,
         empty_clients=[state.clients[client].name for client, count in run.holdings.items() if not count],
         learning_rate_factor=run.learning_rate_factor,
+        predecessor=run.predecessor,
         checkpoint_steps=[checkpoint.step for checkpoint in run.checkpoints],
         evaluation=run.evaluation and msgspec.structs.replace(run.evaluation, clients=[]),
     )
@@ -161,6 +162,8 @@ def describe_command(state: ClusterState, command: commands.Command) -> Iterator
             for entry, allocation in zip(state.clients, command.allocations, strict=False):
                 if allocation and not allocation.sample_count:
                     yield f"client {entry.name!r} has no training samples in epoch {command.epoch}"
+        case commands.StartRun() if command.predecessor:
+            yield f"{command.predecessor.run}; run {command.run_id.hex()} starts without a trial"
         case commands.ContinueRun():
             yield (
                 f"the run continues with epochs = {command.epochs} and {command.learning_rate_factor:g} "

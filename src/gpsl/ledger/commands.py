@@ -68,11 +68,33 @@ class RevokeClient(_Command, frozen=True, tag="RevokeClient"):
     client: int
 
 
+class AbandonedRun(msgspec.Struct, frozen=True):
+    """A run whose trial has failed."""
+
+    run_id: str
+    committed_steps: int
+    reason: str
+
+    def __str__(self) -> str:
+        return f"run {self.run_id} was abandoned after step {self.committed_steps:,}: {self.reason}"
+
+
+class Predecessor(msgspec.Struct, frozen=True):
+    """The run that a `StartRun` abandons, and what the new run inherits from it."""
+
+    run: AbandonedRun
+    holdings: dict[int, int]
+    membership: "tuple[DepartClients, AcceptLoss, AcceptInputs]"
+    """The first commands of the new run."""
+    learning_rate_factor: float
+
+
 class StartRun(_Command, frozen=True, tag="StartRun"):
     run_id: bytes
     settings: RunSettings
     initial_weights_digest: bytes | None = None
     pause_step: int | None = None
+    predecessor: Predecessor | None = None
 
 
 class InitializeRun(_Command, frozen=True, tag="InitializeRun"):

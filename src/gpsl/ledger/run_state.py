@@ -69,6 +69,7 @@ class RunState(msgspec.Struct):
     chain_hash: bytes
     error: str = ""
     is_stopped: bool = False
+    predecessor: commands.AbandonedRun | None = None
     initialization: commands.InitializeRun | None = None
     epoch: Epoch | None = None
     opening: commands.OpenEpoch | None = None
@@ -161,6 +162,10 @@ class RunState(msgspec.Struct):
     def next_epoch_index(self) -> int:
         return self.epoch.index + 1 if self.epoch else 0
 
+    def list_initial_blobs(self) -> tuple[bytes, ...]:
+        """A run with a trial keeps them for its successor. Any other releases them when it is initialized."""
+        return (self.initial_weights_digest,) if self.initial_weights_digest else ()
+
     def is_present(self, client: int) -> bool:
         """A departed client is present again once the pending epoch counts on it."""
         allocations = self.opening.allocations if self.opening else []
@@ -233,7 +238,9 @@ class RunState(msgspec.Struct):
                 self.early_stopping = EarlyStopping.from_settings(self.settings.training)
                 self.weights_digests, self.state_digest = [command.weights_digest], command.state_digest
                 self._plan_windows(command.get_schedule())
-                released = (self.initial_weights_digest,) if self.initial_weights_digest else ()
+                if self.learning_rate_factor != 1:  # That of the predecessor.
+                    self.rate_change = RateChange(0, self.total_steps, 1.0)
+                released = () if command.pipeline.trial else self.list_initial_blobs()
                 return Effects(released, self._extend_chain(0, payload))
             case commands.CommitWindow():
                 return self._commit_window(command, payload)

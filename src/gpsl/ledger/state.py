@@ -22,6 +22,7 @@ class PastRun(msgspec.Struct, frozen=True):
     first_log_index: int
     checkpoints: list[Checkpoint]
     evaluation: commands.RecordEvaluation | None
+    abandonment: commands.AbandonedRun | None = None
 
 
 class ClusterState(msgspec.Struct):
@@ -39,19 +40,7 @@ class ClusterState(msgspec.Struct):
             case commands.RevokeClient():
                 self.clients[command.client].serials = []
             case commands.StartRun():
-                if self.run:
-                    # Earlier releases counted a run that had lost its pool as finished.
-                    assert self.run.is_finished or self.run.get_remaining_samples() == 0
-                    self.past_runs.append(summarize_run(self.run))
-                # The previous run's last blobs keep their references, so that it can still be exported.
-                self.run = RunState(
-                    command.run_id,
-                    command.settings,
-                    self.applied_index,
-                    command.initial_weights_digest,
-                    command.pause_step,
-                    chain_hash=command.run_id,
-                )
+                return self._start_run(command)
             case _:
                 assert self.run
                 return self.run.apply_command(command, payload)
@@ -66,6 +55,34 @@ class ClusterState(msgspec.Struct):
     @classmethod
     def decode_snapshot(cls, snapshot: bytes | memoryview) -> Self:
         return msgspec.msgpack.decode(snapshot, type=cls, dec_hook=_decode_array)
+
+    def _start_run(self, command: commands.StartRun) -> Effects:
+        """The previous run's last blobs keep their references, so that it can still be exported."""
+        previous, predecessor = self.run, command.predecessor
+        self.run = run = RunState(
+            command.run_id,
+            command.settings,
+            self.applied_index,
+            command.initial_weights_digest,
+            command.pause_step,
+            chain_hash=command.run_id,
+        )
+        if previous is None:
+            return Effects()
+        if predecessor is None:
+            # Earlier releases counted a run that had lost its pool as finished.
+            assert previous.is_finished or previous.get_remaining_samples() == 0
+            self.past_runs.append(summarize_run(previous))
+            had_trial = previous.initialization and previous.initialization.pipeline.trial
+            return Effects(previous.list_initial_blobs() if had_trial else ())
+        assert previous.initialization and previous.initialization.pipeline.trial and not previous.is_finished
+        self.past_runs.append(msgspec.structs.replace(summarize_run(previous), abandonment=predecessor.run))
+        run.predecessor, run.holdings = predecessor.run, dict(predecessor.holdings)
+        run.learning_rate_factor = predecessor.learning_rate_factor
+        run.continuation_id = previous.continuation_id
+        for inherited_command in predecessor.membership:
+            run.apply_command(inherited_command, b"")
+        return Effects()
 
     def _register_clients(self, command: commands.RegisterClients) -> None:
         indices = self.get_client_indices()

@@ -1,5 +1,6 @@
 """Imports a Task, builds its models, and turns its exceptions into short errors."""
 
+import functools
 import hashlib
 import importlib
 import os
@@ -14,6 +15,7 @@ import torch
 from gpsl.errors import ConfigurationError, GpslError, TaskError
 from gpsl.model.batch_norm import check_batch_independence
 from gpsl.model.model_part import list_aliases, list_model_parts
+from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import seed_generators
 from gpsl.model.task import Task
 from gpsl.model.tensors import get_state_tensors
@@ -62,12 +64,19 @@ def import_task_class(name: str) -> type[Task]:
 
 def load_task(settings: RunSettings) -> Task:
     task_class = import_task_class(settings.training.task)
+    _find_module_generators(task_class).reset_all()
     seed_generators(torch.device("cpu"), settings.training.seed, "task")
     with convert_task_errors(f"constructing task {settings.training.task!r}"):
         task = task_class.__new__(task_class)
         task.config, task.training_settings = decode_task_value(settings.task), settings.training
         task.__init__()  # type: ignore[misc]
     return task
+
+
+@functools.cache
+def _find_module_generators(task_class: type[Task]) -> PrivateGenerators:
+    """These outlive a run. Each run finds them as the first one in this process did."""
+    return PrivateGenerators(task_class)
 
 
 def build_client_model(task: Task, seed: int, device: torch.device) -> torch.nn.Module:

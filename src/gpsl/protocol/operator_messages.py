@@ -11,7 +11,7 @@ import msgspec
 
 from gpsl.consensus.interface import Entry
 from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
-from gpsl.ledger.commands import Build, DepartureReason, RecordEvaluation
+from gpsl.ledger.commands import AbandonedRun, Build, DepartureReason, RecordEvaluation
 from gpsl.ledger.early_stopping import EarlyStopping
 from gpsl.ledger.epoch_loss import EpochLoss
 from gpsl.ledger.state import PastRun
@@ -56,6 +56,8 @@ class RunStatus(msgspec.Struct):
     learning_rate_factor: float = 1.0
     empty_clients: list[str] = []
     """The clients that have never reported a training sample, so no loss covers them."""
+    predecessor: AbandonedRun | None = None
+    """The run that this one replaces, because its trial failed."""
     build: Build | None = None
     """Only replicas with its arithmetic train the run."""
 

@@ -110,9 +110,11 @@ def run_simulation(
                 }
         logger.info("auditing")
         audit_started_at = time.monotonic()
-        audit = audit_run(directory.ledger, directory.records)
-        logger.info("%s", format_audit(audit))
-        summary |= {"audit_passed": audit.passed, "audit_seconds": time.monotonic() - audit_started_at}
+        run_ids = [bytes.fromhex(run.run_id) for run in (outcome.run.predecessor, outcome.run) if run]
+        audits = [audit_run(directory.ledger, directory.records, run_id) for run_id in run_ids]
+        logger.info("%s", "\n".join(map(format_audit, audits)))
+        summary["audit_passed"] = all(audit.passed for audit in audits)
+        summary["audit_seconds"] = time.monotonic() - audit_started_at
         write_file_atomically(directory.summary, json.dumps(summary, indent=2).encode() + b"\n")
         return summary
 
@@ -170,7 +172,8 @@ class _Launcher:
             self.directory.logs,
         )
         run = (await operator.call_leader(api.GetStatus(), api.ReplicaStatus)).run
-        await injector.start_clients(run.committed_steps if run else 0)
+        abandoned_steps = run.predecessor.committed_steps if run and run.predecessor else 0
+        await injector.start_clients(max(run.committed_steps if run else 0, abandoned_steps))
         if run:
             logger.info("resuming after step %d", run.committed_steps)
             await _accept_local_build(cluster)

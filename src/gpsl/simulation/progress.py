@@ -27,6 +27,7 @@ class ProgressDisplay(logging.Handler):
         self._estimator: EtaEstimator | None = None
         self._printed_at = time.monotonic()
         self._is_blocked = False
+        self._run_id = ""
         self._events: set[str] = set()
 
     def __enter__(self) -> Self:
@@ -44,6 +45,10 @@ class ProgressDisplay(logging.Handler):
         self._console.print(record.getMessage())
 
     def show_status(self, status: ReplicaStatus | None) -> None:
+        if status and (run := status.run) and run.run_id != self._run_id:
+            self._run_id, self._estimator = run.run_id, None
+            if run.predecessor:
+                logger.warning("%s; a new run starts at step 1, without a trial", run.predecessor)
         line, now = self._format_line(status), time.monotonic()
         if status:
             self._report_events(status)

@@ -23,7 +23,7 @@ def summarize_ledger(
     """Times and leader changes cover the steps since `launched_at`; everything else covers the whole run.
 
     The ledger has the times of proposals. A delayed commit delays a later proposal, except at the end, so
-    `finished_at` is when the last commit was observed.
+    `finished_at` is when the last commit was observed. The times include those of an abandoned predecessor.
     """
     names: dict[str, None] = {}
     windows: list[tuple[Entry, float, commands.CommitWindow]] = []
@@ -31,14 +31,17 @@ def summarize_ledger(
     borrowed_by_epoch: dict[int, int] = {}
     evaluation: dict[str, Any] | None = None
     initialization: commands.InitializeRun | None = None
-    epochs = 0
+    epochs = abandoned_count = 0
     for entry in entries:
         if not entry.payload:
             continue
         record = commands.decode_record(entry.payload)
         match command := record.command:
             case commands.StartRun():
-                epochs = command.settings.training.epochs
+                epochs, abandoned_count = command.settings.training.epochs, len(windows)
+                events, borrowed_by_epoch, evaluation = [], {}, None
+                if command.predecessor:
+                    events += _describe_departures(command.predecessor.membership[0])
             case commands.InitializeRun():
                 initialization = command
             case commands.RegisterClients():
@@ -48,10 +51,7 @@ def summarize_ledger(
             case commands.OpenEpoch():
                 borrowed_by_epoch[command.epoch] = len(command.head_slots) // SLOT_DTYPE.itemsize
             case commands.DepartClients():
-                events += [
-                    {"event": "departure", **{key: getattr(departure, key) for key in _DEPARTURE_KEYS}}
-                    for departure in command.departures
-                ]
+                events += _describe_departures(command)
             case commands.ReadmitClient():
                 events.append({"event": "return", "client": command.client, "step": command.step})
             case commands.DropSamples():
@@ -67,6 +67,8 @@ def summarize_ledger(
                     evaluation["error"] = command.error
     if finished_at:
         windows[-1] = windows[-1][0], finished_at, windows[-1][2]
+    timed_windows = [window for window in windows if window[1] >= launched_at] or windows
+    windows = windows[abandoned_count:]
     roster = list(names)
     assert initialization and run.epoch is not None
     replay = ScheduleReplay(initialization, (window for _, _, window in windows))
@@ -74,9 +76,9 @@ def summarize_ledger(
         "format_version": SUMMARY_FORMAT_VERSION,
         "run_id": run.run_id,
         "committed_steps": run.committed_steps,
-        **_measure_times(
-            [window for window in windows if window[1] >= launched_at] or windows, entries, launched_at
-        ),
+        "abandoned_steps": run.predecessor.committed_steps if run.predecessor else 0,
+        "predecessor": msgspec.to_builtins(run.predecessor),
+        **_measure_times(timed_windows, entries, launched_at, windows[0][0].index),
         "max_staleness_steps": replay.max_staleness_steps,
         "client_training_fraction": replay.client_training_fraction,
         **msgspec.structs.asdict(initialization.pipeline),
@@ -94,9 +96,21 @@ def summarize_ledger(
     }
 
 
+def _describe_departures(command: commands.DepartClients) -> list[dict[str, Any]]:
+    return [
+        {"event": "departure", **{key: getattr(departure, key) for key in _DEPARTURE_KEYS}}
+        for departure in command.departures
+    ]
+
+
 def _measure_times(
-    windows: list[tuple[Entry, float, commands.CommitWindow]], entries: Sequence[Entry], launched_at: float
+    windows: list[tuple[Entry, float, commands.CommitWindow]],
+    entries: Sequence[Entry],
+    launched_at: float,
+    first_kept_index: int,
 ) -> dict[str, Any]:
+    """The steps before the entry `first_kept_index` were abandoned, so they count only as time."""
+    step_count = sum(window.step_count for entry, _, window in windows if entry.index >= first_kept_index)
     first_entry, _, first_window = windows[0]
     train_seconds = windows[-1][1] - first_window.requested_at
     gaps = [
@@ -106,7 +120,7 @@ def _measure_times(
     return {
         "startup_seconds": max(0.0, first_window.requested_at - launched_at),
         "train_seconds": train_seconds,
-        "steps_per_second": sum(window.step_count for _, _, window in windows) / train_seconds,
+        "steps_per_second": step_count / train_seconds,
         "max_commit_gap_seconds": max((gap for gap, _ in gaps), default=0.0),
         "failover_gap_seconds": [gap for gap, is_failover in gaps if is_failover],
         "leader_changes": len({entry.term for entry in entries[first_entry.index - 1 :]}) - 1,
