@@ -13,7 +13,7 @@ from tests.cluster_simulation.replica_changes import run_change_seed
 from tests.cluster_simulation.test_liveness import disable_logging, run_with_fault  # noqa: F401
 from tests.consensus.replica_sets import build_addresses
 from tests.deterministic import planted_bugs
-from tests.deterministic.checker import CHANGE_KINDS, SafetyViolation
+from tests.deterministic.checker import CHANGE_KINDS
 
 BUILD = commands.Build("1.0", "2.0", "x86_64 AVX2", False, "cpu", {"numpy": "2.0", "timm": "1.0"})
 OTHER_BUILD = replace(BUILD, cpu_class="x86_64 AVX512")
@@ -25,10 +25,16 @@ def test_changes_under_random_faults_break_no_promise():
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("plant_bug", [planted_bugs.count_learners, planted_bugs.skip_joint_consensus])
-def test_changes_under_random_faults_detect_a_planted_bug(plant_bug, monkeypatch):
+@pytest.mark.parametrize(
+    ("plant_bug", "message"),
+    [
+        (planted_bugs.count_learners, "durable on"),
+        (planted_bugs.forget_replicas_at_restart, "committed|is false after"),
+    ],
+)
+def test_changes_under_random_faults_detect_a_planted_bug(plant_bug, message, monkeypatch):
     plant_bug(monkeypatch)
-    with pytest.raises(SafetyViolation, match=r"durable on|was committed|both lead"):
+    with pytest.raises(AssertionError, match=message):
         for seed in range(300):
             run_change_seed(seed)
 

@@ -7,6 +7,7 @@ from gpsl.consensus.replica_set import ReplicaAddress
 from gpsl.errors import ConfigurationError
 from tests.consensus.replica_sets import build_addresses, build_set, complete_change
 from tests.deterministic import planted_bugs
+from tests.deterministic.checker import SafetyViolation
 from tests.deterministic.scenario import Scenario
 
 
@@ -142,6 +143,47 @@ def test_a_leaving_replica_with_the_only_complete_log_wins_and_hands_over():
     cluster.drop_messages(lambda *_: False)
     cluster.finish_change()
     assert cluster.get_leader().replica_id != 0
+
+
+def test_a_gap_in_the_log_waits_for_no_removed_replica():
+    cluster = ChangingScenario(5)
+    cluster.network.partition({0}, {1, 2, 3, 4})
+    for payload in (b"torn", b"intact"):
+        cluster.propose(0, payload)
+    cluster.run_for(0.5)
+    last_index = cluster.get_replica(0).log.last_index
+    cluster.nodes[0].kill()
+    cluster.nodes[0].corrupt_record(last_index - 1)
+    cluster.begin_change(0, 1, 2)
+    cluster.wait_until(lambda: cluster.replicas.phase == "stable")
+    cluster.run_for(2)
+    for replica_id in (3, 4):
+        cluster.nodes[replica_id].retire()
+    for replica_id in (1, 2):
+        cluster.restart(replica_id)
+    cluster.network.heal()
+    cluster.finish_change()
+    cluster.check_disks()
+
+
+def lose_a_disk_after_growth():
+    """Replicas 1 and 2 lack an entry, and are all the peers that the bundle of replica 0 names."""
+    cluster = ChangingScenario(3)
+    cluster.begin_change(*range(5))
+    cluster.finish_change()
+    cluster.network.partition({0, 3, 4}, {1, 2})
+    cluster.commit(b"entry")
+    cluster.network.partition({0, 1, 2}, {3, 4})
+    cluster.wipe_and_restart(0)
+    cluster.run_for(10)
+    cluster.wait_for_payloads([b"entry"])
+
+
+def test_recovery_polls_the_set_in_the_fetched_log(monkeypatch):
+    lose_a_disk_after_growth()
+    planted_bugs.poll_the_set_of_the_start(monkeypatch)
+    with pytest.raises(SafetyViolation, match="was committed"):
+        lose_a_disk_after_growth()
 
 
 def recover_after_a_vote_for_an_added_replica():

@@ -10,9 +10,10 @@ from cryptography import x509
 from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
 from gpsl.deployment import provision
 from gpsl.deployment.bundle import ClientRegistration, load_bundle
-from gpsl.deployment.provision import issue_client_bundle, provision_cluster
+from gpsl.deployment.provision import issue_client_bundle, provision_cluster, update_operator_bundle
 from gpsl.errors import ConfigurationError
 from gpsl.transport.tls import Identity
+from tests.consensus.replica_sets import build_addresses, build_set, complete_change
 
 REPLICAS = [ReplicaAddress("127.0.0.1", 7400 + 2 * index, 7401 + 2 * index) for index in range(3)]
 NAMES = ["St. Mary's", "Hôpital Nord"]
@@ -132,3 +133,12 @@ def test_load_bundle_names_the_defect(cluster_dir, damage_bundle, message):
 def test_load_bundle_refuses_another_role(cluster_dir):
     with pytest.raises(ConfigurationError, match=r"bundle of client 'late'.*'operator'"):
         load_bundle(cluster_dir / "clients" / "late", "operator")
+
+
+def test_a_slower_command_does_not_restore_earlier_replicas_in_the_operators_bundle(tmp_path):
+    provision_cluster(tmp_path / "bundles", build_addresses("abc"), ["North"], "module:Task", 400)
+    initial = build_set("abc")
+    changed = complete_change(initial, "abx")
+    for replicas in (changed, initial.plan_change(build_addresses("abx"))):
+        update_operator_bundle(tmp_path / "bundles" / "operator", replicas)
+    assert load_bundle(tmp_path / "bundles" / "operator", "operator").replicas == changed

@@ -23,7 +23,7 @@ class FaultInjector:
             self._stop_process,
             self._partition_network,
             self._block_links,
-            self._replace_disk,
+            self.replace_disk,
             self._corrupt_file,
             self._corrupt_every_log,
             self._fill_disk,
@@ -122,7 +122,7 @@ class FaultInjector:
         self._cluster.network.blocked_links = links
         self._schedule_undo(links.clear)
 
-    def _replace_disk(self, node):
+    def replace_disk(self, node):
         if self._can_damage(node):
             node.replace_disk(self._random.choice([None, *self._snapshots[node][-2:]]))
             self._cluster.scheduler.schedule(self._random.random() * 0.2, node.start)

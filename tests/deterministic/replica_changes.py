@@ -75,4 +75,32 @@ class ReplicaChanger:
         """Concentrate faults between the steps of a change, which otherwise follow each other quickly."""
         if self._random.random() < self._reaction_probability:
             delay = self._random.random() * self._random.choice([0.005, 0.05])
-            self._cluster.scheduler.schedule(delay, self._faults.inject_fault)
+            faults = [self._faults.inject_fault, self._isolate_old_voters, self._wipe_old_voter]
+            self._cluster.scheduler.schedule(delay, self._random.choices(faults, [4, 1, 1])[0])
+
+    def _isolate_old_voters(self):
+        cluster = self._cluster
+        if leader := cluster.get_leader():
+            self._isolate_replicas({*cluster.replicas.voter_ids} - {leader.replica_id})
+
+    def _wipe_old_voter(self):
+        """Let the oldest voters miss some commits, then wipe the next oldest and let it reach only those."""
+        cluster = self._cluster
+        voter_ids = sorted(cluster.replicas.voter_ids)
+        *lagging_ids, wiped_id = voter_ids[: (len(voter_ids) + 1) // 2]
+
+        def wipe_disk():
+            if self._faults.is_active:
+                self._faults.replace_disk(cluster.nodes[wiped_id])
+                self._isolate_replicas({*lagging_ids, wiped_id})
+
+        delay = self._random.choice([0.0, 0.5])
+        cluster.scheduler.schedule(delay, self._isolate_replicas, {*lagging_ids})
+        cluster.scheduler.schedule(delay + self._random.uniform(0.3, 1.0), wipe_disk)
+
+    def _isolate_replicas(self, replica_ids):
+        cluster = self._cluster
+        if self._faults.is_active:
+            cluster.write_trace("isolating replicas", sorted(replica_ids))
+            cluster.network.partition(replica_ids, set(range(len(cluster.nodes))) - replica_ids)
+            cluster.scheduler.schedule(self._random.uniform(1.0, 3.0), cluster.network.blocked_links.clear)

@@ -20,10 +20,6 @@ def test_random_faults_break_nothing_while_the_replicas_change():
     assert {kind for seed in range(12) for kind in run_change_seed(seed).count_changes()} == {*CHANGE_KINDS}
 
 
-def test_a_gap_in_the_log_waits_for_no_removed_replica():
-    assert run_change_seed(1021).committed_entries
-
-
 @pytest.mark.slow
 @pytest.mark.parametrize(
     "plant_bug",
@@ -31,7 +27,6 @@ def test_a_gap_in_the_log_waits_for_no_removed_replica():
         planted_bugs.count_learners,
         planted_bugs.skip_joint_consensus,
         planted_bugs.poll_only_the_new_voters,
-        planted_bugs.poll_the_set_of_the_start,
         planted_bugs.forget_replicas_at_restart,
     ],
 )

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import typer
 
-from gpsl.errors import ConfigurationError
+from gpsl.errors import ConfigurationError, GpslError
 from gpsl.logs import escape_text
 
 if TYPE_CHECKING:
@@ -43,8 +43,8 @@ def load_operator(bundle_directory: Path, timeout_s: float = DEFAULT_TIMEOUT_S) 
 
         try:
             update_operator_bundle(bundle_directory, replicas)
-        except ConfigurationError as error:
-            print_lines(f"note: the replicas have changed: {error}", to_stderr=True)
+        except GpslError as error:
+            print_lines(f"note: the bundle may still list earlier replicas: {error}", to_stderr=True)
 
     operator = Operator(load_bundle(bundle_directory, "operator"), timeout_s=timeout_s)
     operator.on_replicas_changed = store_replicas

@@ -85,8 +85,10 @@ class ReplicaSet(msgspec.Struct, frozen=True):
         return {i: (address.host, address.client_port) for i, address in self.addresses.items()}
 
     def supersedes(self, other: Self) -> bool:
-        """Whether a client that knows `other` must dial other addresses. Release 0.2.0 changed version 0."""
-        return self.version >= other.version and self.get_client_addresses() != other.get_client_addresses()
+        """Release 0.2.0 changed the replicas without a new version."""
+        if self.version == other.version:
+            return self.get_client_addresses() != other.get_client_addresses()
+        return self.version > other.version
 
     def describe_voters(self) -> str:
         voters, target = (", ".join(map(str, ids)) for ids in (self.voter_ids, self.target_ids))

@@ -11,7 +11,7 @@ from typing import Self
 
 import msgspec
 
-from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
+from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet, select_latest_set
 from gpsl.deployment.bundle import (
     BUNDLE_FILE_NAME,
     BUNDLE_FORMAT_VERSION,
@@ -24,7 +24,13 @@ from gpsl.deployment.certificates import CertificateAuthority, generate_serial
 from gpsl.deployment.client_names import is_valid_client_name, validate_client_name, validate_client_names
 from gpsl.errors import ConfigurationError
 from gpsl.settings import RunSettings
-from gpsl.storage.files import LocalFileSystem, create_directory, sync_tree, write_file_atomically
+from gpsl.storage.files import (
+    LocalFileSystem,
+    create_directory,
+    lock_directory,
+    sync_tree,
+    write_file_atomically,
+)
 from gpsl.transport.tls import Credentials, Role
 
 CA_KEY_FILE_NAME = "ca-key.pem"
@@ -113,12 +119,16 @@ def issue_changed_bundles(
 
 
 def update_operator_bundle(operator_dir: Path, replicas: ReplicaSet) -> None:
-    contents = msgspec.structs.replace(
-        read_bundle_file(operator_dir), format_version=BUNDLE_FORMAT_VERSION, replicas=replicas
-    )
+    """Raise `StorageError` while a concurrent command does the same."""
     try:
-        write_file_atomically(operator_dir / BUNDLE_FILE_NAME, _encode_bundle_file(contents))
-        (operator_dir / BUNDLE_FILE_NAME).chmod(0o600)
+        with lock_directory(operator_dir):
+            contents = read_bundle_file(operator_dir)
+            replicas = select_latest_set(contents.get_replicas(), replicas)
+            contents = msgspec.structs.replace(
+                contents, format_version=BUNDLE_FORMAT_VERSION, replicas=replicas
+            )
+            write_file_atomically(operator_dir / BUNDLE_FILE_NAME, _encode_bundle_file(contents))
+            (operator_dir / BUNDLE_FILE_NAME).chmod(0o600)
     except OSError as error:
         raise ConfigurationError(f"cannot update the bundle {operator_dir}: {error.strerror}") from error
 
