@@ -173,6 +173,11 @@ def load_toml(path: Path, schema: type[T], overrides: Sequence[str] = ()) -> T:
         raise ConfigurationError(f"{path} is not UTF-8 text; save it as UTF-8 ({error})") from error
     except (tomllib.TOMLDecodeError, RecursionError) as error:
         raise ConfigurationError(f"{path} is not valid TOML: {error}") from error
+    return convert_toml(document, schema, overrides, str(path))
+
+
+def convert_toml(document: dict[str, Any], schema: type[T], overrides: Sequence[str], source: str) -> T:
+    """`source` names the origin of `document` in an error."""
     for override in overrides:
         _apply_override(document, override)
     if "task" in document:
@@ -180,7 +185,7 @@ def load_toml(path: Path, schema: type[T], overrides: Sequence[str] = ()) -> T:
     try:
         return msgspec.convert(document, schema)
     except msgspec.ValidationError as error:
-        raise ConfigurationError(f"{path}: {str(error).replace('`$.', '`')}") from error
+        raise ConfigurationError(f"{source}: {str(error).replace('`$.', '`')}") from error
 
 
 def decode_task_value(value: Any) -> Any:

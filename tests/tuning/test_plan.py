@@ -1,41 +1,117 @@
 import json
+import random
 import sys
 import time
+from types import SimpleNamespace
 
+import msgspec
 import pytest
 import torch
 from torch import nn
 
+from gpsl.cli.plan_report import format_duration, format_plan
+from gpsl.settings import SYNTHETIC_TASK
+from gpsl.simulation.synthetic import SyntheticTask
+from gpsl.simulation.workload import Workload
+from gpsl.tuning import costs, timing
 from gpsl.tuning.cuts import list_cuts
+from gpsl.tuning.plan import PlanRequest, build_plan
 from tests.cli.harness import run_gpsl
 from tests.training.tasks import ClientDataset, ConfigurableTask
 
 SAMPLE_CPU_S = 0.005
-POPULATION = "[population]\nsample_counts = [48000, 16000]\n[network]\nbandwidth_mbit_s = 0.01\n"
+CLIENTS = "name,samples,uplink_mbit_s,downlink_mbit_s\nNorth,48000,0.01,1\nSouth,16000,0.02,1\n"
 CLUSTER = '[training]\nbatch_size = 64\nwindow_steps = 10\npipeline_depth = 4\n[[replicas]]\nhost = "a"\n'
 
 
 def test_plan_names_the_slow_link_and_counts_its_bytes(tmp_path):
     (tmp_path / "cluster.toml").write_text(CLUSTER)
-    (tmp_path / "population.toml").write_text(POPULATION)
+    (tmp_path / "population.toml").write_text("[network]\nround_trip_ms = 10\n")
+    (tmp_path / "clients.csv").write_text(CLIENTS)
     arguments = tmp_path / "cluster.toml", "--population", tmp_path / "population.toml"
-    plan = json.loads(run_gpsl("plan", *arguments, "--json").stdout)
-    upload_bytes = 48_000 * (32 * 4 + 8) + 100 * 129 * 32 * 8  # A masked word has 64 bits.
+    plan = json.loads(run_gpsl("plan", *arguments, "--clients", tmp_path / "clients.csv", "--json").stdout)
+    row_bytes = plan["costs"]["activation_bytes"]
+    assert 16 * 3 < row_bytes < 24 * 4  # Compression removes the zeros, which are half of the 32 activations.
+    upload_bytes = 48_000 * row_bytes + 100 * 129 * 32 * 8  # A masked word has 64 bits.
     assert plan["total_steps"] == 1000
     assert plan["clients"][0]["upload_bytes"] == pytest.approx(upload_bytes, rel=0.02)
     assert next(iter(plan["lower_bounds_s"])) == "one client's uplink"
     assert plan["train_s"] == pytest.approx(upload_bytes / 1250, rel=0.15)
     assert [cut["activation_shape"] for cut in plan["cuts"] if cut["is_current"]] == [[32]]
+    north, south = plan["link_upgrades"]
+    assert (north["client"]["name"], south["client"]["name"]) == ("North", "South")
+    assert north["train_s"] == pytest.approx(south["client"]["upload_bytes"] / 2500, rel=0.15)
+
+
+class RmspropTask(SyntheticTask):
+    def build_optimizer(self, parameters):
+        return torch.optim.RMSprop(parameters)
+
+
+class ClockedTask(SyntheticTask):
+    """Only a server-side step advances the clock, by a random time."""
+
+    clock = SimpleNamespace(now=0.0)
+
+    def compute_loss(self, outputs, labels):
+        advance_clock(0 * outputs.sum().item() + random.SystemRandom().uniform(0.2, 1.8))
+        return super().compute_loss(outputs, labels)
+
+
+def advance_clock(seconds=1e-6):
+    ClockedTask.clock.now += seconds
+    return ClockedTask.clock.now
+
+
+def build_request(task, step_s=None):
+    document = {
+        "training": {"task": task},
+        "population": {"sample_counts": [2_000_000] * 2},
+        "network": {"round_trip_ms": 100},
+    }
+    return PlanRequest(msgspec.convert(document, Workload), [], "cpu", 1e4, step_s, ["a", "b"], 0, False)
+
+
+@pytest.fixture
+def short_measurements(monkeypatch):
+    monkeypatch.setattr(costs, "MEASUREMENT_S", 0.0)
+    monkeypatch.setattr(timing, "MAX_SIMULATED_WINDOWS", 100)
+
+
+@pytest.mark.usefixtures("short_measurements")
+def test_plan_of_an_unsupported_optimizer_is_exact_training():
+    plan = build_plan(build_request(f"{__name__}:RmspropTask"))
+    assert plan.best_case is None
+    assert plan.train_s == plan.exact_train_s > 15_625 * 0.2
+
+
+@pytest.mark.usefixtures("short_measurements")
+def test_headline_does_not_count_on_the_measurements_of_the_run():
+    request = build_request(SYNTHETIC_TASK, step_s=0.0)
+    plan = build_plan(request)
+    assert plan.best_case.train_s < plan.train_s / 2
+    lines = format_plan(plan, request.workload)
+    assert format_duration(plan.train_s) in lines[0]
+    assert any("Links:" in line and "unlimited" in line for line in lines)
+
+
+@pytest.mark.usefixtures("short_measurements")
+def test_noise_of_a_replaced_step_is_no_cost_of_the_window(monkeypatch):
+    monkeypatch.setattr(time, "perf_counter", advance_clock)
+    request = build_request(f"{__name__}:ClockedTask", step_s=0.01)
+    measured = costs.measure_costs(request, *costs.open_dataset(request)).costs
+    assert measured.step_s == 0.01
+    assert measured.window_s + measured.stale_update_s < 0.001
 
 
 def write_workload(directory, task_table):
-    training = f'[training]\ntask = "{__name__}:PilotTask"\nbatch_size = 8\nwindow_steps = 4\n'
+    training = f'[training]\ntask = "{__name__}:BusyTask"\nbatch_size = 8\nwindow_steps = 4\n'
     path = directory / "workload.toml"
     path.write_text(f"{training}[cluster]\nreplicas = 1\n[population]\nsample_counts = [640]\n{task_table}")
     return path
 
 
-class PilotTask(ConfigurableTask):
+class BusyTask(ConfigurableTask):
     """A client spends `SAMPLE_CPU_S` on each sample, and the loss may fail in a replica only."""
 
     def load_dataset(self, client):
@@ -53,7 +129,7 @@ class PilotTask(ConfigurableTask):
 
 
 @pytest.mark.slow
-def test_pilot_measures_the_cpu_time_of_the_clients(tmp_path):
+def test_calibration_measures_the_cpu_time_of_the_clients(tmp_path):
     plan = json.loads(run_gpsl("plan", write_workload(tmp_path, ""), "--iterations", "0", "--json").stdout)
     request_s, sample_s = plan["machine"]["hosts"]
     assert (request_s + 32 * sample_s) / 32 == pytest.approx(SAMPLE_CPU_S, rel=0.3)
@@ -61,9 +137,9 @@ def test_pilot_measures_the_cpu_time_of_the_clients(tmp_path):
 
 
 @pytest.mark.slow
-def test_failure_of_the_pilot_names_its_cause(tmp_path):
+def test_failure_of_the_calibration_names_its_cause(tmp_path):
     result = run_gpsl("plan", write_workload(tmp_path, "[task]\nfails = true"), exit_code=1)
-    assert "injected failure" in result.stderr and "--no-pilot" in result.stderr
+    assert "injected failure" in result.stderr and "--no-calibration" in result.stderr
 
 
 def test_reconstruction_recovers_the_share_of_dimensions_that_a_cut_keeps():

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from gpsl.errors import ConfigurationError, TaskError
-from gpsl.tuning.search import EXACT_SETTINGS, Candidate, search_candidates
+from gpsl.tuning.search import EXACT_SETTINGS, Candidate, parse_metric_goal, search_candidates
 
 
 def search(deficits_by_candidate, metric="accuracy", metric_names=(), job_count=2):
@@ -16,13 +16,16 @@ def search(deficits_by_candidate, metric="accuracy", metric_names=(), job_count=
         deficit = 0 if settings == EXACT_SETTINGS else deficits_by_candidate[settings["index"]][seed]
         if deficit is None:
             raise TaskError("the loss is not finite")
-        metrics = {} if metric == "loss" else {metric: seed / 10 - deficit}
+        metrics = (
+            {} if metric == "loss" else {metric: seed / 10 + (deficit if "rmse" in metric else -deficit)}
+        )
         return SimpleNamespace(metrics={"loss": seed / 10 + deficit} | metrics)
 
+    goals = list(map(parse_metric_goal, metric_names))
     candidates = [Candidate({"index": index}, index) for index in range(len(deficits_by_candidate))]
     with ThreadPoolExecutor(job_count) as executor:
         submit_rehearsal = functools.partial(executor.submit, rehearse)
-        return list(search_candidates(candidates, submit_rehearsal, range(4), metric_names, 0.005, job_count))
+        return list(search_candidates(candidates, submit_rehearsal, range(4), goals, 0.005, job_count))
 
 
 @pytest.mark.parametrize("metric", ["accuracy", "auroc_mean", "loss"])
@@ -40,6 +43,18 @@ def test_search_stops_at_the_fastest_candidate_that_passes(metric, job_count):
 )
 def test_candidate_fails_on_the_other_seeds(deficits):
     assert [verdict.has_passed for verdict in search([deficits, [0] * 4])] == [False, True]
+
+
+@pytest.mark.parametrize("name", ["rmse", "validation_rmse", "f1", "kappa:max", "nrmse:min"])
+def test_named_metric_is_judged_in_its_direction(name):
+    verdicts = search([[0.02] * 4, [-0.02] * 4], name.partition(":")[0], [name])
+    assert [verdict.has_passed for verdict in verdicts] == [False, True]
+
+
+@pytest.mark.parametrize("name", ["kappa", "error_recall"])
+def test_metric_without_a_known_direction_is_refused(name):
+    with pytest.raises(ConfigurationError, match=f"{name}:min"):
+        parse_metric_goal(name)
 
 
 def test_unknown_metric_names_the_known_ones():

@@ -85,6 +85,12 @@ def test_stalls_are_those_of_the_simulation():
     assert estimate(workload, WindowSchedule(1, 1)).train_s == pytest.approx(expected_s)
 
 
+def test_each_direction_of_a_link_has_its_own_bandwidth():
+    workload = build_workload(uplinks_mbit_s=[8], downlinks_mbit_s=[80])
+    costs = {"activation_bytes": 10**5, "activation_gradient_bytes": 2 * 10**5}
+    assert estimate(workload, WindowSchedule(1, 1), **costs).train_s == pytest.approx(100 + 20)
+
+
 def test_weights_travel_once_for_each_version_and_participant():
     workload = build_workload([999, 1])
     costs = {"activation_gradient_bytes": 1, "weight_bytes": 10**6, "weight_gradient_bytes": 7}
@@ -99,7 +105,7 @@ def test_weights_travel_once_for_each_version_and_participant():
 def test_scaled_series_gives_the_time_and_traffic_of_the_full_one(monkeypatch):
     arguments = build_workload(round_trip_ms=100), WindowSchedule(1, 2)
     expected = estimate(*arguments, activation_bytes=3)
-    monkeypatch.setattr(timing, "MAX_REPEATED_WINDOWS", 30)
+    monkeypatch.setattr(timing, "MAX_SIMULATED_WINDOWS", 30)
     actual = estimate(*arguments, activation_bytes=3)
     assert actual.train_s == pytest.approx(expected.train_s, rel=0.05)
     assert actual.upload_bytes == pytest.approx([3000])

@@ -2,7 +2,11 @@ import tomllib
 
 import msgspec
 import pytest
+import torch
+from torch import nn
+from torch.utils.data import TensorDataset
 
+import gpsl
 from gpsl.schedule.memory import TensorSizes
 from gpsl.settings import TrainingSettings
 from gpsl.tuning.candidates import apply_settings, build_candidate, list_candidates
@@ -43,13 +47,62 @@ def test_schedule_of_the_workload_does_not_reach_a_rehearsal():
     )
 
 
+class StalenessTask(gpsl.Task):
+    """The client half is a clock: each step adds 0.001 to its weight. The server half records its lag."""
+
+    def build_client_model(self):
+        model = nn.Linear(1, 1, bias=False)
+        nn.init.zeros_(model.weight)
+        return model
+
+    def build_server_model(self):
+        return LagMeter()
+
+    def build_optimizer(self, parameters):
+        return torch.optim.SGD(parameters, lr=0.001)
+
+    def compute_loss(self, outputs, labels):
+        return -outputs[:, 0].mean()
+
+    def compute_metrics(self, outputs, labels):
+        return {"rmse": outputs[0, 1].sqrt().item()}
+
+    def load_dataset(self, client):
+        return TensorDataset(torch.ones(40, 1), torch.zeros(40))
+
+    load_validation_dataset = load_dataset
+
+
+class LagMeter(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("step_count", torch.zeros(()))
+        self.register_buffer("squared_lag_sum", torch.zeros(()))
+
+    def forward(self, activations):
+        if self.training:
+            self.squared_lag_sum += (self.step_count - 1000 * activations.detach().mean()) ** 2
+            self.step_count += 1
+        return torch.cat([activations, (self.squared_lag_sum / self.step_count).expand_as(activations)], 1)
+
+
 @pytest.mark.slow
-def test_printed_settings_train_a_cluster(tmp_path):
-    (path := tmp_path / "workload.toml").write_text(
-        "[population]\nclients = 4\ntotal_samples = 128000\n[network]\nround_trip_ms = 20\n"
-    )
-    result = run_gpsl("tune", path, "--jobs", 2, "--seeds", 2, "--tolerance", 1)
+def test_tune_takes_the_inputs_of_the_plan_and_rejects_the_stale_schedules(tmp_path):
+    training = f'[training]\ntask = "{__name__}:StalenessTask"\nbatch_size = 4\n'
+    (tmp_path / "cluster.toml").write_text(f'{training}[[replicas]]\nhost = "a"\n')
+    (tmp_path / "clients.csv").write_text("name,samples,uplink_mbit_s\nA,800,10\nB,800,10\n")
+    (tmp_path / "network.toml").write_text("[network]\nround_trip_ms = 100\n")
+    (tmp_path / "data" / "clinic").mkdir(parents=True)
+    paths = {"clients": "clients.csv", "population": "network.toml", "data-dir": "data"}
+    options = [f"--{option}={tmp_path / name}" for option, name in paths.items()]
+    options += ["--jobs=3", "--seeds=2", "--metric=rmse", "--tolerance=3"]
+    result = run_gpsl("tune", tmp_path / "cluster.toml", *options)
     settings = tomllib.loads(result.stdout)["training"]
-    assert settings["window_steps"] * settings["pipeline_depth"] > 1
+    assert 2 <= settings["window_steps"] * settings["pipeline_depth"] <= 6
+    assert "failed: rmse deficit" in result.stderr
+    assert "A rehearsal of 400 steps" in result.stderr and "uses each 40.0 times" in result.stderr
+
+    (tmp_path / "workload.toml").write_text(f"{training}[population]\nsample_counts = [40, 40]\n")
     overrides = [f"--set=training.{key}={value}" for key, value in settings.items()]
-    assert "passed" in run_gpsl("simulate", path, *overrides, "--output-dir", tmp_path / "run").stdout
+    result = run_gpsl("simulate", tmp_path / "workload.toml", *overrides, "--output-dir", tmp_path / "run")
+    assert "passed" in result.stdout

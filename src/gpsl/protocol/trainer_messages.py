@@ -154,6 +154,8 @@ class WindowFinished(Message):
     state: Blob
     schedule: WindowSchedule | None = None
     """None leaves it unchanged. It must follow from `state` and committed values alone."""
+    step_s: float = 0.0
+    """The mean time of the window's server-side steps."""
 
 
 class TrainerHeartbeat(Message):

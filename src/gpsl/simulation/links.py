@@ -1,6 +1,7 @@
 """Delays, stalls and partitions in a simulated client's transport. The coordinator cannot see them coming."""
 
 import asyncio
+import math
 import ssl
 import time
 from collections import defaultdict, deque
@@ -56,14 +57,14 @@ class SimulatedLink(Dialer):
 
     def get_arrival_time(self, now: float, byte_count: int) -> float:
         """Return when the client reads bytes that a replica sent at `now`."""
-        self._downlink_free_at = max(now, self._downlink_free_at) + self._get_transfer_s(byte_count)
+        transfer_s = byte_count / (self._profile.downlink_bytes_per_s or math.inf)
+        self._downlink_free_at = max(now, self._downlink_free_at) + transfer_s
         return self._get_resume_time(self._downlink_free_at + self._profile.one_way_delay_s)
 
     def get_delivery_time(self, now: float, byte_count: int) -> float:
         """Return when a replica receives bytes that the client wrote at `now`."""
-        self._uplink_free_at = self._get_resume_time(max(now, self._uplink_free_at)) + self._get_transfer_s(
-            byte_count
-        )
+        transfer_s = byte_count / (self._profile.bytes_per_s or math.inf)
+        self._uplink_free_at = self._get_resume_time(max(now, self._uplink_free_at)) + transfer_s
         return self._uplink_free_at + self._profile.one_way_delay_s
 
     def get_unsent_bytes(self) -> int:
@@ -91,9 +92,6 @@ class SimulatedLink(Dialer):
             await asyncio.sleep(FROZEN_POLL_INTERVAL_S)
         async with self._network.handshake_limits[replica]:
             await super().open_connection(replica, address, context, connection)
-
-    def _get_transfer_s(self, byte_count: int) -> float:
-        return byte_count / self._profile.bytes_per_s if self._profile.bytes_per_s else 0.0
 
     def _get_resume_time(self, now: float) -> float:
         if self._network.trace_origin is None:

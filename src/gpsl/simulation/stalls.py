@@ -15,6 +15,7 @@ from gpsl.simulation.population import Population
 from gpsl.simulation.seeding import Stream, build_rng
 from gpsl.simulation.workload import StallSettings, Workload
 
+BYTES_PER_MBIT = 125_000
 _NORMAL = NormalDist()
 _STALL_SELECTOR_SALT = 2**20  # Leaves the small salts to the `[[faults]]` tables.
 
@@ -69,13 +70,20 @@ class _StallProcess:
 
 
 class LinkProfile:
-    """The network conditions of one client. `bytes_per_s` is None on an unlimited link."""
+    """The network conditions of one client. `bytes_per_s` is the uplink's, and None if unlimited."""
 
-    __slots__ = ("_processes", "_running_from_s", "_running_until_s", "bytes_per_s", "one_way_delay_s")
+    __slots__ = (
+        "_processes",
+        "_running_from_s",
+        "_running_until_s",
+        "bytes_per_s",
+        "downlink_bytes_per_s",
+        "one_way_delay_s",
+    )
 
     def __init__(self, one_way_delay_s: float, bytes_per_s: float | None) -> None:
         self.one_way_delay_s = one_way_delay_s
-        self.bytes_per_s = bytes_per_s
+        self.bytes_per_s = self.downlink_bytes_per_s = bytes_per_s
         self._processes: list[_StallProcess] = []
         self._running_from_s = self._running_until_s = 0.0  # The running period of the last query.
 
@@ -96,6 +104,11 @@ class LinkProfile:
                 self._running_from_s, self._running_until_s = running_from_s, running_until_s
         return time_s
 
+    def find_stall_start(self, time_s: float) -> float:
+        """Return the start of the oldest stall that is in progress at `time_s`."""
+        periods = (process.find_period(time_s) for process in self._processes)
+        return min(start_s for is_stalled, start_s, _ in periods if is_stalled)
+
     def get_running_period(self) -> tuple[float, float]:
         """Return the start and end of the running period that contains the last resume time."""
         return self._running_from_s, self._running_until_s
@@ -112,9 +125,18 @@ def build_link_profiles(workload: Workload, population: Population) -> list[Link
         return values
 
     profiles = [LinkProfile(value / 2000, None) for value in draw_values(network.round_trip_ms)]
-    if network.bandwidth_mbit_s is not None:
-        for profile, mbit_s in zip(profiles, draw_values(network.bandwidth_mbit_s), strict=True):
-            profile.bytes_per_s = mbit_s * 1e6 / 8
+    unset: list[float | None] = [None] * client_count
+    for profile, default, uplink, downlink in zip(
+        profiles,
+        draw_values(network.bandwidth_mbit_s) if network.bandwidth_mbit_s else unset,
+        network.uplinks_mbit_s or unset,
+        network.downlinks_mbit_s or unset,
+        strict=True,
+    ):
+        profile.bytes_per_s, profile.downlink_bytes_per_s = (
+            mbit_s and mbit_s * BYTES_PER_MBIT
+            for mbit_s in (uplink or default, downlink or uplink or default)
+        )
     for table_index, settings in enumerate(workload.stalls):
         if settings.fraction > 0:
             distribution = _StallDistribution(settings)

@@ -113,9 +113,13 @@ class NetworkSettings(Table, frozen=True):
     # Pairs are lists: msgspec 0.23 crashes on a union of a constrained float and a fixed-length tuple.
     round_trip_ms: RoundTripMs | list[RoundTripMs] = 0.0
     bandwidth_mbit_s: PositiveFloat | list[PositiveFloat] | None = None
+    uplinks_mbit_s: list[PositiveFloat | None] | None = None
+    """By client. The default is `bandwidth_mbit_s`."""
+    downlinks_mbit_s: list[PositiveFloat | None] | None = None
+    """By client. The default is the client's uplink."""
 
     def __post_init__(self) -> None:
-        for key in self.__struct_fields__:
+        for key in ("round_trip_ms", "bandwidth_mbit_s"):
             value = getattr(self, key)
             if isinstance(value, list) and (len(value) != 2 or value[0] > value[1]):
                 raise ValueError(f"{key} = {value} must be a number, or [low, high] with low <= high")
@@ -171,6 +175,10 @@ class Workload(RunSettings, frozen=True, kw_only=True):
                 f"the population has {self.population.pool_size} samples, fewer than "
                 f"training.batch_size = {self.training.batch_size}"
             )
+        for key in ("uplinks_mbit_s", "downlinks_mbit_s"):
+            values, client_count = getattr(self.network, key), self.population.client_count
+            if values is not None and len(values) != client_count:
+                raise ValueError(f"network.{key} has {len(values)} entries for {client_count} clients")
         for index, stall in enumerate(self.stalls):
             self._validate_selector(stall.clients, f"stalls[{index}].clients")
         for index, fault in enumerate(self.faults):

@@ -4,6 +4,7 @@ Windows train in the order of their requests. A client-side update runs between 
 commit never waits for a whole window. `Restore` discards everything that is queued or running.
 """
 
+import time
 from collections import deque
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
@@ -36,6 +37,7 @@ class _PendingWindow(NamedTuple):
     state: BlobBuilder
     trains_client: bool
     gradient_sums: Bytes
+    step_s: float
 
 
 class Trainer:
@@ -170,7 +172,9 @@ class Trainer:
             buffer.activation_gradients.reshape(-1).data,
         )
         window = Window(request.window, request.completed_steps, request.weights_version, request.weights)
+        started_at = time.perf_counter()
         trained = yield from self._engine.train_server_half(window, batches)
+        step_s = (time.perf_counter() - started_at) / trained.position.step_count
 
         def send_prefix(content: Content, byte_count: int) -> None:
             self._send(messages.StatePrefix(request.attempt, request.window, content, byte_count))
@@ -179,7 +183,7 @@ class Trainer:
         is_next = request.trains_client and not self._pending
         state = self._begin_state(send_prefix if is_next else None)
         self._pending[request.window] = _PendingWindow(
-            trained, state, request.trains_client, buffer.gradient_sums
+            trained, state, request.trains_client, buffer.gradient_sums, step_s
         )
         if not request.trains_client:
             self._send(reply)
@@ -194,7 +198,7 @@ class Trainer:
         build_blobs, mean_loss = self._complete_state(pending.state), pending.trained.mean_loss
         self._send(
             lambda: messages.WindowFinished(
-                request.attempt, request.window, mean_loss, *build_blobs(), schedule
+                request.attempt, request.window, mean_loss, *build_blobs(), schedule, pending.step_s
             )
         )
 

@@ -1,7 +1,7 @@
 """Runs a `Trainer` in the calling thread, one window at a time, for measurements."""
 
 import time
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
@@ -14,6 +14,12 @@ from gpsl.protocol.window_buffer import WindowBuffer, WindowShape, WindowSpan
 from gpsl.settings import PipelineSettings, RunSettings
 from gpsl.trainer.core import DeferredReply, Trainer
 from gpsl.transport.arena import Arena
+
+
+class WindowCosts(NamedTuple):
+    step_s: float
+    window_s: float
+    """The main thread's time outside the steps, without the work that a replica does elsewhere."""
 
 
 class LocalTrainer:
@@ -33,8 +39,9 @@ class LocalTrainer:
             device, self._replies.append, self._arena, lambda _: self.initialized.state.content
         )
         self._window = self._completed_steps = 0
-        self.busy_s = 0.0
-        """The time of the trainer's main thread, without the work that a replica does elsewhere."""
+        self._busy_s = 0.0
+        self.activation_gradients = b""
+        """Those of the first window."""
         self._gradient_sum: tuple[memoryview, GradientFormat] | None = None
         self.prepared: messages.Prepared = self._send_request(messages.Prepare(b"", settings))
         self.gradient_format = GradientFormat.from_layout(layout, self.prepared.gradient_sizes)
@@ -46,7 +53,7 @@ class LocalTrainer:
 
     def train_window(
         self, activations: bytes, labels: bytes, weight_gradient: memoryview, step_count: int
-    ) -> None:
+    ) -> WindowCosts:
         """The rows repeat to fill the window. Every window applies the first `weight_gradient`."""
         self._gradient_sum = self._gradient_sum or encode_sum(weight_gradient, self.gradient_format)
         words, gradient_format = self._gradient_sum
@@ -58,11 +65,14 @@ class LocalTrainer:
             (buffer.gradient_sums, words),
         ):
             rows.reshape(-1, len(content))[:] = np.frombuffer(content, np.uint8)
+        self._busy_s = 0.0
         self._send_request(messages.TrainWindow(0, self._window, self._completed_steps, span, self._window))
         finished = self._send_request(messages.ApplyGradient(0, self._window, [0], gradient_format))
         self.state_bytes = len(finished.state.content)
         self._window += 1
         self._completed_steps += step_count
+        self.activation_gradients = self.activation_gradients or buffer.activation_gradients.tobytes()
+        return WindowCosts(finished.step_s, self._busy_s - step_count * finished.step_s)
 
     def _send_request(self, request: messages.TrainerRequest) -> Any:
         self._replies.clear()
@@ -70,7 +80,7 @@ class LocalTrainer:
         self._trainer.handle_request(request)
         while self._trainer.has_work:
             self._trainer.run_next_step()
-        self.busy_s += time.perf_counter() - started_at
+        self._busy_s += time.perf_counter() - started_at
         replies = [reply for reply in self._replies if not isinstance(reply, messages.StatePrefix)]
         reply = replies[-1] if replies else None
         if isinstance(reply, messages.TrainerFailed):

@@ -62,9 +62,7 @@ def build_candidate(workload: Workload, settings: Settings, measurement: Measure
     )
     return Candidate(
         settings,
-        estimate_train_s(
-            workload, forecast_windows(workload.length, pipeline, is_best_case=True), measurement.costs
-        ),
+        estimate_train_s(workload, list(forecast_windows(workload.length, pipeline)), measurement.costs),
     )
 
 
@@ -78,7 +76,7 @@ def list_candidates(workload: Workload, measurement: Measurement, exact_s: float
         return None
 
     def keep_faster(series: Iterable[Candidate | None]) -> list[Candidate]:
-        """`series` is in the order of increasing risk to the accuracy."""
+        """`series` is in the order of increasing staleness."""
         kept: list[Candidate] = []
         for candidate in filter(None, series):
             if candidate.train_s * MIN_SPEEDUP < (kept[-1].train_s if kept else exact_s):

@@ -17,14 +17,15 @@ from gpsl.client.sample_loader import SampleLoader
 from gpsl.errors import DataError
 from gpsl.ledger.layout import Layout
 from gpsl.model.loading import convert_task_errors, select_device
-from gpsl.model.task import ClientContext
 from gpsl.model.tensors import encode_tensor
 from gpsl.schedule.memory import TensorSizes
 from gpsl.settings import PipelineSettings
 from gpsl.simulation.population import build_population
 from gpsl.simulation.workload import Workload
 from gpsl.simulation.workload_files import build_run_settings
-from gpsl.trainer.local_trainer import LocalTrainer
+from gpsl.trainer.local_trainer import LocalTrainer, WindowCosts
+from gpsl.transport.compression import measure_compressed_bytes
+from gpsl.tuning.pooled_data import list_client_contexts
 from gpsl.tuning.timing import Costs
 
 MEASUREMENT_S = 1.0
@@ -51,6 +52,9 @@ class CostRequest(msgspec.Struct, frozen=True):
 class Measurement(msgspec.Struct, frozen=True):
     costs: Costs
     sizes: TensorSizes
+    local_step_s: float = 0.0
+    """The server-side step on this machine, which a request may replace in `costs`."""
+    has_validation: bool = False
 
 
 class _Batch(NamedTuple):
@@ -63,10 +67,9 @@ def open_dataset(request: CostRequest) -> tuple[ClientEngine, SampleLoader]:
     """Load the dataset of the first client that has samples."""
     workload = request.workload
     engine = ClientEngine(build_run_settings(workload), select_device(request.device))
-    sample_counts = build_population(workload.population, workload.training.seed).sample_counts.tolist()
+    sample_counts = build_population(workload.population, workload.training.seed).sample_counts
     directories = list(map(Path, request.data_directories))
-    for index, directory in enumerate(directories or [None] * len(sample_counts)):
-        context = ClientContext(str(index), 0, directory, None if directory else sample_counts[index])
+    for index, context in enumerate(list_client_contexts(sample_counts, directories)):
         with convert_task_errors("load_dataset"):
             loader = SampleLoader(DatasetSource(engine, context, index).load_training_dataset(0), engine)
         if loader.layout:
@@ -78,7 +81,7 @@ def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoad
     settings = build_run_settings(request.workload)
     assert loader.layout
     layout = loader.layout
-    trainer = LocalTrainer(settings, PipelineSettings(), TOTAL_STEPS, layout, engine.device)
+    trainer = LocalTrainer(settings, PipelineSettings(MAX_WINDOW_STEPS), TOTAL_STEPS, layout, engine.device)
     torch.set_num_threads(settings.training.client_threads)
     with convert_task_errors("running the client model"):
         batch, forward_s, backward_s = _measure_client(
@@ -86,26 +89,44 @@ def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoad
         )
     torch.set_num_threads(settings.training.trainer_threads)
     trainer.train_window(*batch, 1)  # The first step also allocates the optimizer's state.
-    short_s = _measure_median_s(lambda: trainer.train_window(*batch, 1), lambda: trainer.busy_s)
-    step_limit = min(MAX_WINDOW_STEPS, MAX_WINDOW_BYTES // len(batch.activations), MEASUREMENT_S / short_s)
-    step_count = max(2, int(step_limit))
-    long_s = _measure_median_s(lambda: trainer.train_window(*batch, step_count), lambda: trainer.busy_s)
-    step_s = min(max(long_s - short_s, 0) / (step_count - 1), short_s)
+    exact = _measure_windows(trainer, batch, 1)
+    step_limit = min(
+        MAX_WINDOW_STEPS, MAX_WINDOW_BYTES // len(batch.activations), MEASUREMENT_S / exact.step_s
+    )
+    stale = _measure_windows(trainer, batch, max(2, int(step_limit)))
+    network, batch_size = request.workload.network, settings.training.batch_size
+    count_bytes = measure_compressed_bytes if network.bandwidth_mbit_s or network.uplinks_mbit_s else len
+
+    def count_row_bytes(*batches: bytes) -> int:
+        """The rows after the distinct ones repeat them, and would compress too well."""
+        row_count = min(batch_size, loader.chunk_size, loader.row_count)
+        payload = b"".join(rows[: len(rows) // batch_size * row_count] for rows in batches)
+        return count_bytes(payload) // row_count
+
     costs = Costs(
-        step_s=step_s if request.step_s is None else request.step_s,
-        window_s=short_s - step_s,
+        step_s=stale.step_s if request.step_s is None else request.step_s,
+        window_s=exact.window_s,
+        stale_update_s=max(0.0, stale.window_s - exact.window_s),
         commit_s=COMMIT_S + trainer.state_bytes / STATE_BYTES_PER_S,
         request_s=REQUEST_S,
         leader_s_per_byte=8e-6 / request.leader_mbit_s,
         client_forward_s=forward_s,
         client_backward_s=backward_s,
-        activation_bytes=layout.activation.row_bytes + layout.label.row_bytes,
-        activation_gradient_bytes=layout.activation_gradient.row_bytes,
-        weight_bytes=len(trainer.initialized.weights.content),
+        activation_bytes=count_row_bytes(batch.activations, batch.labels),
+        activation_gradient_bytes=count_row_bytes(trainer.activation_gradients),
+        weight_bytes=count_bytes(trainer.initialized.weights.content),
         weight_gradient_bytes=trainer.gradient_format.encoded_bytes,
         state_bytes=trainer.state_bytes,
     )
-    return Measurement(costs, trainer.prepared.get_tensor_sizes(layout))
+    return Measurement(
+        costs, trainer.prepared.get_tensor_sizes(layout), stale.step_s, trainer.prepared.has_validation
+    )
+
+
+def _measure_windows(trainer: LocalTrainer, batch: _Batch, step_count: int) -> WindowCosts:
+    samples: list[WindowCosts] = []
+    _measure_median_s(lambda: samples.append(trainer.train_window(*batch, step_count)))
+    return WindowCosts(*np.median(samples, axis=0).tolist())
 
 
 def _measure_client(
@@ -136,12 +157,10 @@ def _measure_client(
     return batch, forward_s / len(rows), backward_s / len(rows)
 
 
-def _measure_median_s(
-    function: Callable[[], object], read_clock: Callable[[], float] = time.perf_counter
-) -> float:
+def _measure_median_s(function: Callable[[], object]) -> float:
     """The first calls fault in their memory, so the median needs MIN_CALL_COUNT, unless they take long."""
-    times_s = [read_clock()]
+    times_s = [time.perf_counter()]
     while times_s[-1] - times_s[0] < (MEASUREMENT_S if len(times_s) > MIN_CALL_COUNT else MAX_MEASUREMENT_S):
         function()
-        times_s.append(read_clock())
+        times_s.append(time.perf_counter())
     return statistics.median(end - start for start, end in itertools.pairwise(times_s))

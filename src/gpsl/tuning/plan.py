@@ -5,7 +5,10 @@ from pathlib import Path
 import msgspec
 import numpy as np
 import torch
+from msgspec.structs import replace
 
+from gpsl.client.engine import ClientEngine
+from gpsl.client.sample_loader import SampleLoader
 from gpsl.model.loading import build_client_model, build_server_model, convert_task_errors
 from gpsl.schedule.forecast import forecast_windows
 from gpsl.schedule.limits import choose_pipeline_settings
@@ -14,112 +17,128 @@ from gpsl.schedule.windows import WindowPlan
 from gpsl.settings import PipelineSettings
 from gpsl.simulation.cluster import LaunchOptions
 from gpsl.simulation.population import build_population
-from gpsl.tuning.costs import CostRequest, measure_costs, open_dataset
+from gpsl.tuning.calibration import measure_machine
+from gpsl.tuning.costs import CostRequest, Measurement, measure_costs, open_dataset
 from gpsl.tuning.cuts import Cut, list_cuts
-from gpsl.tuning.pilot import measure_machine
+from gpsl.tuning.link_upgrades import ClientLoad, LinkUpgrade, list_client_loads, list_link_upgrades
 from gpsl.tuning.timing import Costs, SharedMachine, estimate_timing
 
 RECONSTRUCTION_SAMPLE_COUNT = 16
-MAX_PILOT_WINDOW_BYTES = 2**31
-MAX_PILOT_WINDOW_S = 4.0
+MAX_CALIBRATION_WINDOW_BYTES = 2**31
+MAX_CALIBRATION_WINDOW_S = 4.0
 WAITING = "round trips and stalls"
 
 
 class PlanRequest(CostRequest, frozen=True):
+    client_names: list[str]
     reconstruction_iterations: int
-    runs_pilot: bool
+    calibrates: bool
 
 
-class ClientTraffic(msgspec.Struct, frozen=True):
-    sample_count: int
-    upload_bytes: int
-    download_bytes: int
-
-
-class Plan(msgspec.Struct, frozen=True):
-    """Times and traffic are for the whole run, except `epoch_s`."""
-
-    total_steps: int
+class Forecast(msgspec.Struct, frozen=True):
     schedule: str
     train_s: float
+    simulation_s: float | None
+    """For `gpsl simulate` on this machine, whose cores all processes share. None without a calibration."""
+
+
+class Plan(Forecast, frozen=True):
+    """For the schedule that the run reaches whatever it measures. All but `epoch_s` covers the whole run."""
+
+    best_case: Forecast | None
+    """Set if the run's measurements can allow a faster schedule."""
+    total_steps: int
     epoch_s: float
     exact_train_s: float
-    """At 1 x 1, which is the slowest that an automatic schedule can be."""
-    simulation_s: float | None
-    """For `gpsl simulate` on this machine, whose cores all processes share. None without a pilot run."""
     machine: SharedMachine | None
     lower_bounds_s: dict[str, float]
     """The run's time if nothing else cost any, in descending order. The first is the bottleneck."""
+    link_upgrades: list[LinkUpgrade]
     in_flight_bytes: int
     costs: Costs
-    clients: list[ClientTraffic]
+    clients: list[ClientLoad]
     cuts: list[Cut]
 
 
-def describe_schedule(pipeline: PipelineSettings, windows: list[WindowPlan]) -> str:
+def build_plan(request: PlanRequest) -> Plan:
+    workload, training, length = request.workload, request.workload.training, request.workload.length
+    sample_counts = build_population(workload.population, training.seed).sample_counts
+    engine, loader = open_dataset(request)
+    measurement = measure_costs(request, engine, loader)
+    costs, sizes = measurement.costs, measurement.sizes
+    trains_client = sizes.client_gradient_bytes > 0
+    pipeline = choose_pipeline_settings(training, length.total_steps, sample_counts, sizes)
+    windows, best_windows = (
+        list(forecast_windows(length, pipeline, trains_client=trains_client, is_best_case=is_best_case))
+        for is_best_case in (False, True)
+    )
+    machine = _calibrate_machine(request, windows + best_windows, measurement) if request.calibrates else None
+
+    def build_forecast(windows: list[WindowPlan], train_s: float) -> Forecast:
+        simulation_s = estimate_timing(workload, windows, costs, machine).train_s if machine else None
+        return Forecast(_describe_schedule(pipeline, windows), train_s, simulation_s)
+
+    timing, best_case = estimate_timing(workload, windows, costs), None
+    if best_windows != windows:
+        best_case = build_forecast(best_windows, estimate_timing(workload, best_windows, costs).train_s)
+    bounds_s = timing.busy_s | {WAITING: estimate_timing(workload, windows, Costs()).train_s}
+    clients = list_client_loads(workload, request.client_names, timing)
+    exact_windows = [WindowPlan(1, 0, trains_client)] * length.total_steps
+    return Plan(
+        **msgspec.structs.asdict(build_forecast(windows, timing.train_s)),
+        best_case=best_case,
+        total_steps=length.total_steps,
+        epoch_s=timing.train_s * length.pool_size / (length.total_steps * length.batch_size),
+        exact_train_s=estimate_timing(workload, exact_windows, costs).train_s,
+        machine=machine,
+        lower_bounds_s=dict(sorted(bounds_s.items(), key=lambda item: -item[1])),
+        link_upgrades=list_link_upgrades(workload, windows, costs, clients),
+        in_flight_bytes=max(
+            estimate_in_flight_bytes(
+                step_count,
+                delay_windows + 1,
+                training.batch_size,
+                sample_counts,
+                sizes if has_backward_phase else replace(sizes, client_gradient_bytes=0),
+            )
+            for step_count, delay_windows, has_backward_phase in {plan[:3] for plan in windows + best_windows}
+        ),
+        costs=costs,
+        clients=clients,
+        cuts=_measure_cuts(engine, loader, request.reconstruction_iterations),
+    )
+
+
+def _describe_schedule(pipeline: PipelineSettings, windows: list[WindowPlan]) -> str:
     text = f"{pipeline.window_steps} x {pipeline.pipeline_depth}"
     if pipeline.is_automatic:
-        text = f"automatic, if its measurements allow growth to {text}"
+        step_count, delay_windows = max(window[:2] for window in windows if window.trains_client)
+        text = f"automatic, up to {step_count} x {delay_windows + 1}"
     forward_only_steps = sum(window.step_count for window in windows if not window.trains_client)
     return f"{text}; {forward_only_steps:,} steps without a backward phase" if forward_only_steps else text
 
 
-def _run_pilot(request: PlanRequest, windows: list[WindowPlan], costs: Costs) -> SharedMachine:
-    step_bytes = request.workload.training.batch_size * costs.activation_bytes
+def _calibrate_machine(
+    request: PlanRequest, windows: list[WindowPlan], measurement: Measurement
+) -> SharedMachine:
+    costs = measurement.costs
+    step_bytes = request.workload.training.batch_size * measurement.sizes.sample_bytes
     limit = min(
-        MAX_PILOT_WINDOW_BYTES / step_bytes, MAX_PILOT_WINDOW_S / (costs.step_s or MAX_PILOT_WINDOW_S)
+        MAX_CALIBRATION_WINDOW_BYTES / step_bytes,
+        MAX_CALIBRATION_WINDOW_S / (costs.step_s or MAX_CALIBRATION_WINDOW_S),
     )
     window_steps = min(max(window.step_count for window in windows), max(2, int(limit)))
     options = LaunchOptions(list(map(Path, request.data_directories)) or None, request.device)
     return measure_machine(request.workload, options, window_steps, costs)
 
 
-def build_plan(request: PlanRequest) -> Plan:
-    workload, training = request.workload, request.workload.training
-    sample_counts = build_population(workload.population, training.seed).sample_counts
-    engine, loader = open_dataset(request)
-    measurement = measure_costs(request, engine, loader)
-    costs, sizes, total_steps = measurement.costs, measurement.sizes, workload.length.total_steps
-    pipeline = choose_pipeline_settings(training, total_steps, sample_counts, sizes)
-    windows = forecast_windows(
-        workload.length, pipeline, is_best_case=True, trains_client=costs.weight_gradient_bytes > 0
-    )
-    timing = estimate_timing(workload, windows, costs)
-    bounds_s = timing.busy_s | {WAITING: estimate_timing(workload, windows, Costs()).train_s}
-    machine = _run_pilot(request, windows, costs) if request.runs_pilot else None
-
-    cpu = torch.device("cpu")
+def _measure_cuts(engine: ClientEngine, loader: SampleLoader, iteration_count: int) -> list[Cut]:
+    cpu, seed = torch.device("cpu"), engine.training.seed
     rows = np.linspace(0, loader.row_count - 1, min(loader.row_count, RECONSTRUCTION_SAMPLE_COUNT), dtype=int)
     with convert_task_errors("reconstructing an input"):
-        cuts = list_cuts(
-            build_client_model(engine.task, training.seed, cpu),
-            build_server_model(engine.task, training.seed, cpu),
+        return list_cuts(
+            build_client_model(engine.task, seed, cpu),
+            build_server_model(engine.task, seed, cpu),
             loader.load_rows(rows, "probe")[0],
-            request.reconstruction_iterations,
+            iteration_count,
         )
-    return Plan(
-        total_steps,
-        describe_schedule(pipeline, windows),
-        timing.train_s,
-        timing.train_s * workload.population.pool_size / (total_steps * training.batch_size),
-        estimate_timing(workload, [WindowPlan(1, 0)] * total_steps, costs).train_s,
-        estimate_timing(workload, windows, costs, machine).train_s if machine else None,
-        machine,
-        dict(sorted(bounds_s.items(), key=lambda item: -item[1])),
-        max(
-            estimate_in_flight_bytes(
-                step_count,
-                delay_windows + 1,
-                training.batch_size,
-                sample_counts,
-                sizes if trains_client else msgspec.structs.replace(sizes, client_gradient_bytes=0),
-            )
-            for step_count, delay_windows, trains_client in {window[:3] for window in windows}
-        ),
-        costs,
-        [
-            ClientTraffic(*map(int, values))
-            for values in zip(sample_counts, timing.upload_bytes, timing.download_bytes, strict=True)
-        ],
-        cuts,
-    )

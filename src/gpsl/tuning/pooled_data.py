@@ -28,29 +28,45 @@ MAX_BLOCK_BYTES = 2**26
 Batch = tuple[Any, torch.Tensor]
 
 
+def list_client_contexts(sample_counts: Array, data_directories: Sequence[Path]) -> list[ClientContext]:
+    """With directories, each is one client, whatever the number of `sample_counts`."""
+    directories: Sequence[Path | None] = data_directories or [None] * len(sample_counts)
+    counts = sample_counts.tolist() if len(sample_counts) == len(directories) else [None] * len(directories)
+    return [
+        ClientContext(str(client), 0, directory, count)
+        for client, (directory, count) in enumerate(zip(directories, counts, strict=True))
+    ]
+
+
 class PooledData:
     def __init__(self, workload: Workload, data_directories: Sequence[Path], engine: ClientEngine) -> None:
         self._training = workload.training
+        self._total_steps = workload.length.total_steps
         self._engine = engine
-        counts = build_population(workload.population, workload.training.seed).sample_counts.tolist()
-        directories: Sequence[Path | None] = data_directories or [None] * len(counts)
-        self._sources = [
-            DatasetSource(engine, ClientContext(str(client), 0, directory, count), client)
-            for client, (directory, count) in enumerate(zip(directories, counts, strict=True))
-        ]
+        self.sample_counts = build_population(workload.population, workload.training.seed).sample_counts
+        """The population's. Rehearsal data may have other clients and fewer samples."""
+        contexts = list_client_contexts(self.sample_counts, data_directories)
+        self._sources = [DatasetSource(engine, context, client) for client, context in enumerate(contexts)]
         with convert_task_errors("load_dataset"):
             self._loaders = [
                 SampleLoader(source.load_training_dataset(0), engine) for source in self._sources
             ]
-        self.sample_counts = np.array([loader.row_count for loader in self._loaders])
+        self.row_counts = [loader.row_count for loader in self._loaders]
         if not (layouts := [loader.layout for loader in self._loaders if loader.layout]):
             raise DataError("no client has a readable sample")
         self.layout: Layout = layouts[0]
 
     def iterate_training_batches(self) -> Iterator[Batch]:
-        training = self._training
-        batches = iterate_batches(
-            self.sample_counts, training.batch_size, training.epochs, training.get_order_seed()
+        """Yield a batch for each of the run's steps, from as many epochs of the data as that takes."""
+        training, row_counts = self._training, np.array(self.row_counts)
+        if row_counts.sum() < training.batch_size:
+            raise DataError(
+                f"the data has {row_counts.sum()} samples, fewer than batch_size = {training.batch_size}"
+            )
+        epoch_count = -(-self._total_steps * training.batch_size // int(row_counts.sum()))
+        batches = itertools.islice(
+            iterate_batches(row_counts, training.batch_size, epoch_count, training.get_order_seed()),
+            self._total_steps,
         )
         block_steps = 1
         for block_index in itertools.count():

@@ -4,7 +4,7 @@ One client model computes each whole batch. So the result differs from a cluster
 sums, and in the random numbers of the client model and the datasets.
 """
 
-from collections.abc import Generator, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterator, Sequence
 from pathlib import Path
 from typing import cast
 
@@ -47,11 +47,19 @@ class Rehearsal(msgspec.Struct, frozen=True):
 
 
 def rehearse_run(
-    workload: Workload, data_directories: Sequence[Path] = (), device: torch.device = CPU
+    workload: Workload,
+    data_directories: Sequence[Path] = (),
+    device: torch.device = CPU,
+    report_progress: Callable[[float], None] = lambda _: None,
 ) -> Rehearsal:
+    """`report_progress` receives the completed share of the steps."""
     run = LocalRun(workload, data_directories, device)
     with convert_task_errors("training"):
-        windows = list(run.train_windows())
+        windows, completed_steps = [], 0
+        for window in run.train_windows():
+            windows.append(window)
+            completed_steps += window.step_count
+            report_progress(completed_steps / run.engine.plan.total_steps)
     with convert_task_errors("validation"):
         metrics = run.compute_metrics()
     return Rehearsal(metrics, windows, run.get_schedule(run.engine.plan.total_steps))

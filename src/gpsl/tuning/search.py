@@ -5,6 +5,7 @@ luck which selected it is no part of its verdict. Each seed is compared with exa
 """
 
 import math
+import re
 import statistics
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
@@ -13,6 +14,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from gpsl.errors import ConfigurationError, GpslError
+from gpsl.ledger.metric_goal import MetricGoal
 from gpsl.tuning.rehearsal import Rehearsal
 
 Settings = dict[str, Any]
@@ -21,6 +23,8 @@ Settings = dict[str, Any]
 EXACT_SETTINGS: Settings = {"window_steps": 1, "pipeline_depth": 1}
 SCREENING_FACTOR = 1.5
 """One seed is noisy, so screening rejects only a deficit of this many tolerances."""
+MINIMIZED_WORDS = {"loss", "error", "mse", "rmse", "mae", "mape", "nll", "perplexity", "brier"}
+MAXIMIZED_WORDS = {"accuracy", "auroc", "auc", "f1", "precision", "recall", "dice", "iou", "r2"}
 
 
 class Candidate(NamedTuple):
@@ -41,11 +45,22 @@ class Verdict(msgspec.Struct, frozen=True):
     error: str = ""
 
 
+def parse_metric_goal(text: str) -> MetricGoal:
+    """Without `:min` or `:max`, the direction follows from a word of the name, as in `validation_rmse`."""
+    words = set(re.split(r"[^a-z0-9]+", text.lower()))
+    is_minimized, is_maximized = bool(words & MINIMIZED_WORDS), bool(words & MAXIMIZED_WORDS)
+    if text.endswith(("loss", "error")):
+        return MetricGoal(text, True)
+    if is_minimized == is_maximized or text.endswith((":min", ":max")):
+        return MetricGoal.parse(text)
+    return MetricGoal(text, is_minimized)
+
+
 def search_candidates(
     candidates: Sequence[Candidate],
     submit_rehearsal: Callable[[Settings, int], Future[Rehearsal]],
     seeds: Sequence[int],
-    metric_names: Sequence[str],
+    goals: Sequence[MetricGoal],
     tolerance: float,
     job_count: int,
 ) -> Iterator[Verdict]:
@@ -55,34 +70,36 @@ def search_candidates(
     for index, candidate in enumerate(candidates):
         for later in candidates[len(screenings) : index + job_count]:
             screenings.append(submit_rehearsal(later.settings, seeds[0]))
-        names = _select_metrics(exact[0].result().metrics, metric_names)
+        goals = _select_goals(exact[0].result().metrics, goals)
         verdict = _judge_candidate(
-            candidate, [screenings[index]], exact[:1], names, SCREENING_FACTOR * tolerance
+            candidate, [screenings[index]], exact[:1], goals, SCREENING_FACTOR * tolerance
         )
         if verdict.has_passed:
             futures = [submit_rehearsal(candidate.settings, seed) for seed in seeds[1:]]
-            verdict = _judge_candidate(candidate, futures, exact[1:], names, tolerance)
+            verdict = _judge_candidate(candidate, futures, exact[1:], goals, tolerance)
         yield verdict
         if verdict.has_passed:
             return
 
 
-def _select_metrics(metrics: dict[str, float], names: Sequence[str]) -> list[str]:
-    if unknown_names := [name for name in names if name not in metrics]:
+def _select_goals(metrics: dict[str, float], goals: Sequence[MetricGoal]) -> list[MetricGoal]:
+    if unknown_names := [name for name, _ in goals if name not in metrics]:
         raise ConfigurationError(
             f"--metric {unknown_names[0]} is not one of the Task's: {', '.join(metrics)}"
         )
-    defaults = [name for name in metrics if name.endswith("accuracy") or name == "auroc_mean"]
-    if not (names or defaults or "loss" in metrics):
+    defaults = [
+        MetricGoal(name, False) for name in metrics if name.endswith("accuracy") or name == "auroc_mean"
+    ]
+    if not (goals or defaults or "loss" in metrics):
         raise ConfigurationError("the Task has no validation samples; define load_validation_dataset")
-    return list(names) or defaults or ["loss"]
+    return list(goals) or defaults or [MetricGoal("loss", True)]
 
 
 def _judge_candidate(
     candidate: Candidate,
     futures: list[Future[Rehearsal]],
     exact_futures: list[Future[Rehearsal]],
-    names: list[str],
+    goals: Sequence[MetricGoal],
     tolerance: float,
 ) -> Verdict:
     """Pass if each metric's mean deficit plus its standard error is within `tolerance`."""
@@ -92,8 +109,8 @@ def _judge_candidate(
     except GpslError as error:
         return Verdict(*candidate, False, len(futures), error=str(error))
     verdicts = []
-    for name in names:
-        sign = -1 if name.endswith(("loss", "error")) else 1
+    for name, is_minimized in goals:
+        sign = -1 if is_minimized else 1
         deficits = [
             sign * (exact[name] - result.get(name, math.nan))
             for exact, result in zip(exact_results, results, strict=True)

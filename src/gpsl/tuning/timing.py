@@ -8,21 +8,17 @@ import heapq
 import itertools
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from gpsl.schedule.windows import WindowPlan
-from gpsl.simulation.population import build_population
-from gpsl.simulation.stalls import build_link_profiles
 from gpsl.simulation.workload import Workload
+from gpsl.tuning.client_timing import Clients, Floats, Indices, Resource
 
-MAX_REPEATED_WINDOWS = 2000
-"""Of a longer series of equal windows, only this many are simulated, and their time is scaled."""
-
-Floats = NDArray[np.floating[Any]]
-Indices = NDArray[np.int64]
+MAX_SIMULATED_WINDOWS = 2000
+MIN_SERIES_ROUNDS = 16
+"""Of a longer run, each series of equal windows is shortened in proportion, and its time is scaled."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -32,7 +28,9 @@ class Costs:
     step_s: float = 0.0
     """The trainer's time for one step."""
     window_s: float = 0.0
-    """The trainer's further time for one window: the snapshot and the client-side update."""
+    """The trainer's further time for one window: the snapshot and an exact client-side update."""
+    stale_update_s: float = 0.0
+    """What the client-side update of a window with staleness adds to that."""
     commit_s: float = 0.0
     """The time to make one window's state durable."""
     request_s: float = 0.0
@@ -42,7 +40,7 @@ class Costs:
     client_backward_s: float = 0.0
     """Like `client_forward_s`, for one sample."""
     activation_bytes: int = 0
-    """One sample's activations and label."""
+    """One sample's activations and label. Bytes on a client's link count after compression."""
     activation_gradient_bytes: int = 0
     weight_bytes: int = 0
     weight_gradient_bytes: int = 0
@@ -92,79 +90,18 @@ def estimate_timing(
 ) -> Timing:
     """Without `machine`, each client and each replica has a machine of its own."""
     simulated_windows: list[tuple[WindowPlan, float]] = []
-    for plan, series in itertools.groupby(windows, lambda plan: plan._replace(weights_version=0)):
-        window_count = sum(1 for _ in series)
-        simulated_count = min(window_count, max(MAX_REPEATED_WINDOWS, 16 * plan.delay_windows))
+    series = [
+        (WindowPlan(*key), sum(1 for _ in group))
+        for key, group in itertools.groupby(windows, lambda plan: plan[:3])
+    ]
+    fraction = MAX_SIMULATED_WINDOWS / sum(window_count for _, window_count in series)
+    for plan, window_count in series:
+        min_count = MIN_SERIES_ROUNDS * (plan.delay_windows + 1)
+        simulated_count = min(window_count, max(round(fraction * window_count), min_count))
         simulated_windows += [(plan, window_count / simulated_count)] * simulated_count
     if machine:
         return _SharedMachineSimulation(workload, simulated_windows, costs, machine).run_windows()
     return _Simulation(workload, simulated_windows, costs).run_windows()
-
-
-class _Resource:
-    """One first-in, first-out server, or one for each client."""
-
-    def __init__(self, server_count: int = 1) -> None:
-        self.free_at_s = np.zeros(server_count)
-        self.busy_s = np.zeros(server_count)
-
-    def serve_work(self, ready_s: Any, duration_s: Any, weight: float, servers: Indices | int = 0) -> Any:
-        """Return when the work ends. It stands for `weight` pieces of work in `busy_s`."""
-        self.free_at_s[servers] = end_s = np.maximum(self.free_at_s[servers], ready_s) + duration_s
-        self.busy_s[servers] += weight * duration_s
-        return end_s
-
-    def serve_urgent_work(self, ready_s: Any, duration_s: Any, weight: float, servers: Indices) -> Any:
-        """The work ends as if the queue were empty, and delays what is queued later."""
-        self.serve_work(ready_s, duration_s, weight, servers)
-        return ready_s + duration_s
-
-
-class _Clients:
-    """The clients' links, stalls and processors, as arrays."""
-
-    def __init__(self, workload: Workload) -> None:
-        population = build_population(workload.population, workload.training.seed)
-        self.shares = population.sample_counts / workload.population.pool_size
-        self._links = build_link_profiles(workload, population)
-        self._delays_s = np.array([link.one_way_delay_s for link in self._links])
-        self._s_per_byte = np.array([1 / (link.bytes_per_s or np.inf) for link in self._links])
-        count = len(self._links)
-        self._running_periods_s = np.zeros((2, count))
-        self.downlinks, self.processors, self.uplinks = _Resource(count), _Resource(count), _Resource(count)
-        self.download_bytes, self.upload_bytes = np.zeros(count), np.zeros(count)
-
-    def answer_requests(
-        self,
-        sent_s: float,
-        clients: Indices,
-        request_bytes: Any,
-        work_s: Any,
-        reply_bytes: Any,
-        weight: float,
-        is_backward: bool,
-        scheduled_s: float = 0.0,
-    ) -> float:
-        """Return when the last reply arrives. A shared processor would end the work at `scheduled_s`."""
-        self.download_bytes[clients] += weight * request_bytes
-        self.upload_bytes[clients] += weight * reply_bytes
-        delays_s, s_per_byte = self._delays_s[clients], self._s_per_byte[clients]
-        times_s = self.downlinks.serve_work(sent_s, request_bytes * s_per_byte, weight, clients) + delays_s
-        times_s = self.processors.serve_work(self._skip_stalls(times_s, clients), work_s, weight, clients)
-        times_s = np.maximum(times_s, scheduled_s + delays_s)
-        if not is_backward:  # A gradient overtakes the activations of later windows.
-            times_s = np.maximum(times_s, self.uplinks.free_at_s[clients])
-        upload = self.uplinks.serve_urgent_work if is_backward else self.uplinks.serve_work
-        times_s = upload(self._skip_stalls(times_s, clients), reply_bytes * s_per_byte, weight, clients)
-        return float((times_s + delays_s).max())
-
-    def _skip_stalls(self, times_s: Floats, clients: Indices) -> Floats:
-        from_s, until_s = self._running_periods_s[:, clients]
-        for index in np.flatnonzero((times_s < from_s) | (times_s >= until_s)).tolist():
-            link = self._links[clients[index]]
-            times_s[index] = link.get_resume_time(float(times_s[index]))
-            self._running_periods_s[:, clients[index]] = link.get_running_period()
-        return times_s
 
 
 class _Simulation:
@@ -174,8 +111,8 @@ class _Simulation:
         self._windows, self._costs = windows, costs
         self._batch_size, self._follower_count = workload.training.batch_size, workload.cluster.replicas - 1
         self._rng = np.random.default_rng(workload.training.seed)
-        self._clients = _Clients(workload)
-        self._trainer, self._disk, self._egress, self._ingress = (_Resource() for _ in range(4))
+        self._clients = Clients(workload)
+        self._trainer, self._disk, self._egress, self._ingress = (Resource() for _ in range(4))
         self._events: list[tuple[float, int, Callable[[float, int], None]]] = []
         self._participants: dict[int, tuple[Indices, Indices]] = {}
         self._update_counts = list(
@@ -230,6 +167,8 @@ class _Simulation:
     def _train_window(self, time_s: float, window: int) -> None:
         plan, weight = self._windows[window]
         work_s = plan.step_count * self._costs.step_s + self._costs.window_s
+        if plan.trains_client and (plan.step_count > 1 or plan.delay_windows):
+            work_s += self._costs.stale_update_s
         trained_s = self._trainer.serve_work(time_s, work_s, weight)
         heapq.heappush(self._events, (trained_s, window, self._request_gradients))
 
@@ -292,7 +231,7 @@ class _SharedMachineSimulation(_Simulation):
     ) -> None:
         super().__init__(workload, windows, costs)
         self._machine = machine
-        self._cores, self._hosts, self._gateways = (_Resource() for _ in range(3))
+        self._cores, self._hosts, self._gateways = (Resource() for _ in range(3))
 
     def _use_cores(self, time_s: float, window: int, cpu_s: float) -> float:
         return float(

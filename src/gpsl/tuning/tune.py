@@ -1,14 +1,16 @@
 """`gpsl tune`: rehearses the candidate schedules in parallel processes."""
 
 import contextlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
 from pathlib import Path
 
 import msgspec
 
 from gpsl.errors import ConfigurationError, GpslError
+from gpsl.ledger.metric_goal import MetricGoal
 from gpsl.model.loading import select_device
+from gpsl.simulation.synthetic import SyntheticTask
 from gpsl.simulation.workload import Workload
 from gpsl.tuning.candidates import (
     MIN_SPEEDUP,
@@ -18,6 +20,7 @@ from gpsl.tuning.candidates import (
     list_candidates,
 )
 from gpsl.tuning.costs import CostRequest, Measurement, measure_costs, open_dataset
+from gpsl.tuning.pooled_data import PooledData
 from gpsl.tuning.rehearsal import Rehearsal, rehearse_run
 from gpsl.tuning.search import EXACT_SETTINGS, Candidate, Settings, Verdict, search_candidates
 from gpsl.tuning.workers import WorkerPool
@@ -29,19 +32,48 @@ class RehearsalRequest(msgspec.Struct, frozen=True):
     device: str
 
 
-def run_rehearsal(request: RehearsalRequest) -> Rehearsal:
+class TuneCost(msgspec.Struct, frozen=True):
+    measurement: Measurement
+    rehearsal_s: float
+    """The expected time of one exact rehearsal on this machine."""
+    sample_count: int
+    """Of the rehearsal data."""
+
+
+def run_rehearsal(request: RehearsalRequest, report_progress: Callable[[float], None]) -> Rehearsal:
     directories = list(map(Path, request.data_directories))
-    return rehearse_run(request.workload, directories, select_device(request.device))
+    return rehearse_run(request.workload, directories, select_device(request.device), report_progress)
 
 
-def measure_task_costs(request: CostRequest) -> Measurement:
-    return measure_costs(request, *open_dataset(request))
+def measure_tune_cost(request: CostRequest) -> TuneCost:
+    """Raise ConfigurationError for a Task that cannot be tuned."""
+    engine, loader = open_dataset(request)
+    measurement, length = measure_costs(request, engine, loader), request.workload.length
+    costs = measurement.costs
+    if costs.weight_gradient_bytes == 0:
+        raise ConfigurationError(
+            "every schedule is exact for frozen client layers; omit window_steps and pipeline_depth"
+        )
+    if not (measurement.has_validation or isinstance(engine.task, SyntheticTask)):
+        raise ConfigurationError("the Task has no validation samples; define load_validation_dataset")
+    client_s = length.batch_size * (costs.client_forward_s + costs.client_backward_s)
+    sample_count = length.pool_size
+    if directories := list(map(Path, request.data_directories)):
+        sample_count = sum(PooledData(request.workload, directories, engine).row_counts)
+    rehearsal_s = length.total_steps * (measurement.local_step_s + costs.window_s + client_s)
+    return TuneCost(measurement, rehearsal_s, sample_count)
 
 
 def tune_schedule(
-    request: CostRequest, seed_count: int, metric_names: Sequence[str], tolerance: float, job_count: int
+    pool: WorkerPool,
+    request: CostRequest,
+    measurement: Measurement,
+    seed_count: int,
+    goals: Sequence[MetricGoal],
+    tolerance: float,
 ) -> Iterator[Verdict]:
     """Yield the verdicts, the fastest first. The last one passes; it is exact training if no other does."""
+    costs, job_count = measurement.costs, pool.job_count
     workload = request.workload
     seeds = range(workload.training.seed, workload.training.seed + 1 + seed_count)
     futures: dict[str, Future[Rehearsal]] = {}
@@ -54,30 +86,19 @@ def tune_schedule(
             )
         return futures[key]
 
-    with WorkerPool(job_count) as pool:
-        measurement = pool.submit_call(measure_task_costs, request).result()
-        costs = measurement.costs
-        if costs.weight_gradient_bytes == 0:
-            raise ConfigurationError(
-                "every schedule is exact for frozen client layers; omit window_steps and pipeline_depth"
-            )
-        automatic = submit_rehearsal({}, seeds[0])
-        for seed in seeds:
-            submit_rehearsal(EXACT_SETTINGS, seed)
-        exact = build_candidate(workload, EXACT_SETTINGS, measurement)
-        candidates = list_candidates(workload, measurement, exact.train_s)
-        for candidate in candidates[: max(0, job_count - len(futures))]:
-            submit_rehearsal(candidate.settings, seeds[0])
-        with contextlib.suppress(GpslError):  # The automatic schedule's time is known only after a rehearsal.
-            candidates.append(Candidate({}, estimate_train_s(workload, automatic.result().windows, costs)))
-        candidates = [
-            candidate for candidate in candidates if candidate.train_s * MIN_SPEEDUP < exact.train_s
-        ]
-        candidates.sort(key=lambda candidate: candidate.train_s)
-        for verdict in search_candidates(
-            candidates, submit_rehearsal, seeds, metric_names, tolerance, job_count
-        ):
-            yield verdict
-            if verdict.has_passed:
-                return
+    automatic = submit_rehearsal({}, seeds[0])
+    for seed in seeds:
+        submit_rehearsal(EXACT_SETTINGS, seed)
+    exact = build_candidate(workload, EXACT_SETTINGS, measurement)
+    candidates = list_candidates(workload, measurement, exact.train_s)
+    for candidate in candidates[: max(0, job_count - len(futures))]:
+        submit_rehearsal(candidate.settings, seeds[0])
+    with contextlib.suppress(GpslError):  # The automatic schedule's time is known only after a rehearsal.
+        candidates.append(Candidate({}, estimate_train_s(workload, automatic.result().windows, costs)))
+    candidates = [candidate for candidate in candidates if candidate.train_s * MIN_SPEEDUP < exact.train_s]
+    candidates.sort(key=lambda candidate: candidate.train_s)
+    for verdict in search_candidates(candidates, submit_rehearsal, seeds, goals, tolerance, job_count):
+        yield verdict
+        if verdict.has_passed:
+            return
     yield Verdict(*exact, has_passed=True, seed_count=0)

@@ -49,18 +49,20 @@ def measure_machine(
     population = build_population(workload.population, workload.training.seed)
     lengths = sorted({window_steps, 1}, reverse=True)
 
-    async def run_pilot(directory: Path) -> tuple[LocalCluster, list[_WindowTimes]]:
+    async def run_calibration(directory: Path) -> tuple[LocalCluster, list[_WindowTimes]]:
         cluster = LocalCluster(workload, population, SimulationDirectory(directory), options)
         with contextlib.closing(cluster):
             measuring = asyncio.create_task(_measure_windows(cluster, workload, lengths))
             outcomes: list[asyncio.Future[Any]] = [measuring, cluster.failure]
             await asyncio.wait(outcomes, return_when=asyncio.FIRST_COMPLETED)
             if measuring.cancel():
-                raise GpslError(f"the pilot run failed: {cluster.failure.result()}; --no-pilot skips it")
+                raise GpslError(
+                    f"the calibration run failed: {cluster.failure.result()}; --no-calibration skips it"
+                )
             return cluster, measuring.result()
 
     with tempfile.TemporaryDirectory(prefix="gpsl-plan-") as directory:
-        cluster, times = run_event_loop(run_pilot(Path(directory)))
+        cluster, times = run_event_loop(run_calibration(Path(directory)))
     sample_counts = [length * workload.training.batch_size for length in lengths]
     request_counts = [estimate_participant_count(count, population.sample_counts) for count in sample_counts]
     window_counts = [1] * len(lengths)

@@ -1,0 +1,115 @@
+"""The tables that `gpsl plan` prints."""
+
+import math
+
+from rich.filesize import decimal as format_bytes
+
+from gpsl.cli.common import format_table
+from gpsl.simulation.workload import Workload
+from gpsl.tuning.link_upgrades import UPGRADE_FACTOR
+from gpsl.tuning.plan import Plan
+
+Table = list[list[str]]
+
+
+def format_duration(seconds: float) -> str:
+    for unit, unit_s in (("days", 86_400), ("h", 3600), ("min", 60)):
+        if seconds >= (10 if unit == "min" else 2) * unit_s:
+            return f"{seconds / unit_s:,.1f} {unit}"
+    return f"{seconds:.1f} s"
+
+
+def format_plan(plan: Plan, workload: Workload) -> list[str]:
+    bounds = [[name, format_duration(seconds)] for name, seconds in plan.lower_bounds_s.items()]
+    tables = (
+        _build_summary(plan, workload),
+        [["If only this cost time", "Run"], *bounds],
+        *([_build_upgrade_table(plan)] if plan.link_upgrades else []),
+        _build_traffic_table(plan),
+        _build_cut_table(plan),
+    )
+    return [line for table in tables for line in ("", *format_table(table))][1:]
+
+
+def _build_summary(plan: Plan, workload: Workload) -> Table:
+    costs, network = plan.costs, workload.network
+    hours = " of the training hours" if workload.cluster.training_hours else ""
+    duration = format_duration(plan.train_s) + hours
+    rows = [["Run:", f"{plan.total_steps:,} steps in {duration} on separate machines"]]
+    if plan.simulation_s is not None:
+        rows.append(["gpsl simulate:", f"{format_duration(plan.simulation_s)} on this machine"])
+    rows += [["Epoch:", format_duration(plan.epoch_s)], ["Schedule:", plan.schedule]]
+    if best := plan.best_case:
+        text = f"{format_duration(best.train_s)}, if the run's measurements allow it: {best.schedule}"
+        rows.append(["Best case:", text])
+    round_trips_ms = (
+        network.round_trip_ms if isinstance(network.round_trip_ms, list) else [network.round_trip_ms]
+    )
+    uplinks = _format_range([client.uplink_mbit_s or math.inf for client in plan.clients])
+    stalls = [
+        f"{100 * stall.fraction:g}% of the time (median {stall.median_ms / 1000:g} s)"
+        for stall in workload.stalls
+    ]
+    window_ms = 1000 * (costs.window_s + costs.stale_update_s)
+    return [
+        *rows,
+        ["Exact training:", format_duration(plan.exact_train_s)],
+        ["Bottleneck:", next(iter(plan.lower_bounds_s))],
+        ["Links:", f"{uplinks} Mbit/s up, round trips of {_format_range(round_trips_ms)} ms"],
+        ["Stalls and outages:", ", ".join(stalls) or "none"],
+        ["Trainer:", f"{costs.step_s * 1000:,.2f} ms a step, and {window_ms:,.1f} ms a window"],
+        ["Client:", f"{(costs.client_forward_s + costs.client_backward_s) * 1000:,.3f} ms a sample"],
+        ["Leader's memory:", f"{format_bytes(plan.in_flight_bytes)} in flight, beside its processes"],
+    ]
+
+
+def _format_range(values: list[float]) -> str:
+    texts = ("unlimited" if math.isinf(v) else f"{round(v, 2):,g}" for v in (min(values), max(values)))
+    return " to ".join(dict.fromkeys(texts))
+
+
+def _build_upgrade_table(plan: Plan) -> Table:
+    result = f"Run with {UPGRADE_FACTOR} x the bandwidth here and above"
+    rows = [["Busiest links", "Samples", "Mbit/s up", "Down", "Busy for", result]]
+    for upgrade in plan.link_upgrades:
+        cells = ["all others", "", "", "", ""]
+        if client := upgrade.client:
+            rates = [
+                _format_range([rate or math.inf]) for rate in (client.uplink_mbit_s, client.downlink_mbit_s)
+            ]
+            cells = [client.name, f"{client.sample_count:,}", *rates, format_duration(client.transfer_s)]
+        saving = max(0.0, 1 - upgrade.train_s / plan.train_s)
+        rows.append([*cells, f"{format_duration(upgrade.train_s)} (saves {saving:.0%})"])
+    return rows
+
+
+def _build_traffic_table(plan: Plan) -> Table:
+    clients = sorted(plan.clients, key=lambda client: client.sample_count)
+    groups = {
+        "smallest": clients[:1],
+        "median": [clients[len(clients) // 2]],
+        "largest": clients[-1:],
+        "all": clients,
+    }
+    return [["Client", "Samples", "Upload", "Download"]] + [
+        [
+            name,
+            f"{sum(client.sample_count for client in group):,}",
+            format_bytes(sum(client.upload_bytes for client in group)),
+            format_bytes(sum(client.download_bytes for client in group)),
+        ]
+        for name, group in groups.items()
+    ]
+
+
+def _build_cut_table(plan: Plan) -> Table:
+    return [["Cut after", "Activations", "Values", "Client weights", "Input reconstructed"]] + [
+        [
+            cut.name + (" (current)" if cut.is_current else ""),
+            " x ".join(map(str, cut.activation_shape)),
+            f"{math.prod(cut.activation_shape):,}",
+            format_bytes(cut.weight_bytes),
+            "-" if cut.recovered_variance is None else f"{cut.recovered_variance:.0%}",
+        ]
+        for cut in plan.cuts
+    ]
