@@ -11,6 +11,7 @@ from gpsl.protocol.fixed_point import (
     GradientRangeError,
     decode_mean_gradient,
     encode_gradient,
+    is_unused_marker,
 )
 
 SIZES = (49, 2, 9)
@@ -66,14 +67,13 @@ def test_gradient_that_is_not_finite_is_refused(value):
         encode_gradient(gradient.data, GradientFormat(SIZES, 8, (-55,) * 3))
 
 
-def test_marker_of_an_unused_tensor_survives_without_a_rescaling():
-    gradients = draw_gradients(4, [0, 1, 0])
-    gradients[:, 0] = gradients[1:, 51] = UNUSED_MARKER
-    gradients[0, 52] = 1
+def test_marker_survives_only_if_no_client_used_the_tensor():
+    gradients = np.abs(draw_gradients(4, [0, 1, 0]))
+    gradients[:, :49] = gradients[1:, 49:] = UNUSED_MARKER
     gradient_format = GradientFormat(SIZES, 8, (-55,) * 3)
     mean = decode_mean_gradient(add_gradients(gradients, gradient_format).data, gradient_format)
-    assert mean[:2].tolist() == [np.float32(UNUSED_MARKER), 0]
-    assert mean[51:53].tolist() == [0, 1]
+    assert [is_unused_marker(mean[index]) for index in (0, 49, 51)] == [True, False, False]
+    assert mean[49:51].tolist() == gradients[0, 49:51].tolist()
 
 
 def test_changed_word_is_detected():

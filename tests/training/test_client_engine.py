@@ -189,9 +189,9 @@ def test_parameter_has_no_gradient_only_if_no_pass_used_it(scales):
     """A scale of None leaves the parameter unused. A zero gradient must still reach the optimizer."""
     used, optional = parameters = nn.Parameter(torch.ones(3)), nn.Parameter(torch.ones(3))
     outputs = (used * 1 if scale is None else used + scale * optional for scale in scales)
-    total = sum(compute_gradient(output, torch.arange(3.0), parameters) for output in outputs)
+    total = torch.add(*(compute_gradient(output, torch.arange(3.0), parameters) for output in outputs))
     gradient = split_gradients(total / 1000, parameters)[1]
-    if 1.0 in scales or None not in scales:
+    if scales != (None, None):
         assert gradient.tolist() == (scales.count(1.0) * torch.arange(3.0) / 1000).tolist()
     else:
         assert gradient is None

@@ -1,16 +1,16 @@
 """The client half's weight gradient as one float32 vector, which can be summed over clients.
 
 An optimizer skips a parameter without a gradient, but applies weight decay and momentum to a zero gradient.
-So a parameter that a pass did not use is encoded as zeros behind a marker in its first element. The marker
-is below the rounding error of any real gradient that is added to it.
+So a parameter that a pass did not use has negative zeros, and no other has any. They are the identity of
+floating-point addition: a sum keeps them only if no pass used the parameter, and is otherwise unchanged.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import torch
 
 from gpsl.model.torch_version import IS_TESTED_VERSION
-from gpsl.protocol.fixed_point import MAX_MARKER_SUM, UNUSED_MARKER
+from gpsl.protocol.fixed_point import UNUSED_MARKER, is_unused_marker
 
 
 def compute_gradient(
@@ -20,7 +20,12 @@ def compute_gradient(
     try:
         if outputs.requires_grad:
             _accumulate_gradients(outputs, output_gradients)
-        return torch.cat(list(map(_flatten_gradient, parameters))).float()
+        gradient = torch.cat(list(map(_flatten_gradient, parameters))).float().add_(0.0)  # -0 + 0 is +0.
+        if any(parameter.grad is None for parameter in parameters):
+            for parameter, values in _pair_values(gradient, parameters):
+                if parameter.grad is None:
+                    values.fill_(UNUSED_MARKER)
+        return gradient
     finally:
         for parameter in parameters:
             parameter.grad = None
@@ -31,15 +36,18 @@ def split_gradients(
 ) -> list[torch.Tensor | None]:
     """Return a view of `gradient` in each parameter's shape, or None if no pass used that parameter.
 
-    `gradient` is a sum or a mean of results of `compute_gradient`. Its markers are erased.
+    `gradient` is a sum or a mean of results of `compute_gradient`.
     """
-    views: list[torch.Tensor | None] = []
-    for parameter, values in zip(parameters, gradient.split([p.numel() for p in parameters]), strict=True):
-        is_marked = values.numel() > 0 and 0 < values[0].item() < MAX_MARKER_SUM
-        if is_marked:
-            values[0] = 0
-        views.append(None if is_marked and not values.any() else values.view(parameter.shape))
-    return views
+    return [
+        None if len(values) and is_unused_marker(values[0].item()) else values.view(parameter.shape)
+        for parameter, values in _pair_values(gradient, parameters)
+    ]
+
+
+def _pair_values(
+    gradient: torch.Tensor, parameters: Sequence[torch.nn.Parameter]
+) -> Iterator[tuple[torch.nn.Parameter, torch.Tensor]]:
+    return zip(parameters, gradient.split([parameter.numel() for parameter in parameters]), strict=True)
 
 
 def _accumulate_gradients(outputs: torch.Tensor, output_gradients: torch.Tensor) -> None:
@@ -58,5 +66,4 @@ def _accumulate_gradients(outputs: torch.Tensor, output_gradients: torch.Tensor)
 def _flatten_gradient(parameter: torch.nn.Parameter) -> torch.Tensor:
     if (gradient := parameter.grad) is None:
         gradient = parameter.new_zeros(parameter.numel(), dtype=torch.float32)
-        gradient[:1] = UNUSED_MARKER
     return (gradient.to_dense() if gradient.is_sparse else gradient).reshape(-1)

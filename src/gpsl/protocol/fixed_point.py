@@ -4,7 +4,7 @@ An encoded gradient has four parts, and so has the sum of a window's gradients:
 - The values. Each tensor has its own unit, a power of two. A value may wrap around: only the sum must fit.
 - Each tensor's largest magnitude, in a form that cannot overflow. Their sum bounds the sum of the values,
   so it shows whether that has overflowed or is too coarse, and which unit is right.
-  One more word counts the clients whose passes did not use the tensor.
+  One more word counts the clients whose passes used the tensor.
 - A checksum, which makes the words up to it add up to zero. It shows that the masks have cancelled.
 - A word that makes all words add up to zero again after masking, so that one client's can be checked alone.
 
@@ -24,9 +24,8 @@ from gpsl.errors import DataError, GpslError
 from gpsl.ledger.layout import Layout
 from gpsl.sampling.draws import Array
 
-UNUSED_MARKER = 1e-30
-MAX_MARKER_SUM = 1e-22
-"""A float32 gradient has the marker, followed by zeros, for a tensor that no pass used."""
+UNUSED_MARKER = -0.0
+"""The float32 values of a tensor that no pass used; see `gpsl.model.gradients`."""
 
 _MAX_CLIENT_COUNT = 2**16
 _MIN_FLOAT32_EXPONENT = -148
@@ -85,6 +84,10 @@ class GradientRangeError(Exception):
         self.exponents = exponents
 
 
+def is_unused_marker(value: float) -> bool:
+    return value == 0 and math.copysign(1, value) < 0
+
+
 def get_word_bytes(layout: Layout) -> int:
     return 8 if layout.activation.dtype == "float32" else 4
 
@@ -106,9 +109,9 @@ def encode_gradient(gradient: memoryview, gradient_format: GradientFormat) -> Ar
                 "its weight gradients contain NaN or infinity (if training diverges, lower the rate)"
             )
         tensor = scaled[tensors[index]]
-        if 0 < magnitude < MAX_MARKER_SUM and tensor[0] > 0 and not tensor[1:].any():
-            tensor[0], bins[index, -1] = 0, 1
+        if not magnitude and is_unused_marker(tensor[0]):
             continue
+        bins[index, -1] = 1
         tensor *= 1 / unit
         if magnitude / unit >= modulus / 4:
             # Clipping would reveal this client's part in the difference from the repeated window's sum.
@@ -153,8 +156,8 @@ def decode_mean_gradient(total: memoryview, gradient_format: GradientFormat) -> 
     values = words[:value_count].view(f"<i{words.itemsize}").astype(np.float64)
     for index, tensor in enumerate(_get_slices(gradient_format.tensor_sizes)):
         values[tensor] *= units[index]
-        if bins[index, -1] and not bounds[index]:
-            values[tensor.start] = UNUSED_MARKER
+        if not bins[index, -1]:
+            values[tensor] = UNUSED_MARKER
     return (values / gradient_format.step_count).astype(np.float32)
 
 
