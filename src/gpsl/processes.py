@@ -30,6 +30,7 @@ import uvloop
 
 from gpsl.errors import GpslError
 from gpsl.logs import configure_logging
+from gpsl.memory_files import create_memory_file
 
 T = TypeVar("T")
 
@@ -96,7 +97,7 @@ def start_child(
 
 def _open_unnamed_file() -> IO[bytes]:
     """On Linux the file is in memory, so that a process also starts while the disk is full."""
-    return open(os.memfd_create("config"), "r+b") if sys.platform == "linux" else tempfile.TemporaryFile()
+    return open(create_memory_file("config"), "r+b") if sys.platform == "linux" else tempfile.TemporaryFile()
 
 
 def adopt_orphans() -> None:

@@ -17,6 +17,8 @@ from typing import IO, Any, NamedTuple, Self
 
 import msgspec
 
+from gpsl.memory_files import create_memory_file
+
 MAX_INLINE_BYTES = 2**20
 MIN_PREFIX_STEP_BYTES = 8 * 2**20
 MAX_PREFIX_STEPS = 16
@@ -112,7 +114,7 @@ class BlobBuilder:
             if on_prefix:
                 on_prefix(b"".join(self._inline_parts), self.byte_count)
             return
-        file = self._file = self._file or os.fdopen(os.memfd_create("gpsl-blob"), "wb")
+        file = self._file = self._file or os.fdopen(create_memory_file("gpsl-blob"), "wb")
         step_bytes = max(MIN_PREFIX_STEP_BYTES, self.byte_count // MAX_PREFIX_STEPS)
         for part in self._inline_parts:
             for start in range(0, len(part), step_bytes):
