@@ -168,6 +168,22 @@ def test_a_proxy_resolves_the_name_and_sees_only_ciphertext(credentials, resolve
     run_with_echo_server(credentials, scenario)
 
 
+def test_a_foreign_certificate_behind_a_proxy_names_the_proxy(credentials, tmp_path, monkeypatch):
+    provision_cluster(tmp_path / "other", [ReplicaAddress(LOOPBACK)], ["North"], "module:Task", 400)
+    context = build_client_context(Credentials.from_directory(tmp_path / "other" / "replicas" / "0"))
+
+    async def scenario(port, exchange_data):
+        with (
+            HttpProxy() as proxy,
+            pytest.raises(OSError, match=r"HTTPS_PROXY failed .* proxy intercepts TLS"),
+        ):
+            monkeypatch.setenv("HTTPS_PROXY", proxy.url)
+            connector = Connector(uses_proxy=True)
+            await connector.open_connection((LOOPBACK, port), asyncio.Protocol(), context, TIMEOUT_S)
+
+    run_with_echo_server(credentials, scenario)
+
+
 @pytest.mark.parametrize("url", ["socks5://user:secret@127.0.0.1:1", "http://user:secret@127.0.0.1:port"])
 def test_an_unusable_proxy_setting_is_named_without_its_password(url, monkeypatch):
     monkeypatch.setenv("HTTPS_PROXY", url)

@@ -57,8 +57,13 @@ class Connector:
                 await asyncio.get_running_loop().create_connection(
                     lambda: protocol, sock=stream, ssl=context, server_hostname=address[0]
                 )
-        except OSError:
+        except OSError as error:
             self._failure_counts[address] = shift + 1
+            if proxy and isinstance(error, ssl.SSLError):
+                raise OSError(
+                    f"TLS through {proxy} failed ({getattr(error, 'verify_message', error)}); either the "
+                    f"proxy intercepts TLS and must exempt {address[0]}, or the bundle is of another cluster"
+                ) from error
             raise
 
     def is_waiting_for_lookup(self) -> bool:
