@@ -179,9 +179,10 @@ def test_resizing_averages_pixels(tmp_path):
     np.testing.assert_allclose(load_image(tmp_path / "image", 9, 11), np.full((9, 11), 0.5), atol=0.01)
 
 
-def test_constant_image_is_black(tmp_path):
+def test_constant_image_is_unreadable(tmp_path):
     write_dicom(tmp_path / "image", np.full((4, 4), 7, np.uint8))
-    assert load_image(tmp_path / "image", 2, 2).tolist() == [[0, 0], [0, 0]]
+    with pytest.raises(UnreadableImageError, match="all its pixels have the same value"):
+        load_image(tmp_path / "image", 2, 2)
 
 
 @pytest.mark.parametrize("name", ["png-16", "jpeg-grey", "dicom-12", "dicom-rle"])

@@ -18,6 +18,8 @@ def load_labels(*arguments, **options):
         "path,Edema,Pleural Effusion\na,Y,y\nb,N,n\nc,,\nd,F,Positive\n",
         "Image Index,Finding Labels\na,Mass|Edema|Pleural_Effusion\nb,No Finding\nc,\nd,pleural effusion\n",
         "file;labels\na;['edema', 'pleural effusion']\nb;[]\nc;\nd;['pleural effusion', 'mass']\n",
+        'path,findings\na,"Edema\r\nPleural Effusion"\nb,Mass\nc,\nd,"Mass\nPleural Effusion"\n',
+        "path,findings\na,['Edema' 'Pleural Effusion']\nb,{}\nc,\nd,{'Pleural Effusion'}\n",
         "path,findings,Edema,Pleural Effusion\na,Mass,1,1\nb,Edema,0,0\nc,Edema,,\nd,,0,1\n",
     ],
 )
@@ -29,6 +31,9 @@ def test_words_and_lists_of_findings_give_the_same_labels(tmp_path, text):
     ("text", "message"),
     [
         ("path,Finding Labels\na,Edema|Effusion\n", "never names it, but names 'effusion'"),
+        ("path,findings\na,Edema Pleural Effusion\n", "looks like several"),
+        ("path,findings\na,Mass\nb,Mass + Edema\nc,Edema\n", "looks like several"),
+        ('path,findings\na,"Pleural\nEffusion"\nb,Pleural Effusion\n', "within the finding"),
         ("path,label\na,1\nb,0\n", "never names it, but names '0', '1'"),
         ("path,Edema,findings\na,1,Pleural Effusion\n", "no header row with the column 'Pleural Effusion'"),
         (TICKED_ROWS, "no negative; .*blank_label=0"),

@@ -59,7 +59,7 @@ def decode_image(contents: bytes, height: int, width: int) -> NDArray[np.float32
     if not np.isfinite(brightest - darkest):
         raise ValueError("it has non-finite pixel values")
     if darkest == brightest:
-        return np.zeros((height, width), np.float32)
+        raise ValueError("all its pixels have the same value")
     resized = _resize_pixels(np.concatenate(resized_strips), height, width)
     scaled: NDArray[np.float32] = np.clip((resized - darkest) / (brightest - darkest), 0, 1)
     return scaled

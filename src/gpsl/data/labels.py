@@ -128,16 +128,28 @@ def _has_findings_list(csv_path: Path, path_names: Column, class_keys: list[str]
 
 @functools.lru_cache(maxsize=4096)
 def _parse_findings(text: str) -> frozenset[str]:
-    return frozenset(fold_column_name(name.strip("[]'\" ")) for name in re.split("[|,;]", text)) - {""}
+    names = re.split(r"[|,;\t]|['\"] +['\"]", "|".join(text.splitlines()))
+    return frozenset(fold_column_name(name.strip("[]{}'\" ")) for name in names) - {""}
 
 
 def _check_findings(csv_path: Path, class_names: Sequence[str], listed_keys: set[str]) -> None:
     """Refuse class names that the list spells differently, because all their labels would be negative."""
     class_keys = set(map(fold_column_name, class_names))
     other_keys = listed_keys - class_keys - NO_FINDING_KEYS - {"normal"}
+    known_keys = listed_keys | class_keys
+    for other in sorted(other_keys):
+        if _is_joined_list(other, class_keys, known_keys):
+            raise ConfigurationError(
+                f"{csv_path} lists the finding {other!r}, which looks like several; separate them with `|`"
+            )
     is_unrelated = other_keys == listed_keys
     for name in class_names:
-        if (key := fold_column_name(name)) in listed_keys:
+        key = fold_column_name(name)
+        if any({key[:index], key[index:]} <= other_keys for index in range(len(key))):
+            raise ConfigurationError(
+                f"{csv_path} has a line break or a separator within the finding {name!r}"
+            )
+        if key in listed_keys:
             continue
         if candidates := sorted(
             other for other in other_keys if is_unrelated or key in other or other in key
@@ -147,6 +159,15 @@ def _check_findings(csv_path: Path, class_names: Sequence[str], listed_keys: set
                 f"{', '.join(map(repr, candidates))[:400]}; use one spelling, or one column for each class"
             )
         logger.warning("%s: no list of findings names %r, so it has no positive", csv_path, name)
+
+
+def _is_joined_list(key: str, class_keys: set[str], known_keys: set[str]) -> bool:
+    """Return whether `key` is a class and other known findings, with spaces or an unknown separator."""
+    for class_key in class_keys:
+        others = re.split(rf"(?:and|\W)*{re.escape(class_key)}(?:and|\W)*", key, maxsplit=1)
+        if len(others) == 2 and any(others) and known_keys.issuperset(filter(None, others)):
+            return True
+    return False
 
 
 def _normalize_path(text: str, directory_prefix: str) -> str:
