@@ -21,11 +21,16 @@ NIGHTS_AND_WEEKENDS = "Mon-Fri 19:00-06:30, sat-SUN 0:00 - 24:00"
         ("Sun-Mon 10:00-11:00", "2025-03-24T10:30+01:00", None),
         ("22:00-06:00", "2025-03-30T06:00+02:00", "2025-03-30T22:00+02:00"),
         ("22:00-06:00", "2025-10-26T05:59+01:00", None),
+        ("22:00-02:30", "2025-03-30T03:15+02:00", "2025-03-30T22:00+02:00"),
+        ("02:30-06:00", "2025-03-30T03:15+02:00", None),
+        ("02:30-06:00", "2025-03-30T01:15+01:00", "2025-03-30T03:00+02:00"),
+        ("22:00-02:30", "2025-10-26T02:15+01:00", None),
+        ("02:30-06:00", "2025-10-26T02:15+01:00", "2025-10-26T02:30+01:00"),
     ],
 )
 def test_next_start_follows_the_local_clock(text, now, expected_start):
     start = TrainingHours(text, "Europe/Berlin").find_next_start(datetime.fromisoformat(now).timestamp())
-    assert start == (expected_start and datetime.fromisoformat(expected_start))
+    assert (start and start.isoformat(timespec="minutes")) == expected_start
 
 
 @pytest.mark.parametrize("text", ["19-6", "10:00-10:00", "25:00-06:00", "Monday 1:00-2:00", "1:00-2:00,"])

@@ -37,14 +37,20 @@ class TrainingHours:
         """Return None if the Unix time `now` is within the hours."""
         if not self._ranges:
             return None
-        today = datetime.combine(datetime.fromtimestamp(now, self._zone), time(), self._zone)
+        # Times of one zone compare by the local clock, also in an hour that it skips or repeats.
+        local_time = datetime.fromtimestamp(now, self._zone)
+        today = datetime.combine(local_time, time(), self._zone)
         start = min(
             midnight + hours.start
             for midnight in (today + timedelta(days) for days in range(-1, len(_DAYS) + 1))
             for hours in self._ranges
-            if midnight.weekday() in hours.weekdays and now < (midnight + hours.end).timestamp()
+            if midnight.weekday() in hours.weekdays and local_time < midnight + hours.end
         )
-        return start if now < start.timestamp() else None
+        if start <= local_time:
+            return None
+        while datetime.fromtimestamp(start.timestamp(), self._zone) != start:  # The clock skips it.
+            start += timedelta(seconds=60 - start.second)
+        return start.replace(fold=local_time.fold)
 
 
 def _parse_range(text: str) -> _Range:

@@ -1,5 +1,6 @@
 """Writes a run's loss and validation history as TensorBoard event files."""
 
+import contextlib
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -12,7 +13,7 @@ EVENT_FILE_SUFFIX = ".gpsl"
 def write_event_files(history: History, directory: Path) -> Path:
     """Replace the run's events in its own subdirectory of `directory`, and return that."""
     try:
-        from tensorboardX import SummaryWriter
+        from tensorboardX import FileWriter, summary
     except ImportError as error:
         raise ConfigurationError("--tensorboard needs tensorboardX; install `gpsl[tensorboard]`") from error
     run_directory = directory.absolute() / history.run_id.hex()
@@ -20,9 +21,11 @@ def write_event_files(history: History, directory: Path) -> Path:
     for path in run_directory.glob(f"events.out.tfevents.*{EVENT_FILE_SUFFIX}"):
         path.unlink()
     times = {commit.completed_steps: commit.time for commit in history.commits}
-    with SummaryWriter(str(run_directory), filename_suffix=EVENT_FILE_SUFFIX) as writer:
+    with contextlib.closing(FileWriter(str(run_directory), filename_suffix=EVENT_FILE_SUFFIX)) as writer:
         for tag, value, step in _iterate_scalars(history):
-            writer.add_scalar(tag, value, step, times.get(step))
+            # `add_scalar` would replace punctuation, and so merge the curves of `A&E` and `A+E`.
+            scalar = summary.Summary.Value(tag=tag, simple_value=value)
+            writer.add_summary(summary.Summary(value=[scalar]), step, times.get(step))
     return run_directory
 
 

@@ -120,5 +120,8 @@ def _check_rows(name: str, data: memoryview, row_count: int, row_type: RowType) 
     row_bytes = row_type.row_bytes
     _check_size(name, data, row_count * row_bytes)
     if not is_finite(data, row_type):
-        raise InvalidReplyError(f"its {name} contain NaN or infinity (if training diverges, lower the rate)")
+        advice = "if training diverges, lower the rate"
+        if (name, row_type.dtype) == ("activations", "float16"):
+            advice = f'float16 overflows above 65,504, so set activation_dtype = "bfloat16"; {advice}'
+        raise InvalidReplyError(f"its {name} contain NaN or infinity ({advice})")
     return np.ndarray((row_count, row_bytes), np.uint8, data)
