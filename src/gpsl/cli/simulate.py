@@ -45,7 +45,7 @@ def run_simulate(
 
 
 def _format_summary(summary: dict[str, Any]) -> str:
-    from gpsl.simulation.eta import format_rate
+    from gpsl.simulation.progress import format_rate
 
     rows = {
         "Steps": "{committed_steps:,} in {train_seconds:.1f} s"

@@ -69,6 +69,8 @@ def build_status_document(
 def format_status(
     addresses: Mapping[int, str], statuses: "Mapping[int, ReplicaStatus | str]"
 ) -> Iterator[str]:
+    from gpsl.simulation.progress import describe_speed
+
     rows = [["REPLICA", "ADDRESS", "ROLE", "TERM", "APPLIED", "PROBLEM"]]
     for replica, status in statuses.items():
         if isinstance(status, str):
@@ -98,6 +100,8 @@ def format_status(
         yield "Run: none"
         return
     yield from _format_run(newest.run)
+    if parts := describe_speed(newest):
+        yield f"Speed: {', '.join(parts)}"
     if leader := newest.leader:
         yield from format_delay(leader)
         yield from _format_slow_clients(leader)

@@ -24,12 +24,13 @@ from gpsl.coordinator.session_arbiter import SessionArbiter
 from gpsl.coordinator.sessions import Sessions
 from gpsl.coordinator.spans import Spans
 from gpsl.coordinator.timeouts import ClientTimers
-from gpsl.coordinator.window import Phase
+from gpsl.coordinator.window import Phase, Window
 from gpsl.ledger import commands
 from gpsl.ledger.run_state import RunState
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import gateway_messages as local
 from gpsl.protocol import trainer_messages as trainer
+from gpsl.schedule.speed import SpeedMeter
 from gpsl.storage.blobs import BlobError
 from gpsl.training_hours import TrainingHours
 
@@ -73,6 +74,7 @@ class RunLeader:
         self._hours = TrainingHours(run.settings.cluster.training_hours, run.settings.cluster.time_zone)
         self.resumes_at = self._hours.find_next_start(environment.get_time())
         """Set outside the training hours."""
+        self.speed_meter = SpeedMeter()
         self.activity = ActivityRecorder(proposer, environment)
         self.membership = Membership(
             run, proposer, self.sessions, self.discard_speculation, environment.get_time()
@@ -148,13 +150,13 @@ class RunLeader:
             case local.ForwardResult():
                 window = self.pipeline and self.pipeline.get_window(event.attempt, event.window)
                 if window and window.add_reply(Phase.FORWARD, event.client, gateway):
-                    timers.record_progress(event.client)
+                    self._record_reply(window, event.client)
                     if not window.spec.trains_client:
                         self.membership.problems.pop(event.client, None)
             case local.BackwardResult():
                 window = self.pipeline and self.pipeline.get_window(event.attempt, event.window)
                 if window and window.add_reply(Phase.BACKWARD, event.client, gateway):
-                    timers.record_progress(event.client)
+                    self._record_reply(window, event.client)
                     self.membership.problems.pop(event.client, None)
             case local.NonFiniteGradients() if self.pipeline and event.attempt == self.pipeline.attempt:
                 self.fail_run(f"the activation gradients of window {event.window} are not finite")
@@ -190,6 +192,10 @@ class RunLeader:
                 commit, blobs = pipeline.finish_window(reply), [reply.weights, reply.state]
                 self._proposer.propose(commit, blobs, prefix_id=_build_prefix_id(reply))
                 pipeline.retain_weights(self._run.weights_digests)  # No later window needs others.
+                now = self._environment.get_time()
+                self.speed_meter.add_window(
+                    reply.window, commit.requested_at, now, commit.step_count, reply.step_s
+                )
                 if self._run.is_paused:  # The later windows opened before the operator set `pause_step`.
                     self.discard_speculation()
             case trainer.GradientOutOfRange() if pipeline and reply.attempt == pipeline.attempt:
@@ -228,6 +234,7 @@ class RunLeader:
         is_trainer_busy = any(window.phase in (Phase.TRAINING, Phase.UPDATING) for window in windows)
         self.activity.handle_tick(() if is_trainer_busy else self.find_awaited_clients()[0])
         if self._run.is_finished or self._run.is_paused or self.resumes_at:
+            self.speed_meter.discard_round()
             self.membership.timers = ClientTimers(now)
             self.membership.guarded_loss, self.membership.guarded_clients = None, []
             return
@@ -282,6 +289,11 @@ class RunLeader:
     def _publish_allocations(self) -> None:
         if self.pipeline:
             self.pipeline.publish_allocations()
+
+    def _record_reply(self, window: Window, client: int) -> None:
+        self.membership.timers.record_progress(client)
+        duration_s = self._environment.get_time() - window.phase_started_at
+        self.speed_meter.add_reply(window.spec.window, client, duration_s)
 
     def _get_blocking_evaluation(self) -> Evaluation | None:
         evaluation = self.evaluation

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from datetime import datetime
 
 import msgspec
+import numpy as np
 
 from gpsl.coordinator.drop_guard import GuardedLoss
 from gpsl.coordinator.evaluation import find_unevaluated_checkpoint
@@ -13,6 +14,7 @@ from gpsl.ledger.run_state import RunState
 from gpsl.ledger.state import ClusterState, summarize_run
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import operator_messages as api
+from gpsl.schedule.windows import RunLength
 
 MAX_LISTED_CLIENTS = 20
 
@@ -67,6 +69,8 @@ def build_leader_status(state: ClusterState, leader: RunLeader, has_validation: 
     ]
     conflicts = dict.fromkeys(leader.arbiter.get_conflicting_clients(), wire.SECOND_PROCESS_DETAIL)
     problems = leader.membership.problems | conflicts
+    holdings = np.array(list(state.run.holdings.values()))
+    length = RunLength(state.run.settings.training.batch_size, int(holdings.sum()), state.run.total_steps)
     return api.LeaderStatus(
         connected_clients=len(leader.sessions),
         awaited_count=len(awaited_clients),
@@ -89,6 +93,7 @@ def build_leader_status(state: ClusterState, leader: RunLeader, has_validation: 
             ]
         ],
         resumes_at=leader.resumes_at,
+        speed=leader.speed_meter.estimate_speed(length, holdings),
     )
 
 
@@ -133,6 +138,10 @@ def list_runs(state: ClusterState) -> api.RunList:
 def describe_command(state: ClusterState, command: commands.Command) -> Iterator[str]:
     """Yield a log line for each event of an applied command that an operator should know of."""
     match command:
+        case commands.InitializeRun():
+            yield f"the schedule starts at {command.get_schedule()}"
+        case commands.CommitWindow() if command.schedule and state.run:
+            yield f"after step {state.run.step_count}, the schedule is {command.schedule}"
         case commands.DepartClients():
             for departure in command.departures:
                 yield (

@@ -16,6 +16,7 @@ from gpsl.ledger.early_stopping import EarlyStopping
 from gpsl.ledger.epoch_loss import EpochLoss
 from gpsl.ledger.state import PastRun
 from gpsl.protocol.client_messages import MAX_PART_BYTES, Heartbeat, Hello, Refusal
+from gpsl.schedule.speed import Speed
 from gpsl.settings import PipelineSettings, PositiveFloat, PositiveInt, RunSettings, WindowSchedule
 from gpsl.transport.framing import Message
 
@@ -107,6 +108,7 @@ class LeaderStatus(msgspec.Struct):
     """Those that training has waited for longest."""
     resumes_at: datetime | None = None
     """Set outside the run's training hours."""
+    speed: Speed | None = None
 
 
 class ReplicaStatus(Message):

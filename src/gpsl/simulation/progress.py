@@ -10,11 +10,26 @@ from rich.live import Live
 from rich.text import Text
 
 from gpsl.protocol.operator_messages import ReplicaStatus
-from gpsl.simulation.eta import EtaEstimator, format_rate
+from gpsl.schedule.eta import estimate_remaining_s
 
 logger = logging.getLogger(__name__)
 
 LINE_INTERVAL_S = 5.0
+
+
+def format_rate(steps_per_second: float) -> str:
+    """Keep two significant digits of a low rate."""
+    return f"{steps_per_second:,.1f} steps/s" if steps_per_second >= 1 else f"{steps_per_second:.2g} steps/s"
+
+
+def describe_speed(status: ReplicaStatus) -> list[str]:
+    """Return the step rate and the ETA, or nothing while the leader has not measured a round."""
+    run, speed = status.run, status.leader and status.leader.speed
+    if not (run and run.pipeline and run.phase == "training" and speed):
+        return []
+    remaining_s = estimate_remaining_s(speed, run.pipeline, run.committed_steps)
+    eta = timedelta(seconds=round(min(remaining_s, timedelta.max.days * 86_400)))
+    return [format_rate(speed.steps_per_second), f"ETA {eta}"]
 
 
 class ProgressDisplay(logging.Handler):
@@ -24,7 +39,6 @@ class ProgressDisplay(logging.Handler):
         super().__init__(logging.INFO)
         self._console = Console(highlight=False, markup=False, soft_wrap=True)
         self._live = Live(console=self._console, transient=True, auto_refresh=False)
-        self._estimator: EtaEstimator | None = None
         self._printed_at = time.monotonic()
         self._is_blocked = False
         self._run_id = ""
@@ -61,6 +75,8 @@ class ProgressDisplay(logging.Handler):
     def _report_events(self, status: ReplicaStatus) -> None:
         events = []
         if run := status.run:
+            if run.schedule and run.schedule.reason:
+                events.append(f"schedule: {run.schedule.reason}")
             events += [
                 f"client {d.client} departed after step {d.step} ({d.reason}); "
                 f"{d.dropped_samples} samples dropped"
@@ -84,18 +100,14 @@ class ProgressDisplay(logging.Handler):
     def _format_line(self, status: ReplicaStatus | None) -> str:
         if status is None or status.run is None:
             return "waiting for a leader"
-        run, now = status.run, time.monotonic()
+        run = status.run
         parts = [f"step {run.committed_steps:,}/{run.total_steps:,}" if run.total_steps else "starting"]
         if run.pipeline and run.schedule and run.total_steps and run.mean_loss is not None:
-            self._estimator = self._estimator or EtaEstimator(run.pipeline, run.total_steps)
             parts += [
                 f"loss {run.mean_loss:.4f}",
                 f"{run.schedule.window_steps} x {run.schedule.pipeline_depth}",
             ]
-            estimate = self._estimator.update_estimate(now, run.committed_steps, run.schedule)
-            if estimate and run.phase == "training":
-                eta = timedelta(seconds=round(estimate.remaining_s))
-                parts += [format_rate(estimate.steps_per_second), f"ETA {eta}"]
+            parts += describe_speed(status)
         if (leader := status.leader) and leader.awaited:
             others = f" and {leader.awaited_count - 1} more" if leader.awaited_count > 1 else ""
             parts.append(
