@@ -61,14 +61,14 @@ def decodings(monkeypatch):
     return calls
 
 
-def start_worker(directory, epochs=1, syncs_records=False, **task_methods):
+def start_worker(directory, epochs=1, syncs_records=False, salt=b"secret", **task_methods):
     training = TrainingSettings(task=TASK_NAME, epochs=epochs, client_chunk_size=2)
     settings = RunSettings(training, task={"classes": CLASSES})
     engine = ClientEngine(settings, torch.device("cpu"))
     vars(engine.task).update(task_methods)
     announcement = SimpleNamespace(run_id=bytes(16), client_index=0)
     context = ClientContext("North", 0, directory)
-    return ClientWorker(engine, announcement, context, directory, directory / "records", syncs_records)
+    return ClientWorker(engine, announcement, context, directory, directory / "records", salt, syncs_records)
 
 
 def commit_allocation(worker):

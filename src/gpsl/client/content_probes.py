@@ -26,7 +26,7 @@ UNREADABLE = -128
 class ContentProbes(NamedTuple):
     values: bytes
     input_magnitude: float
-    """The largest absolute value of the probed inputs."""
+    """The largest absolute value of the probed inputs, to two digits: the exact one is a sample's."""
     label_magnitude: float
     """The median of the samples' largest floating-point labels, which a rare value cannot raise."""
 
@@ -47,7 +47,7 @@ def probe_content(loader: SampleLoader, samples: SampleList) -> ContentProbes:
                 if labels.is_floating_point():  # An integer may be the index of any class.
                     label_magnitudes.append(measure_magnitude(labels))
     label_magnitude = statistics.median_low(label_magnitudes or [0.0])
-    return ContentProbes(np.array(values, np.int8).tobytes(), magnitude, label_magnitude)
+    return ContentProbes(np.array(values, np.int8).tobytes(), float(f"{magnitude:.2g}"), label_magnitude)
 
 
 def is_other_content(first: bytes, second: bytes) -> bool:

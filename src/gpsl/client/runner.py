@@ -22,6 +22,7 @@ import torch
 from gpsl.client.engine import ClientEngine
 from gpsl.client.protocol import ClientProtocol, Priority, Worker
 from gpsl.client.replica_addresses import ReplicaAddresses
+from gpsl.client.sample_list import derive_salt
 from gpsl.client.worker import ClientWorker
 from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.errors import ConfigurationError, GpslError
@@ -216,6 +217,7 @@ class ClientRunner:
             config.context,
             config.state_directory,
             config.records_directory,
+            derive_salt(config.credentials.key_path.read_bytes()),
             config.syncs_records,
         )
 

@@ -1,8 +1,11 @@
 """A client's list of samples for one epoch, which a committed digest pins.
 
 If the Task gives sample ids, the list is the sorted ids. It is saved under its digest, so a reordered or
-extended dataset still resolves it. Format 1 is MessagePack: the version, then the ids. Without ids, the list
-is the dataset's indices, and its digest covers their count.
+extended dataset still resolves it. Without ids, the list is the dataset's indices.
+
+Format 1 is MessagePack: the version, then the ids or their count. Its digest is its SHA-256. Format 2 appends
+a secret salt, without which nobody can test a guessed id. Its digest is `_SALTED_PREFIX`, 4 bytes that
+identify the salt, a check byte, and the first 23 bytes of its SHA-256.
 """
 
 import hashlib
@@ -18,27 +21,40 @@ from gpsl.errors import SAMPLE_LIST_CHANGED, GpslError, TaskError
 from gpsl.sampling.draws import Array
 from gpsl.storage.files import create_directory, write_file_atomically
 
-SAMPLE_LIST_FORMAT_VERSION = 1
+SAMPLE_LIST_FORMAT_VERSION = 2
 SAMPLE_LISTS_DIRECTORY_NAME = "sample-lists"
 MISSING_ROW = -1
+MIN_IDS_FOR_CHECK_BYTE = 100
+"""The check byte is an unsalted hash of the ids. For fewer it is 0, because it would narrow them down."""
+_SALTED_PREFIX = b"salt"
+_SALT_ID, _CHECK_BYTE = slice(4, 8), 8
 
 
 class SampleListChangedError(GpslError):
     """The client cannot reproduce the sample list that it committed for the epoch."""
 
 
+class _SavedList(msgspec.Struct, array_like=True):
+    format_version: int
+    ids: list[str]
+    salt: bytes = b""
+
+
 class SampleList:
-    def __init__(self, ids: list[str] | None, sample_count: int, row_by_id: dict[str, int]) -> None:
+    def __init__(
+        self, ids: list[str] | None, sample_count: int, row_by_id: dict[str, int], salt: bytes = b""
+    ) -> None:
         self.ids = ids
+        self._salt = salt
         self.sample_count = sample_count
         self._rows = (
             None if ids is None else np.array([row_by_id.get(id_, MISSING_ROW) for id_ in ids], np.int64)
         )
         self._row_by_id = row_by_id
-        self.digest = hashlib.sha256(self._encode()).digest()
+        self.digest = _compute_digest(sample_count if ids is None else ids, salt)
 
     @classmethod
-    def from_dataset(cls, row_count: int, sample_ids: Sequence[str] | None) -> Self:
+    def from_dataset(cls, row_count: int, sample_ids: Sequence[str] | None, salt: bytes = b"") -> Self:
         if sample_ids is None:
             return cls(None, row_count, {})
         ids = [str(sample_id) for sample_id in sample_ids]
@@ -49,22 +65,32 @@ class SampleList:
             raise TaskError(
                 f"get_sample_ids repeats an id in row {ids.index(Counter(ids).most_common(1)[0][0])}"
             )
-        return cls(sorted(ids), row_count, row_by_id)
+        return cls(sorted(ids), row_count, row_by_id, salt)
 
-    def resolve_digest(self, digest: bytes, directory: Path) -> "SampleList":
+    def resolve_digest(self, digest: bytes, sample_count: int, directory: Path) -> "SampleList":
         """Return the list with `digest`, mapped to the rows of the dataset behind this list."""
         if digest == self.digest:
             self.save(directory)
             return self
-        ids = None if self.ids is None else read_sample_ids(directory, digest)
-        if ids is None:
-            raise SampleListChangedError(SAMPLE_LIST_CHANGED)
-        return SampleList(ids, len(ids), self._row_by_id)
+        if self.ids is not None:
+            if (ids := read_sample_ids(directory, digest)) is not None:
+                return SampleList(ids, len(ids), self._row_by_id)
+            if (unsalted := SampleList(self.ids, self.sample_count, self._row_by_id)).digest == digest:
+                unsalted.save(directory)
+                return unsalted
+            # With a new key on an empty disk, the count, the check byte and the content probes are left.
+            has_other_salt = digest.startswith(_SALTED_PREFIX) and digest[_SALT_ID] != self.digest[_SALT_ID]
+            if has_other_salt and (sample_count, digest[_CHECK_BYTE]) == (
+                len(self.ids),
+                self.digest[_CHECK_BYTE],
+            ):
+                return self
+        raise SampleListChangedError(SAMPLE_LIST_CHANGED)
 
     def save(self, directory: Path) -> None:
         if self.ids is not None and read_sample_ids(directory, self.digest) is None:
             create_directory(directory)
-            write_file_atomically(directory / self.digest.hex(), self._encode())
+            write_file_atomically(directory / self.digest.hex(), _encode_list(self.ids, self._salt))
 
     def get_rows(self, indices: Array) -> Array:
         """Return the dataset row of each index, or `MISSING_ROW` for a sample that was removed."""
@@ -80,18 +106,28 @@ class SampleList:
         ids = {self.ids[index] for index in indices}
         return [index for index, sample_id in enumerate(target.ids) if sample_id in ids]
 
-    def _encode(self) -> bytes:
-        return msgspec.msgpack.encode(
-            [SAMPLE_LIST_FORMAT_VERSION, self.sample_count if self.ids is None else self.ids]
-        )
+
+def derive_salt(private_key: bytes) -> bytes:
+    """A client whose state directory is lost still has its bundle."""
+    return hashlib.sha256(b"gpsl sample list salt" + private_key).digest()
 
 
 def read_sample_ids(directory: Path, digest: bytes) -> list[str] | None:
     """Return the saved list with `digest`, or None if it is missing or damaged."""
     try:
-        content = (directory / digest.hex()).read_bytes()
-    except FileNotFoundError:
+        saved = msgspec.msgpack.decode((directory / digest.hex()).read_bytes(), type=_SavedList)
+    except (FileNotFoundError, UnicodeDecodeError, msgspec.DecodeError):
         return None
-    if hashlib.sha256(content).digest() != digest:
-        return None
-    return msgspec.msgpack.decode(content, type=tuple[int, list[str]])[1]
+    return saved.ids if _compute_digest(saved.ids, saved.salt) == digest else None
+
+
+def _encode_list(samples: list[str] | int, salt: bytes) -> bytes:
+    return msgspec.msgpack.encode([SAMPLE_LIST_FORMAT_VERSION, samples, salt] if salt else [1, samples])
+
+
+def _compute_digest(samples: list[str] | int, salt: bytes) -> bytes:
+    digest = hashlib.sha256(_encode_list(samples, salt)).digest()
+    if isinstance(samples, int) or not salt:
+        return digest
+    check_byte = _compute_digest(samples, b"")[:1] if len(samples) >= MIN_IDS_FOR_CHECK_BYTE else b"\0"
+    return _SALTED_PREFIX + hashlib.sha256(salt).digest()[:4] + check_byte + digest[:23]

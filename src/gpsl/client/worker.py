@@ -4,6 +4,8 @@ import contextlib
 import dataclasses
 import functools
 import itertools
+import logging
+import math
 from collections import deque
 from collections.abc import Generator, Iterable, Iterator
 from pathlib import Path
@@ -27,6 +29,7 @@ from gpsl.client.sample_list import (
     SampleListChangedError,
 )
 from gpsl.client.sample_loader import MIN_ROWS_FOR_OUTAGE, SampleLoader, raise_if_host_error
+from gpsl.client.validation_split import CheckedDatasets
 from gpsl.errors import DataError, TaskError
 from gpsl.ledger.chain import ChainFile
 from gpsl.ledger.commands import Allocation
@@ -36,6 +39,8 @@ from gpsl.model.tensors import encode_tensor, get_row_type
 from gpsl.protocol import client_messages as wire
 from gpsl.sampling.draws import Array
 from gpsl.sampling.permutation import INDEX_DTYPE, build_sample_order, find_head_ranks
+
+logger = logging.getLogger(__name__)
 
 _ForwardOutcome = wire.ForwardReply | wire.UnreadableSamples | wire.InputOutlier
 
@@ -78,7 +83,13 @@ class _UnreadableChunkError(Exception):
 
 class _InputOutlierError(Exception):
     def build_report(self, spec: wire.WindowSpec) -> wire.InputOutlier:
-        return wire.InputOutlier(spec.attempt, spec.window, *self.args)
+        """The exact value is one sample's, so only the client's own log has it."""
+        quantity, magnitude, limit = self.args
+        logger.warning(
+            "window %d: the %s reach %g, above the limit of %g", spec.window, quantity, magnitude, limit
+        )
+        power_of_ten = float(f"1e{math.ceil(math.log10(magnitude))}")
+        return wire.InputOutlier(spec.attempt, spec.window, power_of_ten, limit, quantity)
 
 
 class ClientWorker:
@@ -91,6 +102,7 @@ class ClientWorker:
         context: ClientContext,
         state_directory: Path,
         records_directory: Path,
+        salt: bytes,
         syncs_records: bool = True,
     ) -> None:
         run_directory = records_directory / announcement.run_id.hex()
@@ -100,7 +112,9 @@ class ClientWorker:
         self.chain.truncate_invalid_suffix(announcement.run_id)
         self._engine = engine
         self._client_index = announcement.client_index
-        self._datasets = DatasetSource(engine, context, announcement.client_index)
+        source = DatasetSource(engine, context, announcement.client_index)
+        self._datasets = CheckedDatasets(source, state_directory, announcement.run_id)
+        self._salt = salt
         self._lists_directory = state_directory / SAMPLE_LISTS_DIRECTORY_NAME
         self._records = RecordWriter(
             run_directory, context.client_id, engine.training.batch_size, syncs_records
@@ -113,13 +127,14 @@ class ClientWorker:
     def take_inventory(self, request: wire.InventoryRequest) -> wire.Inventory:
         # A slow load can outlast its connection, and the request is then repeated.
         is_repeated = request.request_id == self._inventory_id and request.epoch in self._epochs
-        data = self._epochs[request.epoch] if is_repeated else self._load_epoch(request.epoch)
+        previous_count = request.previous_allocation.sample_count if request.previous_allocation else 0
+        data = self._epochs[request.epoch] if is_repeated else self._load_epoch(request.epoch, previous_count)
         samples, previous_allocation = data.current_list, request.previous_allocation
         # The epoch after the last one only lends samples to the last step, so it may be empty.
         is_empty = not samples.sample_count and request.epoch < self._engine.training.epochs
-        if is_empty and previous_allocation and previous_allocation.sample_count >= MIN_ROWS_FOR_OUTAGE:
+        if is_empty and previous_count >= MIN_ROWS_FOR_OUTAGE:
             del self._epochs[request.epoch]  # The next request loads the dataset again.
-            raise DataError(f"its dataset is empty, but had {previous_allocation.sample_count} samples")
+            raise DataError(f"its dataset is empty, but had {previous_count} samples")
         self._inventory_id = request.request_id
         samples.save(self._lists_directory)
         data.content_probes, input_magnitude, data.label_magnitude = probe_content(data.loader, samples)
@@ -242,12 +257,13 @@ class ClientWorker:
             dataset = self._datasets.load_validation_dataset()
             return None if dataset is None else SampleLoader(dataset, self._engine)
 
-    def _load_epoch(self, epoch: int) -> _EpochData:
+    def _load_epoch(self, epoch: int, previous_count: int = 0) -> _EpochData:
         with convert_task_errors("load_dataset"):
-            dataset = self._datasets.load_training_dataset(epoch)
+            dataset = self._datasets.load_training_dataset(epoch, previous_count)
             loader = SampleLoader(dataset, self._engine)
         with convert_task_errors("get_sample_ids"):
-            samples = SampleList.from_dataset(loader.row_count, self._engine.task.get_sample_ids(dataset))
+            sample_ids = self._engine.task.get_sample_ids(dataset)
+            samples = SampleList.from_dataset(loader.row_count, sample_ids, self._salt)
         self._epochs = {index: data for index, data in self._epochs.items() if abs(index - epoch) == 1}
         self._epochs[epoch] = _EpochData(loader, samples)
         return self._epochs[epoch]
@@ -272,7 +288,9 @@ class ClientWorker:
         return data
 
     def _resolve_list(self, data: _EpochData, allocation: Allocation) -> SampleList:
-        samples = data.current_list.resolve_digest(allocation.digest, self._lists_directory)
+        samples = data.current_list.resolve_digest(
+            allocation.digest, allocation.sample_count, self._lists_directory
+        )
         rows = samples.get_rows(np.arange(allocation.sample_count))
         if len(rows) >= MIN_ROWS_FOR_OUTAGE and (rows == MISSING_ROW).all():
             raise DataError(f"its dataset has none of the {len(rows)} samples of epoch {allocation.epoch}")
@@ -327,10 +345,10 @@ class ClientWorker:
             )
         limit = chunk.data.allocation and chunk.data.allocation.max_input_magnitude
         if limit and magnitude > limit:
-            raise _InputOutlierError(magnitude, limit)
+            raise _InputOutlierError("inputs", magnitude, limit)
         limit = chunk.data.allocation and chunk.data.allocation.max_label_magnitude
         if limit and chunk.data.label_magnitude > limit:
-            raise _InputOutlierError(chunk.data.label_magnitude, limit, "labels")
+            raise _InputOutlierError("labels", chunk.data.label_magnitude, limit)
         return inputs, labels
 
     def _report_unreadable(

@@ -103,7 +103,7 @@ class SampleReports:
         window = pipeline.get_window(report.attempt, report.window)
         if window and client in window.missing_clients:
             detail = (
-                f"its {report.quantity} reach {report.magnitude:.3g}, above the limit of {report.limit:.3g} "
+                f"its {report.quantity} reach up to {report.magnitude:.3g}, above the limit of {report.limit:.3g} "
                 "(max_input_ratio times the median client's)"
             )
             self._report_problem(client, detail, is_outage=False)

@@ -152,6 +152,7 @@ class InputOutlier(Message):
     attempt: int
     window: int
     magnitude: float
+    """Rounded up to a power of ten, because the exact value is one sample's."""
     limit: float
     quantity: Literal["inputs", "labels"] = "inputs"
 

@@ -1,0 +1,59 @@
+"""No sample moves between training and validation when a client's data grows."""
+
+import shutil
+
+import pytest
+import torch
+from torch.utils.data import ConcatDataset, Subset, random_split
+
+from gpsl.client.validation_split import SPLITS_DIRECTORY_NAME
+from gpsl.errors import DataError
+from gpsl.protocol import client_messages as wire
+from tests.cli.image_task import load_images, write_clinic
+from tests.client.test_worker import commit_allocation, run_validation, start_worker
+
+MOVING_SPLITS = {
+    "ids": lambda data: random_split(data, [0.5, 0.5]),
+    "own_generator": lambda data: random_split(data, [0.5, 0.5], torch.Generator().manual_seed(42)),
+    "no_ids": lambda data: random_split(list(data), [0.5, 0.5]),
+    "wrapped": lambda data: [ConcatDataset([part]) for part in random_split(list(data), [0.5, 0.5])],
+    "first_half": lambda data: [Subset(data, rows.tolist()) for rows in torch.arange(len(data)).chunk(2)][
+        ::-1
+    ],
+}
+
+
+class GrowingClinic:
+    def __init__(self, directory, split_data):
+        write_clinic(directory, 24, 1, seed=0)
+        self.data = Subset(load_images(directory, "labels.csv"), range(12))
+        self.worker = start_worker(
+            directory,
+            load_dataset=lambda _: split_data(Subset(self.data.dataset, self.data.indices))[0],
+            load_validation_dataset=lambda _: split_data(Subset(self.data.dataset, self.data.indices))[1],
+        )
+        self.allocation = commit_allocation(self.worker)
+        self.take_inventory(1)
+        run_validation(self.worker)
+        self.data.indices = range(24)
+
+    def take_inventory(self, epoch):
+        return self.worker.take_inventory(wire.InventoryRequest(epoch + 1, epoch, self.allocation, []))
+
+
+@pytest.mark.parametrize("name", MOVING_SPLITS)
+def test_split_that_moves_samples_is_refused_until_the_data_is_restored(tmp_path, name):
+    clinic = GrowingClinic(tmp_path, MOVING_SPLITS[name])
+    with pytest.raises(DataError, match="samples moved between"):
+        run_validation(clinic.worker)
+    with pytest.raises(DataError, match="samples moved between"):
+        clinic.take_inventory(2)
+    clinic.data.indices = range(12)
+    assert clinic.take_inventory(2).digest == clinic.allocation.digest
+
+
+def test_random_split_is_also_refused_after_the_state_is_lost(tmp_path):
+    clinic = GrowingClinic(tmp_path, MOVING_SPLITS["own_generator"])
+    shutil.rmtree(tmp_path / SPLITS_DIRECTORY_NAME)
+    with pytest.raises(DataError, match="samples moved between"):
+        clinic.take_inventory(2)
