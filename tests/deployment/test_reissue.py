@@ -45,7 +45,12 @@ def test_reissued_bundles_keep_the_state_and_the_clients(tmp_path):
         )
         sources = ["--bundle", bundle_path.parent, "--state-dir", state_directory]
         assert "gpsl reissue" in run_gpsl("coordinator", *sources, exit_code=1).stderr
-        run_gpsl("reissue", *sources, "--output-dir", tmp_path / "offline")
+        run_gpsl("reissue", *sources, "--output-dir", tmp_path / "replica host")
+        (description_path,) = (tmp_path / "replica host").iterdir()
+        assert "PRIVATE KEY" not in description_path.read_text()
+        run_gpsl("reissue", "--description", description_path, "--output-dir", tmp_path / "offline")
+        options = ["--description", bundle_path, "--output-dir", tmp_path / "absent"]
+        assert "is not a file from" in run_gpsl("reissue", *options, exit_code=1).stderr
         identities = read_client_identities(tmp_path / "offline")
         assert identities == read_client_identities(tmp_path / "online")
         assert identities.keys() == {"North", "East", "Late"}

@@ -79,7 +79,8 @@ def test_a_run_has_the_same_result_across_changes_of_the_replicas(tmp_path):
             "--state-dir",
             deployment.get_state_directory(3),
         )
-        run_gpsl("reissue", *options, "--output-dir", tmp_path / "reissued")
+        run_gpsl("reissue", *options, "--output-dir", tmp_path)
+        run_gpsl("reissue", "--description", tmp_path / "cluster.json", "--output-dir", tmp_path / "reissued")
         assert load_bundle(tmp_path / "reissued/replicas/5", "replica").replicas.voter_ids == (3, 4, 5)
 
         deployment.run_operator("run", "resume")

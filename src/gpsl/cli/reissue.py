@@ -5,12 +5,15 @@ from typing import Annotated
 
 import typer
 
-from gpsl.cli.common import DEFAULT_TIMEOUT_S, OperatorBundleOption, TimeoutOption, load_operator, print_lines
+from gpsl.cli.common import DEFAULT_TIMEOUT_S, TimeoutOption, load_operator, print_lines
+from gpsl.errors import ConfigurationError
 
 
 def run_reissue(
     output_dir: Annotated[Path, typer.Option(metavar="DIR", help="A new directory.")],
-    bundle: OperatorBundleOption,
+    bundle: Annotated[
+        Path | None, typer.Option(envvar="GPSL_BUNDLE", metavar="DIR", help="The operator's bundle.")
+    ] = None,
     replica: Annotated[
         int | None,
         typer.Option(min=0, metavar="N", help="Write only this replica's bundle, with the same CA."),
@@ -19,42 +22,58 @@ def run_reissue(
         Path | None,
         typer.Option(
             metavar="DIR",
-            help="Read the roster from this state directory of a replica, instead of asking the leader. "
-            "--bundle may then be that replica's, even if it has expired.",
+            help="On a replica's host: write no key, but only the file for --description, from this state "
+            "directory. --bundle may then be that replica's, even if it has expired.",
         ),
+    ] = None,
+    description_path: Annotated[
+        Path | None,
+        typer.Option("--description", metavar="FILE", help="Read this file instead of asking the leader."),
     ] = None,
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
     """Write a new CA and new bundles for an existing cluster, which keeps its state and its clients."""
     from msgspec.structs import replace
 
-    from gpsl.consensus.replica_set import select_latest_set
     from gpsl.deployment.bundle import read_bundle_file
+    from gpsl.deployment.cluster_description import export_description, read_description
     from gpsl.deployment.provision import issue_replica_bundle, reissue_cluster
-    from gpsl.deployment.roster import check_state_directory, read_committed_replicas, read_log, replay_roster
+    from gpsl.deployment.roster import replay_roster
     from gpsl.processes import run_event_loop
 
-    template = read_bundle_file(bundle)
-    if state_dir is None:
-        operator = load_operator(bundle, timeout_s)
-        roster = replay_roster(run_event_loop(operator.read_ledger()))
-        replicas = operator.replicas
+    def require_bundle() -> Path:
+        if bundle is None:
+            raise ConfigurationError("pass --bundle; only a new CA from --description needs none")
+        return bundle
+
+    if state_dir:
+        if description_path or replica is not None:
+            raise ConfigurationError(
+                "--state-dir writes no bundle; pass --description and --replica on the operator's host"
+            )
+        path = export_description(require_bundle(), state_dir, output_dir)
+        print_lines(
+            f"Wrote {path}, which holds no key. No replica may see the new CA's key, so copy this file to",
+            f"the operator's host, and run there: gpsl reissue --description {path.name} --output-dir DIR",
+        )
+        return
+    if description_path:
+        description = read_description(description_path)
+        template, roster = description.template, description.roster
     else:
-        if template.clients:
-            check_state_directory(state_dir, template.clients)
-        roster = replay_roster(read_log(state_dir))
-        replicas = select_latest_set(template.get_replicas(), read_committed_replicas(state_dir))
+        operator = load_operator(require_bundle(), timeout_s)
+        roster = replay_roster(run_event_loop(operator.read_ledger()))
+        template = replace(read_bundle_file(require_bundle()), replicas=operator.replicas)
     if replica is not None:
-        issue_replica_bundle(bundle, replica, roster.initial_clients, output_dir)
+        issue_replica_bundle(require_bundle(), replica, roster.initial_clients, output_dir)
         print_lines(
             f"Wrote the bundle of replica {replica} to {output_dir}.",
             "Its earlier bundle stays valid. If that one has leaked, repeat this command without --replica.",
         )
         return
-    template = replace(template, replicas=replicas)
     invalid_names = reissue_cluster(output_dir, template, roster.initial_clients, roster.current_clients)
     print_lines(
-        f"Wrote a new CA and the bundles of {len(replicas.addresses)} replicas, "
+        f"Wrote a new CA and the bundles of {len(template.get_replicas().addresses)} replicas, "
         f"{len(roster.current_clients) - len(invalid_names)} clients and the operator to {output_dir}.",
         *(
             f"The roster's name {name!r} is not a valid client name, and got no bundle."

@@ -76,7 +76,7 @@ def load_bundle(directory: Path, role: Role) -> Bundle:
         remedy = (
             "the operator renews it with `gpsl clients renew`"
             if role == "client"
-            else "`gpsl reissue --state-dir DIR` on a replica's host writes new bundles"
+            else "`gpsl reissue --state-dir DIR` on a replica's host is the first step to new bundles"
         )
         raise ConfigurationError(
             f"the certificate in {directory} expired on {contents.expires_at:%Y-%m-%d}; {remedy}"
