@@ -44,6 +44,8 @@ class Rehearsal(msgspec.Struct, frozen=True):
     metrics: dict[str, float]
     windows: list[WindowPlan]
     last_schedule: WindowSchedule
+    abandoned_windows: list[WindowPlan] = []
+    """Those of the run before, if its trial failed."""
 
 
 def rehearse_run(
@@ -60,6 +62,10 @@ def rehearse_run(
             windows.append(window)
             completed_steps += window.step_count
             report_progress(completed_steps / run.engine.plan.total_steps)
+    if run.is_abandoned:
+        successor = msgspec.structs.replace(workload, training=workload.disable_trial().training)
+        rehearsal = rehearse_run(successor, data_directories, device, report_progress)
+        return msgspec.structs.replace(rehearsal, abandoned_windows=windows)
     with convert_task_errors("validation"):
         metrics = run.compute_metrics()
     return Rehearsal(metrics, windows, run.get_schedule(run.engine.plan.total_steps))
@@ -69,6 +75,7 @@ class LocalRun:
     def __init__(
         self, workload: Workload, data_directories: Sequence[Path] = (), device: torch.device = CPU
     ) -> None:
+        self.is_abandoned = False
         self._workload, self._device = workload, device
         self._settings = settings = build_run_settings(workload)
         self._client_engine = ClientEngine(settings, device)
@@ -86,7 +93,7 @@ class LocalRun:
         return self.engine.client_updater.get_schedule(completed_steps) or frozen_schedule
 
     def train_windows(self) -> Iterator[WindowPlan]:
-        """Yield each window after its client-side update."""
+        """Yield each window after its client-side update, until the run ends or is abandoned."""
         engine, data = self.engine, self._data
         client = _PooledClient(self._settings, data.layout, data.iterate_training_batches(), self._device)
         versions, completed_steps = {0: engine.model.encode_client_weights()}, 0
@@ -102,7 +109,10 @@ class LocalRun:
             )
             trained = _run_to_completion(steps)
             gradients = client.compute_mean_gradients(plan.step_count) if plan.trains_client else None
-            engine.update_client_half(trained, gradients)
+            schedule = engine.update_client_half(trained, gradients)
+            if schedule and schedule.abandons_run:
+                self.is_abandoned = True
+                return
             versions[index + 1] = engine.model.encode_client_weights()
             completed_steps += plan.step_count
             yield plan

@@ -94,7 +94,8 @@ def tune_schedule(
     for candidate in candidates[: max(0, job_count - len(futures))]:
         submit_rehearsal(candidate.settings, seeds[0])
     with contextlib.suppress(GpslError):  # The automatic schedule's time is known only after a rehearsal.
-        candidates.append(Candidate({}, estimate_train_s(workload, automatic.result().windows, costs)))
+        runs = filter(None, (automatic.result().abandoned_windows, automatic.result().windows))
+        candidates.append(Candidate({}, sum(estimate_train_s(workload, windows, costs) for windows in runs)))
     candidates = [candidate for candidate in candidates if candidate.train_s * MIN_SPEEDUP < exact.train_s]
     candidates.sort(key=lambda candidate: candidate.train_s)
     for verdict in search_candidates(candidates, submit_rehearsal, seeds, goals, tolerance, job_count):
