@@ -6,6 +6,7 @@ from rich.filesize import decimal as format_bytes
 
 from gpsl.cli.common import format_table
 from gpsl.simulation.workload import Workload
+from gpsl.tuning.exposure import Exposure
 from gpsl.tuning.link_upgrades import UPGRADE_FACTOR
 from gpsl.tuning.plan import Plan
 
@@ -27,6 +28,7 @@ def format_plan(plan: Plan, workload: Workload) -> list[str]:
         *([_build_upgrade_table(plan)] if plan.link_upgrades else []),
         _build_traffic_table(plan),
         _build_cut_table(plan),
+        *([_build_exposure_table(plan.exposure)] if plan.exposure else []),
     )
     return [line for table in tables for line in ("", *format_table(table))][1:]
 
@@ -99,6 +101,16 @@ def _build_traffic_table(plan: Plan) -> Table:
             format_bytes(sum(client.download_bytes for client in group)),
         ]
         for name, group in groups.items()
+    ]
+
+
+def _build_exposure_table(exposure: Exposure) -> Table:
+    epochs = exposure.determining_epochs
+    return [
+        ["The leader gets, in this run", "Equations for each input value"],
+        ["from activations", f"{exposure.activation_equations:.3g}"],
+        ["from gradient sums", f"{exposure.gradient_equations:.3g}"],
+        ["1 in all can determine every input", f"reached in epoch {epochs:,}" if epochs else "never reached"],
     ]
 
 

@@ -1,5 +1,6 @@
 """`gpsl plan`: a run's expected time, traffic and memory, from a few measured steps of its Task."""
 
+import math
 from pathlib import Path
 
 import msgspec
@@ -8,18 +9,20 @@ import torch
 from msgspec.structs import replace
 
 from gpsl.client.engine import ClientEngine
+from gpsl.client.inputs import iterate_tensors
 from gpsl.client.sample_loader import SampleLoader
 from gpsl.model.loading import build_client_model, build_server_model, convert_task_errors
 from gpsl.schedule.forecast import forecast_windows
 from gpsl.schedule.limits import choose_pipeline_settings
 from gpsl.schedule.memory import estimate_in_flight_bytes
-from gpsl.schedule.windows import WindowPlan
+from gpsl.schedule.windows import RunLength, WindowPlan
 from gpsl.settings import PipelineSettings
 from gpsl.simulation.cluster import LaunchOptions
 from gpsl.simulation.population import build_population
 from gpsl.tuning.calibration import measure_machine
 from gpsl.tuning.costs import CostRequest, Measurement, measure_costs, open_dataset
 from gpsl.tuning.cuts import Cut, list_cuts
+from gpsl.tuning.exposure import Exposure, count_equations
 from gpsl.tuning.link_upgrades import ClientLoad, LinkUpgrade, list_client_loads, list_link_upgrades
 from gpsl.tuning.timing import Costs, SharedMachine, estimate_timing
 
@@ -58,6 +61,8 @@ class Plan(Forecast, frozen=True):
     costs: Costs
     clients: list[ClientLoad]
     cuts: list[Cut]
+    exposure: Exposure | None
+    """None if the inputs have no tensor."""
 
 
 def build_plan(request: PlanRequest) -> Plan:
@@ -106,6 +111,7 @@ def build_plan(request: PlanRequest) -> Plan:
         costs=costs,
         clients=clients,
         cuts=_measure_cuts(engine, loader, request.reconstruction_iterations),
+        exposure=_measure_exposure(length, windows, loader, sizes.client_gradient_bytes // 4),
     )
 
 
@@ -130,6 +136,17 @@ def _calibrate_machine(
     window_steps = min(max(window.step_count for window in windows), max(2, int(limit)))
     options = LaunchOptions(list(map(Path, request.data_directories)) or None, request.device)
     return measure_machine(request.workload, options, window_steps, costs)
+
+
+def _measure_exposure(
+    length: RunLength, windows: list[WindowPlan], loader: SampleLoader, parameter_count: int
+) -> Exposure | None:
+    assert loader.layout
+    inputs, _ = loader.load_rows(np.array([0]), "probe")
+    sizes = sum(map(torch.numel, iterate_tensors(inputs))), math.prod(loader.layout.activation.shape)
+    if not all(sizes):
+        return None
+    return count_equations(windows, length.batch_size, length.pool_size, *sizes, parameter_count)
 
 
 def _measure_cuts(engine: ClientEngine, loader: SampleLoader, iteration_count: int) -> list[Cut]:
