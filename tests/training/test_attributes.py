@@ -9,14 +9,14 @@ import pytest
 import torch
 from torch import nn
 
-from gpsl.model import attributes
+from gpsl.model.change_guard import MAX_COPIED_BYTES
 from tests.training.reference import assert_weights_close
 from tests.training.tasks import ConfigurableTask
 from tests.training.test_restore import alternate_disturbances
 from tests.training.test_trainer import SplitRun, TrainerFailedError, fail_over
 
 FIRST_STEP = 7
-LARGE_LENGTH = attributes.MAX_COPIED_BYTES
+LARGE_LENGTH = MAX_COPIED_BYTES
 
 
 class Meter:

@@ -123,7 +123,7 @@ def test_shortened_schedule_keeps_its_start_and_its_end_through_restores():
         if step % 100 == 1:
             state = model.encode_state()
             model.reset_optimizers(AUTOMATIC, 1000)
-            model.load_state(state)
+            model.load_state(decode_state(state))
         rates.append(model.client.optimizer.param_groups[0]["lr"])
         model.client.advance_scheduler(1)
     assert rates == pytest.approx([1 - step / 930 for step in range(930)], abs=0.005)
@@ -139,7 +139,7 @@ def test_continued_run_keeps_the_shortened_schedule():
     model.client.advance_scheduler(30)
     state, rate = model.encode_state(), model.client.optimizer.param_groups[0]["lr"]
     model.reset_optimizers(AUTOMATIC, 1000)
-    model.load_state(state, 0.5, 100)
+    model.load_state(decode_state(state), 0.5, 100)
     assert model.client.optimizer.param_groups[0]["lr"] == rate / 2
 
 

@@ -1,6 +1,7 @@
 """Ordinary PyTorch equals plain training through failovers, or is refused before the first step."""
 
 import datetime
+import hashlib
 import itertools
 import math
 import types
@@ -179,6 +180,17 @@ def build_head_with_closure():
     return Head(lambda _, inputs: scale_by_history(state, inputs))
 
 
+def build_head_with_hash():
+    """The state of an extension module's object is invisible."""
+    digest = hashlib.sha256()
+    return Head(lambda _, inputs: digest.update(b"step") or inputs * digest.digest()[0] / 256)
+
+
+def build_scheduler_with_iterator(optimizer, _):
+    counter = itertools.count(1)
+    return lr_scheduler.LambdaLR(optimizer, lambda _: 1 / next(counter))
+
+
 def build_momentum_in_closure(parameters, rate):
     hidden, optimizer = HiddenMomentumSGD(parameters, rate), optim.SGD(parameters, 0)
     optimizer.register_step_pre_hook(lambda *_: hidden.step())
@@ -216,6 +228,7 @@ VALID_CASES = {
     "client_optimizer_attribute": describe_case(
         optimizer=HiddenMomentumSGD, variant=VARIANTS["frozen_server"]
     ),
+    "closure": describe_case(build_head_with_closure),
     "extra_state": describe_case(lambda: ExtraStateHead(scale_by_history, history=[])),
     "torchscript": describe_case(lambda: torch.jit.script(nn.BatchNorm1d(CUT))),
     "unused_with_weight_decay": describe_case(variant=Variant(PartlyUsedLayer)),
@@ -256,7 +269,8 @@ VALID_CASES = {
     ),
 }
 INVALID_CASES = {
-    "the loss of step 3 differs": describe_case(build_head_with_closure),
+    "differs from plain PyTorch": describe_case(scheduler=build_scheduler_with_iterator),
+    "the loss of step 3 differs": describe_case(build_head_with_hash),
     "the loss of step 4 differs": describe_case(optimizer=build_momentum_in_closure),
     "client-side tensor '0.weight' differs": describe_case(
         optimizer=build_momentum_in_closure, variant=VARIANTS["frozen_server"]

@@ -66,8 +66,8 @@ def test_value_that_needs_pickle_is_refused_by_type():
 
 
 def test_later_format_is_refused():
-    with pytest.raises(GpslError, match="format 3"):
-        decode_state(msgspec.msgpack.encode([3, {}]))
+    with pytest.raises(GpslError, match="format 4"):
+        decode_state(msgspec.msgpack.encode([4, {}]))
 
 
 @pytest.mark.parametrize("dtype", DTYPES)

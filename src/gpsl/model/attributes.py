@@ -1,159 +1,206 @@
 """Saves and restores the state that a Task's code keeps in Python attributes.
 
-Plain data is saved whenever it differs from its initial value. A change that a restore could not repeat
-raises `TaskError` instead. See journal/plain-pytorch.md.
+Plain data is saved whenever it differs from its initial value. An object that is local to the process, such
+as a log file that a step has opened, outlives a restore. `ChangeGuard` refuses any other change.
 """
 
-import enum
-import zlib
+import contextlib
+import copy
 from collections import deque
-from collections.abc import Callable, Iterable
-from typing import Any, NamedTuple
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
 
 import numpy as np
 import torch
 from torch.utils._pytree import tree_leaves, tree_map_only
 
-from gpsl.errors import TaskError
-from gpsl.model.namespaces import Namespaces, is_plain_data
+from gpsl.model.change_guard import MAX_COPIED_BYTES, ChangeGuard, Objects
+from gpsl.model.namespaces import AttributePath, Namespaces, is_plain_data
+from gpsl.model.object_kinds import is_process_local
 from gpsl.model.state_codec import decode_tree, encode_tree
-
-MAX_COPIED_BYTES = 2**16
-"""A larger initial value is a constant: it is not copied, so it must not be changed in place."""
-CHECKED_BYTES_PER_SAVE = 2**22
-"""Constants of n times this size are checked at every n-th save."""
+from gpsl.model.task import Task, list_declared_names
 
 _MISSING = object()
 _EMPTY_DICT = encode_tree({})
 _NUMBER_TYPES = int | float | np.number | torch.Tensor | None
-_Path = tuple[str, str]
-"""A namespace and a name."""
 
 
-class _Constant(NamedTuple):
-    value: Any
-    checksum: int
+class _Checkpoint:
+    """The present attributes of `namespaces`. `copies` has the content of those that may change in place."""
+
+    def __init__(
+        self, namespaces: Namespaces, copies: dict[AttributePath, bytes], device: torch.device
+    ) -> None:
+        self._namespaces, self._copies, self._device = namespaces, copies, device
+        self._items = {key: dict(namespace.list_items()) for key, namespace in namespaces.items()}
+
+    def undo_changes(self) -> None:
+        for key, items in self._items.items():
+            namespace = self._namespaces[key]
+            for name in namespace.values.keys() - items.keys() - namespace.internal_names:
+                del namespace.values[name]
+            for name, value in items.items():
+                if namespace.values.get(name, _MISSING) is not value:
+                    namespace.values[name] = value
+        for (key, name), content in self._copies.items():
+            if not _is_encoded_as(value := self._items[key][name], content):
+                _overwrite_value(value, _move_tensors(decode_tree(content), self._device))
 
 
 class AttributeStore:
     def __init__(
-        self, list_namespaces: Callable[[], Namespaces], model_tensors: Iterable[object], device: torch.device
+        self,
+        name: str,
+        list_namespaces: Callable[[], Namespaces],
+        task: Task,
+        model_tensors: Iterable[object],
+        device: torch.device,
     ) -> None:
-        """Take the present values as the initial ones. An alias of `model_tensors` is restored with them."""
-        self._list_namespaces, self._device = list_namespaces, device
+        """Take the present values as the initial ones. An alias of `model_tensors` is restored with them.
+
+        `name` begins the store's keys in a tree.
+        """
+        self._name, self._list_namespaces, self._task, self._device = name, list_namespaces, task, device
         namespaces, model_storages = list_namespaces(), _list_storages(model_tensors)
-        self._initial_items = [(namespace, dict(namespace.list_items())) for namespace in namespaces.values()]
         self._initial_names = {
             key: space.values.keys() - space.internal_names for key, space in namespaces.items()
         }
         self._initial_values = _flatten_namespaces(namespaces)
-        self._copies: dict[_Path, bytes] = {}
-        self._constants: dict[_Path, _Constant] = {}
-        self._ignored_paths: set[_Path] = set()
-        constant_bytes = 0
+        self._initial_objects = _select_objects(self._initial_values)
+        self._guard = ChangeGuard(self._initial_objects, lambda: list_declared_names(task))
+        self._copies: dict[AttributePath, bytes] = {}
+        self._uncopied_paths: set[AttributePath] = set()
         for path, value in self._initial_values.items():
-            if not is_plain_data(value):
+            if path in self._initial_objects:
                 continue
-            if model_storages & _list_storages(tree_leaves(value)) or not (content := _try_encode(value)):
-                self._ignored_paths.add(path)
-            elif len(content) <= MAX_COPIED_BYTES:
+            content = None if model_storages & _list_storages(tree_leaves(value)) else _try_encode(value)
+            if content and len(content) <= MAX_COPIED_BYTES:
                 self._copies[path] = content
-            else:
-                self._constants[path] = _Constant(value, zlib.crc32(content))
-                constant_bytes += len(content)
-        self._check_interval, self._save_count = 1 + constant_bytes // CHECKED_BYTES_PER_SAVE, 0
-        self._restored_values: dict[_Path, tuple[Any, str]] | None = None
-        self._restored_keys: set[str] = set()
-        self._assigned_objects: dict[_Path, str] | None = None
-        self._late_namespaces: dict[str, _Constant] = {}
+                continue
+            self._uncopied_paths.add(path)
+            if content:
+                self._guard.add_constant(path, value, content)
+        self._initial_checkpoint = _Checkpoint(namespaces, self._copies, device)
+        self._restored_keys: set[str] | None = None
+        self._local_objects: Objects = {}
 
     def reset_attributes(self) -> None:
         """Undo every change since construction, so that a restore has the same result as in a new process."""
-        for namespace, items in self._initial_items:
-            for name in namespace.values.keys() - items.keys() - namespace.internal_names:
-                del namespace.values[name]
-            namespace.values.update(items)
-        for path, content in self._copies.items():
-            if not _is_encoded_as(value := self._initial_values[path], content):
-                _overwrite_value(value, _move_tensors(decode_tree(content), self._device))
+        for path, value in self._select_local_objects(self._list_objects()).items():
+            self._local_objects[path] = copy.copy(value) if isinstance(value, dict | list) else value
+        self._initial_checkpoint.undo_changes()
 
-    def save_attributes(self) -> tuple[dict[str, Any], dict[_Path, str] | None]:
-        """Return the argument of `load_attributes`, and that of `begin_attempt`."""
-        if self._save_count % self._check_interval == 0:
-            self._check_constants()
-        self._save_count += 1
-        saved, objects = {}, {}
+    def restore_local_objects(self, tree: dict[str, Any]) -> bool:
+        """Give each process-local attribute of `tree` its last object. Return whether all have one."""
+        is_complete = True
+        for key, name in tree.get(f"{self._name}_local", ()):
+            namespace = self._list_namespaces().get(key)
+            if namespace is None or is_process_local(namespace.values.get(name), self._task):
+                continue
+            if (key, name) in self._local_objects:
+                namespace.values[name] = self._local_objects[key, name]
+            else:
+                is_complete = False
+        return is_complete
+
+    def save_attributes(self) -> dict[str, Any]:
+        """Return this store's entries of a tree."""
+        saved, objects, late_namespaces = {}, {}, {}
         for key, namespace in self._list_namespaces().items():
-            values, flags = {}, {}
+            values = {}
             for name, value in namespace.list_items():
-                is_initial_object = self._initial_values.get((key, name), _MISSING) is value
-                if is_initial_object and self._is_omitted((key, name), value):
+                if self._is_omitted((key, name), value, namespace.is_library_object):
                     continue
                 if is_plain_data(value):
                     values[name] = value
-                    if not isinstance(value, int | float | None):
-                        flags[name] = is_initial_object, self._is_off_device(value)
                 else:
                     objects[key, name] = value
             deleted_names = sorted(self._initial_names.get(key, set()) - namespace.values.keys())
-            if self._restored_values is not None and key not in self._restored_keys:
-                self._check_late_namespace(key, namespace.values, values)
-            elif values or deleted_names:
-                saved[key] = values, flags, deleted_names
-        self._check_assigned_objects(objects)
-        return saved, self._assigned_objects
+            if values or deleted_names:
+                saved[key] = values, self._describe_values(key, values), deleted_names
+            if self._restored_keys is not None and key not in self._restored_keys:
+                late_namespaces[key] = getattr(namespace.values, "owner", namespace.values), values
+        local_paths = list(self._select_local_objects(objects))
+        prefixes = tuple(map(_format_prefix, local_paths))
+        for key, (owner, values) in late_namespaces.items():
+            if not f"{key}.".startswith(prefixes):
+                self._guard.check_late_namespace(key, owner, values)
+                saved.pop(key, None)
+        self._guard.check_changes(
+            {p: v for p, v in objects.items() if not _format_prefix(p).startswith(prefixes)}
+        )
+        name = self._name
+        return {name: saved, f"{name}_objects": self._guard.assigned_objects, f"{name}_local": local_paths}
 
-    def begin_attempt(self, assigned_objects: dict[_Path, str] | None) -> None:
-        """Call this after a restore, whose objects are those that any later restore will have too."""
-        namespaces = self._list_namespaces()
-        values, self._restored_keys = _flatten_namespaces(namespaces), set(namespaces)
-        self._restored_values = {path: (value, _describe_object(value)) for path, value in values.items()}
-        self._assigned_objects, self._save_count = assigned_objects, 0
+    def load_attributes(self, tree: dict[str, Any]) -> None:
+        if saved := tree.get(self._name):
+            load_attributes(self._list_namespaces(), saved, self._device)
 
-    def _is_omitted(self, path: _Path, value: Any) -> bool:
-        """Numbers and small tensors are always saved, because a constructor may draw them without a seed."""
+    def begin_attempt(self, tree: dict[str, Any]) -> None:
+        """Call this when a restore from `tree` is complete."""
+        self._restored_keys = set(self._list_namespaces())
+        # Format 2 classified the objects differently.
+        assigned_objects = tree[f"{self._name}_objects"] if f"{self._name}_local" in tree else None
+        self._guard.begin_attempt(self._list_objects(), assigned_objects)
+
+    @contextlib.contextmanager
+    def preserve_attributes(self) -> Iterator[None]:
+        """Undo the block's changes."""
+        checkpoint = _Checkpoint(self._list_namespaces(), self.encode_values(), self._device)
+        try:
+            yield
+        finally:
+            checkpoint.undo_changes()
+
+    def encode_values(self) -> dict[AttributePath, bytes]:
+        """Return the content of all plain data but the constants."""
+        return {
+            path: content
+            for path, value in _flatten_namespaces(self._list_namespaces()).items()
+            if not (path in self._uncopied_paths and self._initial_values[path] is value)
+            if is_plain_data(value) and (content := _try_encode(value))
+        }
+
+    def save_values(self, paths: Iterable[AttributePath]) -> dict[str, Any]:
+        """Return a tree for `load_attributes` with only the plain data at `paths`."""
+        present_values, selected = _flatten_namespaces(self._list_namespaces()), dict[str, dict[str, Any]]()
+        for key, name in sorted(paths):
+            if is_plain_data(value := present_values.get((key, name), _MISSING)):
+                selected.setdefault(key, {})[name] = value
+        return {self._name: {key: (v, self._describe_values(key, v), []) for key, v in selected.items()}}
+
+    def _list_objects(self) -> Objects:
+        return _select_objects(_flatten_namespaces(self._list_namespaces()))
+
+    def _select_local_objects(self, objects: Objects) -> Objects:
+        return {
+            path: value
+            for path, value in objects.items()
+            if self._initial_objects.get(path) is not value and is_process_local(value, self._task)
+        }
+
+    def _is_omitted(self, path: AttributePath, value: Any, is_in_library: bool) -> bool:
+        """Numbers and small tensors are always saved, because a constructor may draw them without a seed.
+
+        In a library's object, they may instead be a process id or a pointer.
+        """
+        if self._initial_values.get(path, _MISSING) is not value:
+            return False
         if path not in self._copies:
-            return path in self._constants or path in self._ignored_paths
-        return not isinstance(value, _NUMBER_TYPES) and _is_encoded_as(value, self._copies[path])
+            return path in self._uncopied_paths
+        is_always_saved = isinstance(value, _NUMBER_TYPES) and not is_in_library
+        return not is_always_saved and _is_encoded_as(value, self._copies[path])
+
+    def _describe_values(self, key: str, values: dict[str, Any]) -> dict[str, tuple[bool, bool]]:
+        """Return whether each value is the initial object, and whether it stays on the CPU."""
+        return {
+            name: (self._initial_values.get((key, name)) is value, self._is_off_device(value))
+            for name, value in values.items()
+            if not isinstance(value, int | float | None)
+        }
 
     def _is_off_device(self, value: Any) -> bool:
         return self._device.type != "cpu" and any(getattr(x, "is_cpu", False) for x in tree_leaves(value))
-
-    def _check_constants(self) -> None:
-        for path, (value, checksum) in self._constants.items():
-            if zlib.crc32(encode_tree(value)) != checksum:
-                raise _build_error(
-                    path,
-                    f"started with more than {MAX_COPIED_BYTES} bytes and was changed in place",
-                    "assign a new value to it, or keep it in a buffer or a submodule of the server model",
-                )
-
-    def _check_late_namespace(self, key: str, owner: object, values: dict[str, Any]) -> None:
-        """An object that a step has created may be replaced, but must not accumulate state."""
-        previous, current = self._late_namespaces.get(key), _Constant(owner, zlib.crc32(encode_tree(values)))
-        if previous and previous.value is owner and previous.checksum != current.checksum:
-            raise _build_error(("", key), "was created in a step and has changed", "create it in __init__")
-        self._late_namespaces[key] = current
-
-    def _check_assigned_objects(self, objects: dict[_Path, Any]) -> None:
-        """Steps may assign only the kinds of object that every first window after a restore assigns."""
-        if (restored := self._restored_values) is None:
-            return
-        kinds = {path: _describe_object(value) for path, value in objects.items()}
-        assigned = {
-            path: kind
-            for path, kind in kinds.items()
-            if path not in restored or restored[path][0] is not objects[path] or restored[path][1] != kind
-        }
-        if (expected := self._assigned_objects) is None:
-            expected = self._assigned_objects = assigned
-        for path in sorted(assigned.keys() | expected.keys()):
-            if (kind := kinds.get(path)) != expected.get(path):
-                raise _build_error(
-                    path,
-                    f"became {kind or expected[path]} during training",
-                    "create such objects in __init__, and choose between them by a number or a string",
-                )
 
 
 def load_attributes(namespaces: Namespaces, saved: dict[str, Any], device: torch.device) -> None:
@@ -192,6 +239,9 @@ def _overwrite_value(current: Any, value: Any) -> bool:
         current.data = value.to(current.device)
     elif isinstance(current, np.ndarray) and current.shape == np.shape(value):
         current[...] = value
+    elif isinstance(current, tuple) and len(current) == len(value):
+        for pair in zip(current, value, strict=True):
+            _overwrite_value(*pair)
     elif isinstance(current, list | deque):
         current.clear()
         current.extend(value)
@@ -207,7 +257,7 @@ def _move_tensors(value: Any, device: torch.device) -> Any:
     return tree_map_only(torch.Tensor, lambda tensor: tensor.to(device), value)
 
 
-def _flatten_namespaces(namespaces: Namespaces) -> dict[_Path, Any]:
+def _flatten_namespaces(namespaces: Namespaces) -> Objects:
     return {(key, name): value for key, space in namespaces.items() for name, value in space.list_items()}
 
 
@@ -216,13 +266,10 @@ def _list_storages(values: Iterable[object]) -> set[torch.UntypedStorage]:
     return {tensor.untyped_storage() for tensor in tensors}
 
 
-def _describe_object(value: object) -> str:
-    if isinstance(value, enum.Enum):
-        return str(value)
-    length = f" of {len(value)} objects" if isinstance(value, list | dict | set | deque) else ""
-    return f"a {type(value).__name__}{length}"
+def _select_objects(values: Objects) -> Objects:
+    return {path: value for path, value in values.items() if not is_plain_data(value)}
 
 
-def _build_error(path: _Path, change: str, advice: str) -> TaskError:
-    name = ".".join(filter(None, path))
-    return TaskError(f"the attribute {name!r} {change}, which a failover could not restore; {advice}")
+def _format_prefix(path: AttributePath) -> str:
+    """Return the beginning of the paths of all that the attribute holds."""
+    return ".".join(filter(None, path)) + "."

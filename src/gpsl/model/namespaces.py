@@ -1,23 +1,27 @@
 """Finds the attribute dictionaries of modules, optimizers, a Task, and the helper objects that they hold."""
 
-import enum
+import dis
 import functools
-import sys
-import sysconfig
+import gc
 import types
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, MutableMapping
 from typing import Any, NamedTuple
 
 import numpy as np
 import torch
 from torch.optim import Optimizer
-from torch.optim.lr_scheduler import LRScheduler
 
 from gpsl.model.model_part import list_model_parts
-
-MAX_SEARCHED_ITEMS = 1000
-"""A longer container holds samples, not helper objects."""
+from gpsl.model.object_kinds import (
+    MAX_SEARCHED_ITEMS,
+    WRAPPER_TYPES,
+    has_names,
+    is_helper_class,
+    is_process_local,
+    is_searched_module,
+    is_user_module,
+)
 
 _WATCHED_MODULE_NAMES = {"training", "_forward_hooks", "_forward_pre_hooks", "_backward_hooks"}
 _MODULE_NAMES = frozenset(vars(torch.nn.Module())) - _WATCHED_MODULE_NAMES
@@ -26,13 +30,44 @@ _SCALAR_TYPES = frozenset({types.NoneType, bool, float, str, bytes, torch.dtype}
 _NUMPY_SCALAR_TYPES = np.floating | np.integer | np.bool_
 _SEQUENCE_TYPES = (list, tuple, set, deque)
 _SEARCHED_CONTAINER_TYPES = (dict, list, tuple)
-_LIBRARY_DIRECTORIES = tuple(map(sysconfig.get_path, ("stdlib", "purelib", "platlib")))
+
+AttributePath = tuple[str, str]
+"""A namespace's path and a name."""
+
+
+class ObjectAttributes(MutableMapping[str, Any]):
+    """The attributes `names` of an object whose `__dict__` lacks them, is read-only, or has many others."""
+
+    def __init__(self, owner: object, names: Collection[str]) -> None:
+        self.owner, self._names = owner, names
+        self._base_class: Any = type if isinstance(owner, type) else object  # It bypasses a frozen class.
+
+    def __getitem__(self, name: str) -> Any:
+        if isinstance(self.owner, type):
+            return vars(self.owner)[name]
+        try:
+            return object.__getattribute__(self.owner, name)
+        except (AttributeError, ValueError):  # An empty cell raises the latter.
+            raise KeyError(name) from None
+
+    def __setitem__(self, name: str, value: Any) -> None:
+        self._base_class.__setattr__(self.owner, name, value)
+
+    def __delitem__(self, name: str) -> None:
+        self._base_class.__delattr__(self.owner, name)
+
+    def __iter__(self) -> Iterator[str]:
+        return filter(self.__contains__, self._names)
+
+    def __len__(self) -> int:
+        return sum(1 for _ in self)
 
 
 class Namespace(NamedTuple):
-    values: dict[str, Any]
+    values: MutableMapping[str, Any]
     internal_names: frozenset[str] = frozenset()
     """PyTorch's own attributes, whose state is in a `state_dict`."""
+    is_library_object: bool = False
 
     def list_items(self) -> list[tuple[str, Any]]:
         return [(name, self.values[name]) for name in sorted(self.values.keys() - self.internal_names)]
@@ -62,7 +97,7 @@ def list_namespaces(roots: dict[str, object], task: object, halves: Iterable[tor
     """Return what `roots` reach. `task` and the modules of `halves` count only as roots."""
     namespaces: Namespaces = {}
     own_modules = {id(module) for half in halves for module in half.modules()}
-    visited, task_package = {id(task), *own_modules}, _get_package(type(task))
+    visited = {id(task), *own_modules}
     queue = deque(roots.items())
     while queue:
         path, owner = queue.popleft()
@@ -74,12 +109,10 @@ def list_namespaces(roots: dict[str, object], task: object, halves: Iterable[tor
                     namespaces[f"{path}.{kind}"] = Namespace(members)
         elif isinstance(owner, Optimizer):
             namespaces[path] = Namespace(vars(owner), _OPTIMIZER_NAMES)
-        elif not isinstance(owner, _SEARCHED_CONTAINER_TYPES):
-            namespaces[path] = Namespace(vars(owner))
-        elif isinstance(owner, dict) and all(isinstance(key, str) for key in owner):
-            namespaces[path] = Namespace(owner)
+        elif (values := _get_attributes(owner)) is not None:
+            namespaces[path] = Namespace(values, is_library_object=_is_library_object(owner, task))
         for name, child in _iterate_children(owner, namespaces.get(path)):
-            if id(child) not in visited and _is_searched(child, task_package):
+            if id(child) not in visited and _is_searched(child, task):
                 visited.add(id(child))
                 queue.append((f"{path}.{name}" if path else str(name), child))
     return namespaces
@@ -95,33 +128,76 @@ def list_model_namespaces(model: torch.nn.Module, task: object) -> Namespaces:
     return list_namespaces(roots, task, [model, *(part.cut.model for part in parts.values())])
 
 
+def list_instructions(code: types.CodeType) -> Iterator[dis.Instruction]:
+    """Include those of nested functions."""
+    yield from dis.get_instructions(code)
+    for constant in code.co_consts:
+        if isinstance(constant, types.CodeType):
+            yield from list_instructions(constant)
+
+
+def _get_attributes(owner: Any) -> MutableMapping[str, Any] | None:
+    if isinstance(owner, ObjectAttributes) or (isinstance(owner, dict) and has_names(owner)):
+        return owner
+    if isinstance(owner, (*_SEARCHED_CONTAINER_TYPES, *WRAPPER_TYPES)):
+        return None
+    if isinstance(owner, types.CellType):
+        return ObjectAttributes(owner, ["cell_contents"])
+    values = getattr(owner, "__dict__", {})
+    if isinstance(owner, types.FunctionType):
+        has_mutable_default = any(isinstance(value, list | dict) for value in owner.__defaults__ or ())
+        return ObjectAttributes(owner, [*values, "__defaults__"]) if has_mutable_default else values
+    slot_names = _list_slot_names(type(owner))  # type: ignore[arg-type]
+    return ObjectAttributes(owner, [*values, *slot_names]) if slot_names else values
+
+
 def _iterate_children(owner: Any, namespace: Namespace | None) -> Iterator[tuple[int | str, object]]:
-    if namespace is None:
-        yield from enumerate(owner.values() if isinstance(owner, dict) else owner)
-    else:
+    if namespace is not None:
         yield from namespace.list_items()
+    elif isinstance(owner, WRAPPER_TYPES):
+        yield from enumerate(gc.get_referents(owner))
+    else:
+        yield from enumerate(owner.values() if isinstance(owner, dict) else owner)
     if isinstance(owner, torch.nn.Module):
         yield from owner.named_children()
+    elif isinstance(owner, Optimizer):
+        yield from (
+            (name, vars(owner).get(f"_optimizer_step_{name}")) for name in ("pre_hooks", "post_hooks")
+        )
+    elif isinstance(owner, types.FunctionType):
+        yield from _iterate_cells(owner)
 
 
-def _is_searched(value: object, task_package: str) -> bool:
-    if isinstance(value, _SEARCHED_CONTAINER_TYPES):
-        return 0 < len(value) <= MAX_SEARCHED_ITEMS and not is_plain_data(value)
-    return _is_helper_class(type(value), task_package)  # type: ignore[arg-type]
+def _iterate_cells(function: types.FunctionType) -> Iterator[tuple[str, types.CellType]]:
+    """Omit the constants, which may differ in a continued run, and the references to parameters."""
+    for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
+        value = ObjectAttributes(cell, ()).get("cell_contents")
+        is_constant = isinstance(value, int | float | str | type | torch.nn.Parameter | None)
+        if not is_constant or name in _list_assigned_cells(function.__code__):
+            yield name, cell
 
 
 @functools.lru_cache(1024)
-def _is_helper_class(kind: type, task_package: str) -> bool:
-    """A library's object, such as a log writer, may hold values that are valid only in its own process."""
-    if issubclass(kind, torch.nn.Module | types.SimpleNamespace):
-        return True
-    if issubclass(kind, (Optimizer, LRScheduler, enum.Enum, type)) or not kind.__dictoffset__:
-        return False
-    package = _get_package(kind)
-    path = getattr(sys.modules.get(package), "__file__", None) or ""
-    is_library = package in (*sys.stdlib_module_names, "gpsl") or path.startswith(_LIBRARY_DIRECTORIES)
-    return package == task_package != "gpsl" or not is_library
+def _list_assigned_cells(code: types.CodeType) -> set[str]:
+    return {item.argval for item in list_instructions(code) if item.opname == "STORE_DEREF"}
 
 
-def _get_package(kind: type) -> str:
-    return kind.__module__.partition(".")[0]
+@functools.lru_cache(1024)
+def _list_slot_names(kind: type) -> list[str]:
+    members = (item for cls in kind.__mro__ if "__slots__" in vars(cls) for item in vars(cls).items())
+    return [name for name, member in members if isinstance(member, types.MemberDescriptorType)]
+
+
+def _is_searched(value: object, task: object) -> bool:
+    if isinstance(value, _SEARCHED_CONTAINER_TYPES):
+        return 0 < len(value) <= MAX_SEARCHED_ITEMS and not is_plain_data(value)
+    if isinstance(value, types.FunctionType):
+        return is_searched_module(value.__globals__.get("__name__", "builtins"))
+    if not is_helper_class(type(value)):  # type: ignore[arg-type]
+        return isinstance(value, (types.CellType, *WRAPPER_TYPES))
+    return not (_is_library_object(value, task) and is_process_local(value, task))
+
+
+def _is_library_object(value: object, task: object) -> bool:
+    module_name = type(value).__module__
+    return is_searched_module(module_name) and not is_user_module(module_name, type(task))  # type: ignore[arg-type]

@@ -45,7 +45,18 @@ class PrivateGenerators:
 
     def reset_all(self) -> None:
         """Return each generator to the state in which it was found."""
-        for generator, state in zip(self._generators.values(), self._initial_states, strict=True):
+        self._set_states(self._initial_states)
+
+    @contextlib.contextmanager
+    def preserve_states(self) -> Iterator[None]:
+        states = list(map(_get_state, self._generators.values()))
+        try:
+            yield
+        finally:
+            self._set_states(states)
+
+    def _set_states(self, states: list[Any]) -> None:
+        for generator, state in zip(self._generators.values(), states, strict=True):
             _set_state(generator, state)
 
     def encode_states(self) -> bytes:

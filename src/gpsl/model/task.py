@@ -1,6 +1,7 @@
 """The interface through which a model and its data plug in."""
 
 import contextlib
+import inspect
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
@@ -80,7 +81,7 @@ class Task(ABC):
         With ids, the dataset may be reordered or extended during an epoch. Ids never leave the client.
         The default uses the dataset's `sample_ids` attribute, also through `Subset` and `ConcatDataset`.
         """
-        return _find_sample_ids(dataset)
+        return find_sample_ids(dataset)
 
     def load_validation_dataset(self, client: ClientContext) -> Dataset[Any] | None:
         """Return the client's held-out `(input, label)` pairs, or None if it has none."""
@@ -89,6 +90,16 @@ class Task(ABC):
     def compute_metrics(self, outputs: torch.Tensor, labels: torch.Tensor) -> dict[str, float]:
         """Return validation metrics: by default accuracy, or per-class AUROC for label vectors."""
         return compute_default_metrics(outputs, labels)
+
+    def state_dict(self) -> dict[str, Any]:
+        """Return the training state that gpsl cannot restore by itself, as tensors and plain values.
+
+        It is saved after each window's server-side steps.
+        """
+        return {}
+
+    def load_state_dict(self, state: dict[str, Any]) -> None:  # noqa: B027
+        """Continue from a result of `state_dict`, whose tensors are on the CPU. It may undo later steps."""
 
     def export_state_dict(
         self, client_state: dict[str, torch.Tensor], server_state: dict[str, torch.Tensor]
@@ -100,6 +111,13 @@ class Task(ABC):
         return prefix_state_dicts(client_state, server_state)
 
 
+def list_declared_names(task: Task) -> set[str]:
+    """Return the keys of the Task's `state_dict`, and the names that its `load_state_dict` uses."""
+    methods = (vars(cls).get("load_state_dict") for cls in type(task).__mro__)
+    codes = (inspect.unwrap(method).__code__ for method in methods if inspect.isfunction(method))
+    return {*task.state_dict(), *(name for code in codes for name in code.co_names)}
+
+
 def prefix_state_dicts(
     client_state: dict[str, torch.Tensor], server_state: dict[str, torch.Tensor]
 ) -> dict[str, torch.Tensor]:
@@ -107,18 +125,18 @@ def prefix_state_dicts(
     return {f"{half}.{key}": tensor for half, state in halves.items() for key, tensor in state.items()}
 
 
-def _find_sample_ids(dataset: Dataset[Any]) -> Sequence[str] | None:
+def find_sample_ids(dataset: Dataset[Any]) -> Sequence[str] | None:
     """A `Subset` that repeats a sample has no ids. A `ConcatDataset` prefixes them with the part's index."""
     if hasattr(dataset, "sample_ids"):
         return cast(Sequence[str] | None, dataset.sample_ids)
-    if type(dataset) is Subset and (sample_ids := _find_sample_ids(dataset.dataset)) is not None:
+    if type(dataset) is Subset and (sample_ids := find_sample_ids(dataset.dataset)) is not None:
         sample_ids = list(sample_ids)  # A pandas Series is indexed by label, not by position.
         with contextlib.suppress(TypeError):  # A map-style dataset may have keys that are not integers.
             rows = [range(len(sample_ids))[index] for index in dataset.indices]
             if len(set(rows)) == len(rows):
                 return [sample_ids[row] for row in rows]
     elif type(dataset) is ConcatDataset:
-        parts = [ids for ids in map(_find_sample_ids, dataset.datasets) if ids is not None]
+        parts = [ids for ids in map(find_sample_ids, dataset.datasets) if ids is not None]
         if len(parts) == len(dataset.datasets):
             return [f"{index}/{sample_id}" for index, ids in enumerate(parts) for sample_id in ids]
     return None

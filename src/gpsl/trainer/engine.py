@@ -13,15 +13,14 @@ import torch
 
 from gpsl.ledger.layout import Layout
 from gpsl.model.loading import load_task
-from gpsl.model.randomness import derive_seed, seed_torch
-from gpsl.model.state_codec import Snapshot
+from gpsl.model.state_codec import Snapshot, decode_state
 from gpsl.settings import PipelineSettings, RateChange, RunSettings, WindowSchedule
 from gpsl.trainer.client_update import ClientUpdater, WindowPosition
 from gpsl.trainer.cpu.sgemm import set_thread_count
 from gpsl.trainer.halves import SplitModel
 from gpsl.trainer.server_step import ServerTrainer, WindowBatches
 
-CLIENT_TREE_COUNT = 2
+CLIENT_TREE_COUNT = 3
 """The number of trees that `save_client_state` adds."""
 
 
@@ -103,20 +102,19 @@ class TrainingEngine:
 
         `gradients` holds each parameter's mean over the window, or is None without a backward phase.
         """
-        if gradients is not None:
-            seed_torch(self._device, derive_seed(self._training.seed, "client update", window.number))
-        schedule = self.client_updater.apply_window(window.position, gradients, window.mean_loss)
+        with self.model.isolate_client_update(window.number):
+            schedule = self.client_updater.apply_window(window.position, gradients, window.mean_loss)
         self.model.client.update_average(window.position.step_count)
         return schedule
 
     def save_server_state(self, snapshot: Snapshot) -> None:
         """Add the server half, with the client-side weights on which its last window trained."""
-        self.model.server.save_state(snapshot)
+        self.model.save_server_state(snapshot)
         if (window := self._paired_window) and window.weights is not None:
             self.model.save_paired_weights(snapshot, window.weights, window.weights_version)
 
     def save_client_state(self, snapshot: Snapshot) -> None:
-        self.model.client.save_state(snapshot)
+        self.model.save_client_state(snapshot)
         snapshot.add_tree("client_update", self.client_updater.save_state())
 
     def encode_state(self) -> memoryview:
@@ -130,9 +128,9 @@ class TrainingEngine:
         self, state: memoryview, replanned_steps: int | None, update_tree: dict[str, Any] | None = None
     ) -> None:
         """`update_tree` replaces the client updater's tree of `state`."""
-        model, plan = self.model, self.plan
-        model.reset_optimizers(plan.pipeline, plan.total_steps, resets_attributes=True)
-        trees = model.load_state(state, plan.learning_rate_factor, replanned_steps)
+        model, plan, trees = self.model, self.plan, decode_state(state)
+        model.prepare_restore(trees, plan.pipeline, plan.total_steps, plan.layout)
+        model.load_state(trees, plan.learning_rate_factor, replanned_steps)
         self.server_trainer = ServerTrainer(model, self._training, plan.layout, self._device)
         self._reset_client_updater(plan.total_steps)
         if tree := update_tree or trees.get("client_update"):

@@ -1,14 +1,16 @@
 """Both halves of the model with their optimizers, as the leader's trainer holds them."""
 
 import cmath
-from collections.abc import Callable, Iterable, Sequence
+import contextlib
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
 import torch
 from torch.utils._pytree import tree_leaves
 
 from gpsl.errors import TaskError
-from gpsl.model.attributes import AttributeStore, load_attributes
+from gpsl.ledger.layout import Layout
+from gpsl.model.attributes import AttributeStore
 from gpsl.model.initial_weights import load_weights_file
 from gpsl.model.loading import (
     build_client_model,
@@ -20,7 +22,9 @@ from gpsl.model.loading import (
 from gpsl.model.module_state import load_model_state, save_model_state
 from gpsl.model.namespaces import Namespaces, list_model_namespaces, list_namespaces
 from gpsl.model.private_generators import PrivateGenerators
-from gpsl.model.state_codec import Snapshot, decode_state
+from gpsl.model.randomness import preserve_generators, seed_generators
+from gpsl.model.shared_variables import find_shared_variables
+from gpsl.model.state_codec import Snapshot
 from gpsl.model.task import Task
 from gpsl.model.tensors import WeightsCodec, get_state_tensors
 from gpsl.settings import PipelineSettings
@@ -31,6 +35,7 @@ from gpsl.trainer.optimizers import (
     is_plain_optimizer,
     load_optimizer_state,
 )
+from gpsl.trainer.task_state import TaskState, create_local_objects
 
 OptimizerBuilder = Callable[[Iterable[torch.nn.Parameter]], torch.optim.Optimizer]
 
@@ -63,11 +68,13 @@ class ModelHalf:
         self._build_optimizer = build_optimizer
         self._device = device
         self._halves = halves
-        tensors = tree_leaves([(half.state_dict(), list(half.buffers())) for half in halves])
-        self.attribute_stores = {
-            "attributes": AttributeStore(lambda: list_model_namespaces(model, task), tensors, device),
-            "other_attributes": AttributeStore(self._list_other_namespaces, tensors, device),
-        }
+        tensors = _list_tensors(halves)
+        self.model_attributes = AttributeStore(
+            "attributes", lambda: list_model_namespaces(model, task), task, tensors, device
+        )
+        self.other_attributes = AttributeStore(
+            "other_attributes", self._list_other_namespaces, task, tensors, device
+        )
         self._has_moving_average = bool(task.training_settings.ema_decay and self.parameters)
         self._average = MovingAverage(task.training_settings.ema_decay)
 
@@ -153,9 +160,9 @@ class ModelHalf:
             "lost_steps": self._lost_steps,
             "average": self.read_average(),
             "average_steps": self._average.step_count,
+            **self.model_attributes.save_attributes(),
+            **self.other_attributes.save_attributes(),
         }
-        for key, store in self.attribute_stores.items():
-            tree[key], tree[f"{key}_objects"] = store.save_attributes()
         snapshot.add_tree(self.name, tree)
 
     def load_state(
@@ -173,9 +180,7 @@ class ModelHalf:
             load_optimizer_state(self.optimizer, tree["optimizer"])
         if self.scheduler:
             self.scheduler.load_state_dict(tree["scheduler"])
-        load_attributes(self._list_other_namespaces(), tree.get("other_attributes", {}), self._device)
-        for key, store in self.attribute_stores.items():
-            store.begin_attempt(tree.get(f"{key}_objects"))
+        self.other_attributes.load_attributes(tree)
 
     def load_weights(self, tree: dict[str, Any]) -> None:
         load_model_state(self.model, tree, self._task, self._device)
@@ -204,7 +209,7 @@ class ModelHalf:
 class SplitModel:
     def __init__(self, task: Task, seed: int, device: torch.device) -> None:
         self.task = task
-        self._seed = seed
+        self._seed, self._device = seed, device
         models = build_client_model(task, seed, device), build_server_model(task, seed, device)
         if name := find_shared_tensor(*models):
             raise TaskError(
@@ -213,21 +218,47 @@ class SplitModel:
         self.client = ModelHalf("client", models[0], task, task.build_client_optimizer, device, models)
         self.server = ModelHalf("server", models[1], task, task.build_optimizer, device, models)
         self.weights_codec = WeightsCodec(self.client.model)
+        roots = find_shared_variables(task, self.server.model)
+        variables = AttributeStore(
+            "variables", lambda: list_namespaces(roots, task, models), task, _list_tensors(models), device
+        )
+        self.task_state = TaskState(task, variables, self.server.other_attributes)
+        self._stores = [("task", variables)] + [
+            (half.name, store)
+            for half in (self.client, self.server)
+            for store in (half.model_attributes, half.other_attributes)
+        ]
         self._generators = PrivateGenerators((self.server.model, task))
 
     def seed_private_generators(self, window: int) -> None:
         self._generators.seed_all(self._seed, "server window", window)
 
-    def reset_optimizers(
-        self, pipeline: PipelineSettings, total_steps: int | None, resets_attributes: bool = False
-    ) -> None:
-        """Before `load_state`, reset the attributes too. That comes first, because a builder may set some."""
-        for half in (self.client, self.server) if resets_attributes else ():
-            for store in half.attribute_stores.values():
-                store.reset_attributes()
+    @contextlib.contextmanager
+    def isolate_client_update(self, window: int) -> Iterator[None]:
+        """The block runs between any two server-side steps, so it has random numbers of its own."""
+        is_plain = self.client.has_plain_optimizer or not self.client.optimizer
+        tracking = contextlib.nullcontext() if is_plain else self.task_state.track_client_changes()
+        with tracking, preserve_generators(), self._generators.preserve_states():
+            seed_generators(self._device, self._seed, "client update", window)
+            self._generators.seed_all(self._seed, "client update", window)
+            yield
+
+    @contextlib.contextmanager
+    def preserve_shared_state(self) -> Iterator[None]:
+        """Undo what another instance of the Task does to global variables and generators in the block."""
+        with (
+            preserve_generators(),
+            self._generators.preserve_states(),
+            self.task_state.variables.preserve_attributes(),
+        ):
+            yield
+
+    def reset_optimizers(self, pipeline: PipelineSettings, total_steps: int | None) -> None:
         self.task.pipeline = pipeline
         self.client.reset_optimizer(total_steps)
         self.server.reset_optimizer(total_steps)
+        optimizers = self.server.optimizer, self.client.optimizer
+        self._generators = PrivateGenerators((self.server.model, self.task, *optimizers))
 
     def shorten_schedules(self, lost_steps: int) -> None:
         self.client.shorten_schedule(lost_steps)
@@ -248,20 +279,49 @@ class SplitModel:
             tree = {"version": version, "model": self.weights_codec.decode_weights(weights)}
             snapshot.add_tree("paired_client", tree)
 
+    def save_server_state(self, snapshot: Snapshot) -> None:
+        self.server.save_state(snapshot)
+        snapshot.add_tree("task", self.task_state.save_state())
+
+    def save_client_state(self, snapshot: Snapshot) -> None:
+        self.client.save_state(snapshot)
+        snapshot.add_tree("task_changes", self.task_state.save_client_changes())
+
     def encode_state(self) -> memoryview:
         snapshot = Snapshot()
-        self.server.save_state(snapshot)
-        self.client.save_state(snapshot)
+        self.save_server_state(snapshot)
+        self.save_client_state(snapshot)
         return memoryview(snapshot.encode_state())
 
+    def prepare_restore(
+        self, trees: dict[str, Any], pipeline: PipelineSettings, total_steps: int, layout: Layout
+    ) -> None:
+        """Return to the initial attributes and optimizers, but with the log files that `trees` relies on."""
+
+        def reset_objects() -> list[bool]:
+            for _, store in self._stores:  # That comes first, because a builder may set an attribute.
+                store.reset_attributes()
+            self.reset_optimizers(pipeline, total_steps)
+            return [store.restore_local_objects(trees.get(name, {})) for name, store in self._stores]
+
+        if not all(reset_objects()):
+            optimizers = [half.optimizer for half in (self.server, self.client) if half.optimizer]
+            create_local_objects(self.task, self.server.model, optimizers, layout, self._device)
+            reset_objects()
+
     def load_state(
-        self, state: memoryview, rate_factor: float = 1.0, replanned_steps: int | None = None
-    ) -> dict[str, Any]:
-        """Return the trees of `state`, which may include others than those of the halves."""
-        trees = decode_state(state)
-        self.client.load_state(trees["client"], rate_factor, replanned_steps)
+        self, trees: dict[str, Any], rate_factor: float = 1.0, replanned_steps: int | None = None
+    ) -> None:
+        self.client.load_weights(trees["client"])  # A server-side attribute may be an alias of them.
         self.server.load_state(trees["server"], rate_factor, replanned_steps)
-        return trees
+        self.task_state.load_state(trees)
+        self.client.load_state(trees["client"], rate_factor, replanned_steps)
+        for name, store in self._stores:
+            store.begin_attempt(trees.get(name, {}))
+
+
+def _list_tensors(halves: Sequence[torch.nn.Module]) -> list[object]:
+    return tree_leaves([(half.state_dict(), list(half.buffers())) for half in halves])
 
 
 def _are_finite(values: list[Any]) -> bool:

@@ -17,8 +17,9 @@ from gpsl.errors import TaskError
 from gpsl.ledger.layout import Layout
 from gpsl.model.loading import convert_task_errors, describe_exception, load_task
 from gpsl.model.module_state import load_model_state
+from gpsl.model.precision import select_precision
 from gpsl.model.randomness import derive_seed, seed_generators, seed_torch
-from gpsl.model.state_codec import decode_state
+from gpsl.model.state_codec import Snapshot, decode_state
 from gpsl.model.tensors import decode_rows, get_state_tensors, get_torch_dtype
 from gpsl.settings import RunSettings
 from gpsl.trainer.cpu.fused_step import step_optimizer
@@ -56,7 +57,8 @@ class TaskCheck:
         batch_size = self.settings.training.batch_size
         for row_count in sorted({min(ROW_COUNT, batch_size), batch_size}):
             try:
-                middle_state, expected = yield from self._train_plainly(model, initial_state, row_count)
+                with model.preserve_shared_state():
+                    middle_state, expected = yield from self._train_plainly(model, initial_state, row_count)
             except _ClientParameterError:
                 raise
             except (Exception, SystemExit) as error:  # If the first step fails too, it reports the error.
@@ -65,14 +67,11 @@ class TaskCheck:
             with convert_task_errors("continuing from a saved state"):
                 actual = yield from self._train_from_state(model, middle_state, row_count)
             if difference := _find_difference(actual, expected):
-                _, repeated = yield from self._train_plainly(model, initial_state, row_count)
-                # Some accelerator kernels are not deterministic, so that plain PyTorch differs from itself.
-                if self.device.type == "cpu" or not _find_difference(repeated, expected):
-                    raise TaskError(
-                        f"after a restore, {difference} differs from plain PyTorch, so a failover would "
-                        "change the result; keep what the server model, compute_loss, the optimizers and the "
-                        "schedulers change in attributes or a state_dict, and use no unseeded generator"
-                    )
+                raise TaskError(
+                    f"after a restore, {difference} differs from plain PyTorch, so a failover would change "
+                    "the result; save what the steps change in Task.state_dict, let the two optimizers' "
+                    "hooks share no changing value, and use no unseeded generator or nondeterministic kernel"
+                )
             break
 
     def _train_plainly(
@@ -86,10 +85,11 @@ class TaskCheck:
         model.reset_optimizers(source.task.pipeline, self.total_steps)
         server = model.server
         results: _Results = {}
+        snapshot = Snapshot()
         for step in range(STEP_COUNT):
             yield
             if step == STEPS_BEFORE_RESTORE:
-                middle_state = model.encode_state()
+                model.save_client_state(snapshot)
                 results.clear()
             model.seed_private_generators(step)
             seed_generators(device, seed, "server window", step)
@@ -99,8 +99,9 @@ class TaskCheck:
             inputs = inputs.to(device, get_torch_dtype(self.layout.compute_dtype)).requires_grad_()
             server.model.zero_grad()
             model.client.model.zero_grad()
-            outputs = server.model(inputs.clone())
-            loss = model.task.compute_loss(outputs, decode_rows(labels, self.layout.label).to(device))
+            with select_precision(self.settings.training, device):
+                outputs = server.model(inputs.clone())
+                loss = model.task.compute_loss(outputs, decode_rows(labels, self.layout.label).to(device))
             loss.backward()
             _check_client_gradients(model.client.model)
             if not loss.isfinite():
@@ -110,17 +111,19 @@ class TaskCheck:
                 step_optimizer(server.optimizer)  # It may choose a kernel that rounds differently.
             server.advance_scheduler(1)
             results[f"the loss of step {step + 1}"] = torch.tensor(loss.item())
+            if step == STEPS_BEFORE_RESTORE - 1:
+                model.save_server_state(snapshot)
             self._step_client_half(model, step)
-        return middle_state, results | _copy_weights(model)
+        return memoryview(snapshot.encode_state()), results | _copy_weights(model)
 
     def _train_from_state(
         self, model: SplitModel, state: memoryview, row_count: int
     ) -> Generator[None, None, _Results]:
-        model.reset_optimizers(model.task.pipeline, self.total_steps, resets_attributes=True)
-        model.load_state(state)
-        training = replace(
-            self.settings.training, batch_size=row_count, mixed_precision=False, channels_last=False
-        )
+        """In a pipeline, the server half runs ahead of the client-side updates."""
+        trees, pipeline = decode_state(state), model.task.pipeline
+        model.prepare_restore(trees, pipeline, self.total_steps, self.layout)
+        model.load_state(trees)
+        training = replace(self.settings.training, batch_size=row_count, channels_last=False)
         server_trainer, results = ServerTrainer(model, training, self.layout, self.device), {}
         for step in range(STEPS_BEFORE_RESTORE, STEP_COUNT):
             yield
@@ -129,13 +132,17 @@ class TaskCheck:
                 step, step, *self._select_rows(step, row_count), lambda gradients: None
             )
             results[f"the loss of step {step + 1}"] = torch.tensor(loss)
+            if pipeline.pipeline_depth == 1:
+                self._step_client_half(model, step)
+        for step in range(STEPS_BEFORE_RESTORE, STEP_COUNT) if pipeline.pipeline_depth > 1 else ():
             self._step_client_half(model, step)
         return results | _copy_weights(model)
 
     def _step_client_half(self, model: SplitModel, step: int) -> None:
         """A replica has no inputs, so the client-side optimizer gets random gradients."""
-        if optimizer := model.client.optimizer:
-            seed_torch(self.device, derive_seed("task check", step))
+        if not (optimizer := model.client.optimizer):
+            return
+        with model.isolate_client_update(step):
             for parameter in model.client.parameters:
                 parameter.grad = _CLIENT_GRADIENT_SCALE * torch.randn_like(parameter)
             model.client.clip_gradients()

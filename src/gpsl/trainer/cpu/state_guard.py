@@ -22,6 +22,7 @@ import torch
 from torch import nn
 
 from gpsl.model.model_part import ModelPart, has_state
+from gpsl.model.namespaces import list_instructions
 
 
 class CaptureError(Exception):
@@ -193,7 +194,7 @@ class StateGuard:
             if name != "__class__":  # That cell serves `super()`, and the instance leads to all its classes.
                 self._cells.append(cell)
                 values.append(cell.cell_contents)
-        for instruction in _list_instructions(function.__code__):
+        for instruction in list_instructions(function.__code__):
             name = instruction.argval
             if instruction.opname in _SIDE_EFFECT_INSTRUCTIONS:
                 raise CaptureError(f"{function.__qualname__} assigns or imports {name}")
@@ -207,10 +208,3 @@ class StateGuard:
                 self._names.add(name)
         self._add_namespace(function)
         return [value for value in values if not (isinstance(value, type) and issubclass(value, Exception))]
-
-
-def _list_instructions(code: types.CodeType) -> Iterator[dis.Instruction]:
-    yield from dis.get_instructions(code)
-    for constant in code.co_consts:
-        if isinstance(constant, types.CodeType):
-            yield from _list_instructions(constant)

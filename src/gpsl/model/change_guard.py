@@ -1,0 +1,138 @@
+"""Refuses the changes of Python attributes that a restore could not repeat. See journal/plain-pytorch.md."""
+
+import enum
+import numbers
+import zlib
+from collections import deque
+from collections.abc import Callable, Set
+from typing import Any, NamedTuple
+
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+
+from gpsl.errors import TaskError
+from gpsl.model.namespaces import AttributePath
+from gpsl.model.object_kinds import read_opaque_state
+from gpsl.model.state_codec import encode_tree
+
+MAX_COPIED_BYTES = 2**16
+"""A larger initial value is a constant: it is not copied, so it must not be changed in place."""
+CHECKED_BYTES_PER_SAVE = 2**22
+"""Constants of n times this size are checked at every n-th save."""
+
+Objects = dict[AttributePath, Any]
+
+
+class _Observation(NamedTuple):
+    value: Any
+    state: object
+
+
+class ChangeGuard:
+    def __init__(self, initial_objects: Objects, list_declared_names: Callable[[], Set[str]]) -> None:
+        """The Task itself restores the attributes of `list_declared_names`, and all that they hold."""
+        self._constants: dict[AttributePath, _Observation] = {}
+        self.assigned_objects: dict[AttributePath, str] | None = None
+        self._list_declared_names = list_declared_names
+        self._constant_bytes = self._save_count = 0
+        self._restored_objects: dict[AttributePath, _Observation] | None = None
+        self._late_namespaces: dict[str, _Observation] = {}
+        self._opaque_objects: dict[AttributePath, _Observation] = {}
+        self._optimizers = {
+            path: _Observation(value, _read_progress(value))
+            for path, value in initial_objects.items()
+            if isinstance(value, Optimizer | LRScheduler)
+        }
+        """The Task's additional ones. Those of the halves are built later."""
+        self._check_opaque_objects(initial_objects)
+        self._initial_opaque_objects = dict(self._opaque_objects)
+
+    def add_constant(self, path: AttributePath, value: object, content: bytes) -> None:
+        self._constants[path] = _Observation(value, zlib.crc32(content))
+        self._constant_bytes += len(content)
+
+    def begin_attempt(self, objects: Objects, assigned_objects: dict[AttributePath, str] | None) -> None:
+        """`objects` are those after a restore, which any later restore will have too."""
+        self._restored_objects = {p: _Observation(v, _describe_object(v)) for p, v in objects.items()}
+        self.assigned_objects, self._save_count = assigned_objects, 0
+        self._opaque_objects = dict(self._initial_opaque_objects)
+        self._check_opaque_objects(objects)
+
+    def check_changes(self, objects: Objects) -> None:
+        """`objects` are the present values that are neither plain data nor local to the process."""
+        if self._save_count % (1 + self._constant_bytes // CHECKED_BYTES_PER_SAVE) == 0:
+            self._check_constants()
+        self._save_count += 1
+        for path, (value, progress) in self._optimizers.items():
+            if _read_progress(value) != progress:
+                self._refuse_change(path, f"is an additional {type(value).__name__} and has stepped")
+        self._check_opaque_objects(objects)
+        self._check_assigned_objects(objects)
+
+    def check_late_namespace(self, key: str, owner: object, values: dict[str, Any]) -> None:
+        """An object that a step has created may be replaced, but must not accumulate state."""
+        previous, checksum = self._late_namespaces.get(key), zlib.crc32(encode_tree(values))
+        if previous and previous.value is owner and previous.state != checksum:
+            self._refuse_change(("", key), "was created in a step and has changed", "create it in __init__")
+        self._late_namespaces[key] = _Observation(owner, checksum)
+
+    def _check_constants(self) -> None:
+        for path, (value, checksum) in self._constants.items():
+            if zlib.crc32(encode_tree(value)) != checksum:
+                self._refuse_change(
+                    path,
+                    f"started with more than {MAX_COPIED_BYTES} bytes and was changed in place",
+                    "assign a new value to it, keep it in a buffer of the server model",
+                )
+
+    def _check_opaque_objects(self, objects: Objects) -> None:
+        for path, value in objects.items():
+            previous, state = self._opaque_objects.get(path), read_opaque_state(value)
+            if previous is None or previous.value is not value:
+                self._opaque_objects[path] = _Observation(value, state)
+            elif previous.state != state:
+                self._refuse_change(path, f"is a {type(value).__name__} whose state has changed")
+
+    def _check_assigned_objects(self, objects: Objects) -> None:
+        """Steps may assign only the kinds of object that every first window after a restore assigns."""
+        if (restored := self._restored_objects) is None:
+            return
+        kinds = {path: _describe_object(value) for path, value in objects.items()}
+        assigned = {
+            path: kind
+            for path, kind in kinds.items()
+            if path not in restored
+            or restored[path].value is not objects[path]
+            or restored[path].state != kind
+        }
+        if (expected := self.assigned_objects) is None:
+            expected = self.assigned_objects = assigned
+        for path in sorted(assigned.keys() | expected.keys()):
+            if (kind := kinds.get(path)) != expected.get(path):
+                self._refuse_change(
+                    path,
+                    f"became {kind or expected[path]} during training",
+                    "create such objects in __init__ and choose between them by a number or a string",
+                )
+
+    def _refuse_change(self, path: AttributePath, change: str, advice: str = "") -> None:
+        name = ".".join(filter(None, path)).removesuffix(".cell_contents")
+        if self._list_declared_names().isdisjoint(name.split(".")):
+            raise TaskError(
+                f"the attribute {name!r} {change}, which a failover could not restore; "
+                f"{advice and advice + ', or '}save it in Task.state_dict and load_state_dict"
+            )
+
+
+def _read_progress(value: Optimizer | LRScheduler) -> int:
+    """An optimizer's first step creates its state, if it has any."""
+    return (
+        len(getattr(value, "state", ())) if isinstance(value, Optimizer) else getattr(value, "last_epoch", 0)
+    )
+
+
+def _describe_object(value: object) -> str:
+    if isinstance(value, enum.Enum | numbers.Number):
+        return str(value)
+    length = f" of {len(value)} objects" if isinstance(value, list | dict | set | deque) else ""
+    return f"a {type(value).__name__}{length}"

@@ -1,0 +1,110 @@
+"""Classifies the objects that a Task's code holds, by what a restore can do with them."""
+
+import array
+import datetime
+import enum
+import functools
+import gc
+import io
+import logging
+import operator
+import socket
+import subprocess
+import sys
+import sysconfig
+import threading
+import types
+import zlib
+from collections import deque
+from collections.abc import Iterator
+from pathlib import PurePath
+from typing import Any
+
+import torch
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+
+MAX_SEARCHED_ITEMS = 1000
+"""A longer container holds samples, not helper objects."""
+WRAPPER_TYPES = (types.MethodType, types.BuiltinMethodType, types.MethodWrapperType, functools.partial)
+
+_LIBRARY_DIRECTORIES = tuple(map(sysconfig.get_path, ("stdlib", "purelib", "platlib")))
+_UNSEARCHED_PACKAGES = sys.stdlib_module_names | {"gpsl", "numpy", "pandas", "scipy", "torch"}
+_SEARCHED_MODULES = ("argparse", "collections", "queue", "torch.amp", "torch.cuda.amp", "torch.distributions")
+"""The exceptions in those packages, whose other objects are constants or internals."""
+_UNSEARCHED_TYPES = (Optimizer, LRScheduler, torch.Tensor, torch.utils.data.Dataset, enum.Enum, type)
+_RESOURCE_TYPES = (io.IOBase, socket.socket, subprocess.Popen, threading.Thread, logging.Handler)
+_LOG_VALUE_TYPES = (logging.Logger, PurePath, datetime.date, datetime.timedelta, type(threading.Lock()))
+_SHARED_TYPES = (type, types.ModuleType, types.FunctionType, logging.Logger, torch.nn.Module, torch.Tensor)
+"""An object does not own a resource that it reaches only through these."""
+_MAX_ITERATOR_DEPTH = 6
+
+
+@functools.cache
+def is_user_module(module_name: str, task_class: type) -> bool:
+    """Return whether the module is in the Task's own package, or in one that is not installed."""
+    package = module_name.partition(".")[0]
+    module = sys.modules.get(module_name) or sys.modules.get(package)
+    is_installed = (getattr(module, "__file__", None) or "").startswith(_LIBRARY_DIRECTORIES)
+    return package not in _UNSEARCHED_PACKAGES and (
+        package == task_class.__module__.partition(".")[0] or not is_installed
+    )
+
+
+def is_searched_module(module_name: str) -> bool:
+    return module_name.partition(".")[0] not in _UNSEARCHED_PACKAGES or module_name.startswith(
+        _SEARCHED_MODULES
+    )
+
+
+@functools.lru_cache(1024)
+def is_helper_class(kind: type) -> bool:
+    """Return whether an instance's attributes may hold training state."""
+    return issubclass(kind, torch.nn.Module | types.SimpleNamespace) or (
+        is_searched_module(kind.__module__) and not issubclass(kind, (*_UNSEARCHED_TYPES, *_SHARED_TYPES))
+    )
+
+
+def is_process_local(value: object, task: object) -> bool:
+    """Return whether `value` serves input and output, as a log file or a progress bar does.
+
+    Each process needs its own, and its attributes are not valid in another.
+    """
+    if isinstance(value, _LOG_VALUE_TYPES):
+        return True
+    queue, visited = deque([value]), {id(task)}
+    while queue and len(visited) <= MAX_SEARCHED_ITEMS:
+        kind = type(item := queue.popleft())
+        if id(item) in visited or issubclass(kind, _SHARED_TYPES):
+            continue
+        if issubclass(kind, _RESOURCE_TYPES) or kind.__module__ == "sqlite3":
+            return True
+        visited.add(id(item))
+        queue.extend(filter(gc.is_tracked, gc.get_referents(item)[:MAX_SEARCHED_ITEMS]))
+    return False
+
+
+def read_opaque_state(value: Any, depth: int = 0) -> object:
+    """Return a value that changes with the state that `value` keeps outside any attribute, or else None."""
+    if isinstance(value, bytearray | array.array):
+        return zlib.crc32(value)
+    if isinstance(value, int | float | str):
+        return repr(value) if depth else None
+    if depth > _MAX_ITERATOR_DEPTH or isinstance(value, io.IOBase):
+        return None
+    if isinstance(value, Iterator) and not is_helper_class(type(value)):
+        instruction = getattr(getattr(value, "gi_frame", None), "f_lasti", None)
+        own_state: object = repr(value), operator.length_hint(value), instruction
+    elif isinstance(value, (list, tuple, *WRAPPER_TYPES)) or (
+        isinstance(value, dict) and not has_names(value)
+    ):
+        own_state = None
+    else:
+        return None
+    items = list(value.values()) if isinstance(value, dict) else gc.get_referents(value)
+    states = [read_opaque_state(item, depth + 1) for item in items[:MAX_SEARCHED_ITEMS]]
+    return (own_state, states) if own_state or any(states) else None
+
+
+def has_names(mapping: dict[Any, Any]) -> bool:
+    return all(isinstance(key, str) for key in mapping)

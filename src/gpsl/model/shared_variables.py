@@ -1,0 +1,90 @@
+"""Finds the global variables and class attributes that a Task's training code can use.
+
+Code obtains a value only through the names in its code objects. So the search starts at the methods that the
+trainer calls, and follows those names through the user's own modules and classes.
+"""
+
+import dis
+import gc
+import sys
+import types
+from collections.abc import Iterable
+from typing import Any
+
+import torch
+
+from gpsl.model.namespaces import ObjectAttributes, list_instructions
+from gpsl.model.object_kinds import MAX_SEARCHED_ITEMS, WRAPPER_TYPES, is_user_module
+
+_ENTRY_NAMES = frozenset(
+    {"__call__", "__next__", "forward", "backward", "step", "compute_loss"}
+    | {"build_optimizer", "build_client_optimizer"}  # Their nested functions are the step hooks.
+)
+_CONSTANT_TYPES = (int, float, str, bytes, types.NoneType, type, types.ModuleType)
+_TRAVERSED_TYPES = (
+    *(dict, list, tuple, types.CellType, property, staticmethod, classmethod, torch.nn.Module),
+    *WRAPPER_TYPES,
+)
+
+
+def find_shared_variables(task: object, model: torch.nn.Module) -> dict[str, object]:
+    """Return the `ObjectAttributes` of each module and class, without the constants that no code assigns."""
+    search = _NameSearch(type(task))
+    pending: list[object] = [task, model]
+    while pending:
+        while pending:
+            pending += search.visit_value(pending.pop())
+        values = (vars(owner)[name] for owner in search.owners for name in search.names & vars(owner).keys())
+        pending = [value for value in values if id(value) not in search.visited]
+    variables: dict[str, object] = {}
+    for owner in sorted(search.owners, key=_get_qualified_name):
+        names = {name for name in search.names if _can_hold_state(vars(owner).get(name))}
+        names = {name for name in names | search.assigned_names if not name.startswith("__")}
+        variables[_get_qualified_name(owner)] = ObjectAttributes(owner, names)
+    return variables
+
+
+class _NameSearch:
+    def __init__(self, task_class: type) -> None:
+        self.names = set(_ENTRY_NAMES)
+        self.assigned_names: set[str] = set()
+        self.owners: set[type | types.ModuleType] = set()
+        self.visited: dict[int, object] = {}
+        self._task_class = task_class
+
+    def visit_value(self, value: Any) -> Iterable[object]:
+        """Return the values that code can reach from `value` without a name."""
+        if id(value) in self.visited:
+            return ()
+        self.visited[id(value)], kind = value, type(value)
+        if issubclass(kind, type):
+            self.owners.update(cls for cls in value.__mro__ if self._is_user_module(cls.__module__))
+        elif kind is types.ModuleType and self._is_user_module(value.__name__):
+            self.owners.add(value)
+        elif kind is types.FunctionType:
+            return self._visit_function(value)
+        elif issubclass(kind, _TRAVERSED_TYPES) or self._is_user_module(kind.__module__):
+            return kind, *gc.get_referents(value)[:MAX_SEARCHED_ITEMS]
+        return ()
+
+    def _visit_function(self, function: types.FunctionType) -> Iterable[object]:
+        if self._is_user_module(module_name := function.__globals__.get("__name__", "builtins")):
+            for instruction in list_instructions(function.__code__):
+                if instruction.opcode in dis.hasname:
+                    self.names.add(instruction.argval)
+                if instruction.opname in ("STORE_GLOBAL", "STORE_ATTR"):
+                    self.assigned_names.add(instruction.argval)
+        return function.__closure__, sys.modules.get(module_name)
+
+    def _is_user_module(self, module_name: str) -> bool:
+        return is_user_module(module_name, self._task_class)
+
+
+def _can_hold_state(value: object) -> bool:
+    if isinstance(value, types.FunctionType):
+        return bool(set(value.__code__.co_freevars) - {"__class__"} or value.__defaults__ or vars(value))
+    return not isinstance(value, _CONSTANT_TYPES)
+
+
+def _get_qualified_name(owner: type | types.ModuleType) -> str:
+    return f"{owner.__module__}.{owner.__qualname__}" if isinstance(owner, type) else owner.__name__
