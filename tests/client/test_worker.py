@@ -14,7 +14,7 @@ import pytest
 import torch
 from torch.utils.data import Subset
 
-from gpsl.client import engine as client_engine
+from gpsl.client import pass_cache
 from gpsl.client.engine import ClientEngine
 from gpsl.client.protocol import WindowJob, _describe_kind
 from gpsl.client.sample_list import SAMPLE_LISTS_DIRECTORY_NAME, read_sample_ids
@@ -116,7 +116,8 @@ def test_prefetching_changes_no_augmented_activation(tmp_path, decodings, monkey
 
 @pytest.mark.usefixtures("label_rows")
 def test_full_input_cache_keeps_the_oldest_window_of_the_latest_attempt(tmp_path, decodings, monkeypatch):
-    monkeypatch.setattr(client_engine, "INPUT_CACHE_BYTES", 4 * IMAGE_SIZE**2 * torch.float32.itemsize)
+    monkeypatch.setattr(pass_cache, "can_grow_cache", lambda _: False)
+    monkeypatch.setattr(pass_cache, "GROWTH_BYTES", 4 * IMAGE_SIZE**2 * torch.float32.itemsize)
     worker = start_worker(tmp_path)
     allocation = commit_allocation(worker)
     finish_job(worker.run_forward(create_work(allocation, range(4), window=7, attempt=1)))

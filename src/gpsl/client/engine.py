@@ -1,9 +1,13 @@
 """The client half's forward and backward passes. Clients in one process share one engine.
 
-The engine keeps no autograd graph between requests: a backward pass repeats the forward pass with the same
-weights, inputs and random state, and verifies by a checksum that it reproduced the activations.
+A backward pass uses its forward pass's autograd graph if the cache had space for it. That graph refers to the
+model's parameters, so their values are loaded again first. Otherwise it repeats the forward pass with the
+same weights, inputs and random state, and verifies by a checksum that it reproduced the activations.
 """
 
+import contextlib
+import functools
+import time
 from collections.abc import Iterable
 from typing import Any
 
@@ -11,6 +15,7 @@ import torch
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from torch.utils._pytree import tree_map_only
 
+from gpsl.client.graph_retention import is_graph_reusable, measure_graph_bytes
 from gpsl.client.model_check import (
     build_mutation_error,
     check_auxiliary_losses,
@@ -18,6 +23,7 @@ from gpsl.client.model_check import (
     check_repeatability,
     check_sample_independence,
 )
+from gpsl.client.pass_cache import ChunkKey, PassCache, RetainedGraph, count_input_bytes
 from gpsl.client.split_check import check_split_model
 from gpsl.errors import DataError, TaskError
 from gpsl.ledger.layout import Layout, RowType
@@ -25,7 +31,7 @@ from gpsl.model.gradients import compute_gradient
 from gpsl.model.loading import build_client_model, compute_fingerprint, get_trainable_parameters, load_task
 from gpsl.model.model_part import list_model_parts
 from gpsl.model.private_generators import PrivateGenerators
-from gpsl.model.randomness import seed_generators
+from gpsl.model.randomness import save_generators, seed_generators
 from gpsl.model.tensors import (
     WeightsCodec,
     decode_row_parts,
@@ -34,47 +40,11 @@ from gpsl.model.tensors import (
 )
 from gpsl.settings import RunSettings
 
-INPUT_CACHE_BYTES = 512 * 2**20
+MIN_RETAINED_PASS_S = 0.005
+"""A forward pass of less CPU time is not worth the memory of its graph."""
 CHECKSUM_SLICE_BYTES = 2**20
 """A backward pass encodes its outputs only for their checksum, in slices that stay in the CPU's cache."""
 _GMAC = AESGCM(bytes(16))
-
-ChunkKey = tuple[int, int, int]
-"""Window, client index and chunk index. With the seed, it determines a chunk's random state."""
-
-
-class InputCache:
-    """Saves a backward pass from loading its samples again. It holds inputs of the latest attempt only.
-
-    A full cache refuses new entries. Evicting the oldest would remove those that are needed next.
-    """
-
-    def __init__(self) -> None:
-        self._attempt = 0
-        self._entries: dict[ChunkKey, torch.Tensor] = {}
-        self._total_bytes = 0
-
-    def put_inputs(self, attempt: int, key: ChunkKey, inputs: Any) -> None:
-        if attempt > self._attempt:
-            self._attempt, self._entries, self._total_bytes = attempt, {}, 0
-        self.pop_inputs(attempt, key)
-        if (
-            attempt == self._attempt
-            and isinstance(inputs, torch.Tensor)
-            and self._total_bytes + inputs.nbytes <= INPUT_CACHE_BYTES
-        ):
-            self._entries[key] = inputs
-            self._total_bytes += inputs.nbytes
-
-    def has_inputs(self, attempt: int, key: ChunkKey) -> bool:
-        return attempt == self._attempt and key in self._entries
-
-    def pop_inputs(self, attempt: int, key: ChunkKey) -> torch.Tensor | None:
-        if not self.has_inputs(attempt, key):
-            return None
-        inputs = self._entries.pop(key)
-        self._total_bytes -= inputs.nbytes
-        return inputs
 
 
 class PassMismatchError(TaskError, DataError):
@@ -121,7 +91,9 @@ class ClientEngine:
         torch.set_num_threads(self.training.client_threads)
         self.task = load_task(settings)
         self.task_generators = PrivateGenerators(self.task)
-        self.input_cache = InputCache()
+        self.cache = PassCache()
+        self._graph_bytes_per_input_byte = 0.0
+        """0 if no graph is retained."""
         self._checksums = _PassChecksums()
         self._model = build_client_model(self.task, self.training.seed, device)
         self._parameters = get_trainable_parameters(self._model)
@@ -159,11 +131,14 @@ class ClientEngine:
         if list_model_parts(self._model):
             check_split_model(self._settings, other_inputs)
         self.is_model_checked = True
+        if self.device.type == "cpu" and self._parameters:  # An accelerator has less memory and more speed.
+            self._probe_graph(inputs, other_inputs)
 
     def run_forward(
         self, weights: memoryview, inputs: Any, key: ChunkKey, attempt: int | None = None
     ) -> memoryview:
         """Return the activations. With `attempt`, that attempt's backward pass must reproduce them."""
+        started_at = time.thread_time()
         # PyTorch chooses some kernels by `requires_grad`, so both passes run in the same mode.
         with torch.set_grad_enabled(attempt is not None):
             outputs = self._run_model(weights, inputs, key)
@@ -173,6 +148,11 @@ class ClientEngine:
             slice_bytes = _count_slice_rows(outputs) * len(activations) // len(outputs)
             slices = (activations[start:][:slice_bytes] for start in range(0, len(activations), slice_bytes))
             self._checksums.verify_activations(attempt, key, slices)
+            if time.thread_time() - started_at >= MIN_RETAINED_PASS_S and (
+                graph_bytes := round(self._graph_bytes_per_input_byte * count_input_bytes(inputs))
+            ):
+                graph = RetainedGraph(inputs, outputs, save_generators())
+                self.cache.put_graph(attempt, key, graph, graph_bytes)
         return activations
 
     def run_validation(self, weights: memoryview, inputs: Any) -> memoryview:
@@ -194,15 +174,36 @@ class ClientEngine:
         """Return the concatenated float32 gradients of the trainable parameters."""
         if not self._parameters:
             return torch.empty(0)
-        outputs = self._run_model(weights, inputs, key)
-        if attempt is not None:
-            row_count = _count_slice_rows(outputs)
-            slices = outputs.detach().split(row_count) if row_count < len(outputs) else [outputs]
-            self._checksums.verify_activations(attempt, key, map(self._encode_activations, slices))
+        if attempt is None:
+            outputs = self._run_model(weights, inputs, key)
+        else:
+            outputs = self._restore_forward_pass(weights, inputs, key, attempt)
             self._checksums.discard_checksum(attempt, key)
         parts = activation_gradients if isinstance(activation_gradients, list) else [activation_gradients]
         output_gradients = decode_row_parts(parts, layout.activation_gradient, outputs)
         return compute_gradient(outputs, output_gradients, self._parameters)
+
+    def _restore_forward_pass(
+        self, weights: memoryview, inputs: Any, key: ChunkKey, attempt: int
+    ) -> torch.Tensor:
+        if graph := self.cache.pop_graph(attempt, key, inputs):
+            self._codec.load_weights(weights)
+            graph.restore_generators()
+            return graph.outputs
+        outputs = self._run_model(weights, inputs, key)
+        row_count = _count_slice_rows(outputs)
+        slices = outputs.detach().split(row_count) if row_count < len(outputs) else [outputs]
+        self._checksums.verify_activations(attempt, key, map(self._encode_activations, slices))
+        return outputs
+
+    def _probe_graph(self, inputs: Any, other_inputs: Any) -> None:
+        run_pass = functools.partial(self._run_model, self._initial_weights, inputs, (0, 0, 0))
+        run_other_pass = functools.partial(self._run_model, self._initial_weights, other_inputs, (1, 0, 0))
+        # Autograd raises for an overwritten tensor, and for one without a storage. Training reports the rest.
+        with contextlib.suppress(Exception), torch.enable_grad():
+            input_bytes = count_input_bytes(inputs)
+            if input_bytes and is_graph_reusable(self._model, run_pass, run_other_pass):
+                self._graph_bytes_per_input_byte = measure_graph_bytes(self._model, run_pass) / input_bytes
 
     def _run_probe(self, inputs: Any) -> torch.Tensor:
         with torch.no_grad():

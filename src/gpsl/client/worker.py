@@ -16,8 +16,9 @@ import torch
 
 from gpsl.client.content_probes import is_other_content, probe_content
 from gpsl.client.dataset_source import DatasetSource
-from gpsl.client.engine import ChunkKey, ClientEngine
+from gpsl.client.engine import ClientEngine
 from gpsl.client.inputs import check_finite, measure_magnitude
+from gpsl.client.pass_cache import ChunkKey
 from gpsl.client.protocol import WindowJob
 from gpsl.client.read_ahead import ReadAhead
 from gpsl.client.records import CHAIN_FILE_NAME, MAX_RECORDED_LABEL_BYTES, RecordWriter, SampleRecord
@@ -190,7 +191,7 @@ class ClientWorker:
                     activation_parts.append(activations)
                     label_parts.append(encode_tensor(labels))
                     if request.spec.trains_client:
-                        self._engine.input_cache.put_inputs(request.spec.attempt, chunk.key, inputs)
+                        self._engine.cache.put_inputs(request.spec.attempt, chunk.key, inputs)
         except _InputOutlierError as error:
             return error.build_report(request.spec)
         except _UnreadableChunkError as error:
@@ -205,7 +206,7 @@ class ClientWorker:
         request, chunks = job.request, self._split_request(job.request)
         total: torch.Tensor | None = None
         label_parts = []
-        cache, attempt = self._engine.input_cache, request.spec.attempt
+        cache, attempt = self._engine.cache, request.spec.attempt
         try:
             with _prefetch_chunks(
                 chunk for chunk in chunks if not (job.is_recorded and cache.has_inputs(attempt, chunk.key))

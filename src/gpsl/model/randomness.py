@@ -2,7 +2,7 @@
 
 import hashlib
 import random
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 import numpy as np
@@ -33,6 +33,18 @@ def encode_generator_states() -> bytes:
     _, key, *counters = np.random.get_state()
     states = (torch.get_rng_state().tolist(), np.asarray(key).tolist(), counters, random.getstate())
     return repr(states).encode()
+
+
+def save_generators() -> Callable[[], None]:
+    """Return a function that restores the current states of the global CPU generators."""
+    torch_state, numpy_state, python_state = torch.get_rng_state(), np.random.get_state(), random.getstate()
+
+    def restore_generators() -> None:
+        torch.set_rng_state(torch_state)
+        np.random.set_state(numpy_state)
+        random.setstate(python_state)
+
+    return restore_generators
 
 
 @contextmanager
