@@ -178,6 +178,9 @@ class ReplicaApplication:
     def get_time(self):
         return self._cluster.scheduler.now
 
+    def get_wall_time(self):
+        return self.get_time()
+
     def send_to_consensus(self, message):
         self.process.send_message(message)
         if isinstance(message, Propose):

@@ -22,7 +22,10 @@ class Environment(Protocol):
         """Return the CPU seconds of the process "consensus", "trainer" or "gateway-N"."""
 
     def get_time(self) -> float:
-        """Return the Unix time. It never decreases."""
+        """Return the Unix time. It never decreases, and ignores a correction of the host's clock."""
+
+    def get_wall_time(self) -> float:
+        """Return the Unix time by the host's clock, which may jump."""
 
     def send_to_consensus(self, message: ApplicationMessage) -> None: ...
     def send_to_trainer(self, request: TrainerRequest) -> None: ...

@@ -72,7 +72,7 @@ class RunLeader:
         self._next_evaluation_at = environment.get_time() + FIRST_EVALUATION_DELAY_S
         self._ids = proposer.ids
         self._hours = TrainingHours(run.settings.cluster.training_hours, run.settings.cluster.time_zone)
-        self.resumes_at = self._hours.find_next_start(environment.get_time())
+        self.resumes_at = self._hours.find_next_start(environment.get_wall_time())
         """Set outside the training hours."""
         self.speed_meter = SpeedMeter()
         self.activity = ActivityRecorder(proposer, environment)
@@ -226,7 +226,7 @@ class RunLeader:
 
     def handle_tick(self) -> None:
         now = self._environment.get_time()
-        self.resumes_at = self._hours.find_next_start(now)
+        self.resumes_at = self._hours.find_next_start(self._environment.get_wall_time())
         if self.resumes_at:
             self.discard_speculation()
             self.evaluation = None

@@ -103,8 +103,8 @@ class SampleReports:
         window = pipeline.get_window(report.attempt, report.window)
         if window and client in window.missing_clients:
             detail = (
-                f"its {report.quantity} reach up to {report.magnitude:.3g}, above the limit of {report.limit:.3g} "
-                "(max_input_ratio times the median client's)"
+                f"its {report.quantity} reach up to {report.magnitude:.3g}, above the limit of "
+                f"{report.limit:.3g} (max_input_ratio times the median client's)"
             )
             self._report_problem(client, detail, is_outage=False)
             self._hold_report(window, client, now).has_outlier = True

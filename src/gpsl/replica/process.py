@@ -125,6 +125,9 @@ class _ReplicaProcess:
     def get_time(self) -> float:
         return time.monotonic() + self._clock_offset
 
+    def get_wall_time(self) -> float:
+        return time.time()
+
     def read_cpu_time(self, process_name: str) -> float:
         return read_cpu_time(self._children[process_name][0].process.pid)
 
