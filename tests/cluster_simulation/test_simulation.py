@@ -77,11 +77,6 @@ def test_random_faults_break_no_promise_with_paced_transfers():
     assert coverage["granted parts"] and coverage["cancelled uploads"]
 
 
-def test_client_behind_a_one_way_failure_reconnects_before_its_timeout():
-    """In this seed, a paced request to the silent client hid the failure from it."""
-    assert run_seed(20143, is_paced=True).coverage["faults: silence_connection"]
-
-
 @pytest.mark.slow
 def test_many_changing_unreadable_samples_break_no_promise():
     coverage = Counter()

@@ -1,0 +1,22 @@
+from gpsl.protocol import client_messages as wire
+from tests.coordinator.test_gateway import (  # noqa: F401
+    BEGIN_ATTEMPT,
+    build_join,
+    connect_client,
+    events,
+    gateway,
+    send_weights,
+)
+
+
+def test_client_behind_a_one_way_failure_gets_no_window(gateway):  # noqa: F811
+    """A request would hide the failure from the client, which would then time out before it reconnects."""
+    silent, responsive = (connect_client(gateway, build_join(), name) for name in "01")
+    gateway.handle_command(BEGIN_ATTEMPT)
+    for _ in range(wire.SILENT_HEARTBEAT_LIMIT):
+        responsive.received_bytes += 1
+        gateway.handle_heartbeat_timer()
+    silent.messages.clear()
+    send_weights(gateway, 0, 8)
+    assert (silent.state, silent.messages) == ("aborted", [])
+    assert isinstance(responsive.messages[-1], wire.ForwardRequest)
