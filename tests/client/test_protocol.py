@@ -14,11 +14,13 @@ from gpsl.ledger.chain import ChainError, read_link
 from gpsl.model.task import ClientContext
 from gpsl.protocol import client_messages as wire
 from gpsl.settings import RunSettings, TrainingSettings
+from gpsl.transport.key_agreement import MaskingKey
 from gpsl.transport.tls import Credentials
 from tests.consensus.replica_sets import build_set
 from tests.storage.chains import RUN_ID, build_chain, get_weights
 
 LEADER = 0
+MASKING_KEY = MaskingKey(bytes(32), b"")
 SEEN_LINK_COUNT = 3
 EMPTY = memoryview(b"")
 
@@ -29,7 +31,7 @@ class Client:
     def __init__(self, leader_link_count=5):
         self.sent_messages, self.jobs, self.failures = [], [], []
         self.worker = Mock(fingerprint=bytes(32), chain=build_chain(SEEN_LINK_COUNT))
-        self.protocol = ClientProtocol("0", self, Mock())
+        self.protocol = ClientProtocol("0", self, Mock(own_key=MASKING_KEY))
         self.receive_message(wire.Announcement(1, RUN_ID, RunSettings(), 0, leader_link_count))
 
     def receive_message(self, message):
@@ -77,7 +79,7 @@ def test_leader_that_extends_the_chain_is_served(first_index, build_request):
     client.receive_message(build_chain_update(first_index))
     client.receive_message(build_request(4, get_weights(4)))
     chain_hash = read_link(client.worker.chain, SEEN_LINK_COUNT - 1).chain_hash
-    assert client.sent_messages == [wire.Join(1, RUN_ID, bytes(32), SEEN_LINK_COUNT, chain_hash)]
+    assert client.sent_messages == [wire.Join(1, RUN_ID, bytes(32), SEEN_LINK_COUNT, chain_hash, MASKING_KEY)]
     assert client.worker.chain.content == build_chain(5).content
     assert len(client.jobs) == 1 and not client.failures
 

@@ -11,7 +11,7 @@ from gpsl.protocol import client_messages as wire
 from gpsl.protocol.masking import GradientMasker
 from gpsl.transport.silence import SilenceTimer
 from gpsl.transport.tls import Identity
-from tests.cluster_simulation.keys import derive_key
+from tests.cluster_simulation.keys import HashKeyAgreement
 from tests.cluster_simulation.transport import MemoryChain
 from tests.cluster_simulation.worker import HashWorker
 
@@ -33,6 +33,7 @@ class Client:
         self.saved_sample_counts = set()
         self.chains = defaultdict(lambda: MemoryChain(self.check_writable))
         self.is_disk_full = False
+        self.disk_number = 0
         self.has_outage = self.has_had_outage = False
         self.input_magnitude = 1.0
         self.defect = None
@@ -81,9 +82,8 @@ class ClientProcess:
 
     def __init__(self, client):
         self._identity = Identity("client", *client.certificate)
-        self.protocol = ClientProtocol(
-            client.name, self, GradientMasker(partial(derive_key, self._identity)), next(client.process_ids)
-        )
+        masker = GradientMasker(HashKeyAgreement(client, process_id := next(client.process_ids)))
+        self.protocol = ClientProtocol(client.name, self, masker, process_id)
         self.endpoints = {}
         self.paused_until = self.stalled_until = 0.0
         self.on_left = None

@@ -139,6 +139,7 @@ class ClusterFaultInjector(FaultInjector):
         client.kill(resets_connections=self._random.random() < 0.5)
         if (sample := self._random.random()) < 0.3:
             client.chains.clear()
+            client.disk_number += 1
             client.saved_sample_counts.clear()
         elif sample < 0.6:
             for chain in client.chains.values():

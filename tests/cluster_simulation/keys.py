@@ -2,14 +2,24 @@
 
 import hashlib
 
-from gpsl.transport.key_agreement import PairwiseKey
+from gpsl.transport.key_agreement import MaskingKey, PairwiseKey
 
 
 def encode_certificate(identity):
     return repr(identity).encode()
 
 
-def derive_key(identity, peer_certificate):
-    certificate = encode_certificate(identity)
-    secret = hashlib.sha256(b"".join(sorted([certificate, peer_certificate]))).digest()
-    return PairwiseKey(secret, certificate < peer_certificate)
+class HashKeyAgreement:
+    """Like `KeyAgreement`, it has one key for each run and disk, and a signature for each process."""
+
+    def __init__(self, client, process_id):
+        self._owner = client.name, client.disk_number
+        self._signature = b"%d" % process_id
+
+    def begin_run(self, run_id):
+        self._public_key = hashlib.sha256(repr((self._owner, run_id)).encode()).digest()
+        return MaskingKey(self._public_key, self._signature)
+
+    def derive_key(self, neighbor_key):
+        secret = hashlib.sha256(b"".join(sorted([self._public_key, neighbor_key.public_key]))).digest()
+        return PairwiseKey(secret, self._public_key < neighbor_key.public_key)

@@ -1,8 +1,8 @@
-"""A client that restarts with a new key during a backward phase changes no result."""
+"""A client that restarts with a new certificate and masking key during a backward phase changes no result."""
 
 import pytest
 
-from gpsl.coordinator.sessions import Sessions
+from gpsl.coordinator.run_leader import RunLeader
 from gpsl.ledger import commands
 from gpsl.protocol import operator_messages as api
 from tests.cluster_simulation.simulation import run_scenario
@@ -12,6 +12,8 @@ from tests.deterministic.checker import SafetyViolation
 
 class RenewalInjector:
     """Every client has spare certificates. After every fourth commit, one restarts with its next."""
+
+    wipes_disks = True
 
     def __init__(self, simulation):
         self._simulation, self._cluster = simulation, simulation.cluster
@@ -30,6 +32,7 @@ class RenewalInjector:
 
     def _renew_certificate(self, client):
         client.certificate = client.name, client.certificate[1] + 1
+        client.disk_number += self.wipes_disks
         client.kill(resets_connections=True)
         client.start()
 
@@ -43,10 +46,15 @@ def test_renewals_change_no_result():
     run_with_renewals()
 
 
-def test_masks_of_a_replaced_key_are_detected(monkeypatch):
-    record_certificate = Sessions.record_certificate
+def test_renewals_that_keep_the_disk_repeat_no_backward_phase(monkeypatch):
+    monkeypatch.setattr(RenewalInjector, "wipes_disks", False)
     monkeypatch.setattr(
-        Sessions, "record_certificate", lambda *arguments: record_certificate(*arguments) and False
+        RunLeader, "_has_masks_in_flight", lambda *_: pytest.fail("a masking key has changed")
     )
+    run_with_renewals()
+
+
+def test_masks_of_a_replaced_key_are_detected(monkeypatch):
+    monkeypatch.setattr(RunLeader, "_has_masks_in_flight", lambda *_: False)
     with pytest.raises(SafetyViolation, match="do not add up"):
         run_with_renewals()

@@ -14,6 +14,7 @@ from gpsl.protocol import gateway_messages as local
 from gpsl.protocol.window_buffer import WindowShape, WindowSpan
 from gpsl.settings import RunSettings
 from gpsl.transport.framing import encode_frames
+from gpsl.transport.key_agreement import MaskingKey
 from gpsl.transport.tls import Identity
 from tests.cluster_simulation.model import FINGERPRINT, LAYOUT
 from tests.cluster_simulation.transport import MemoryArena
@@ -68,7 +69,9 @@ def gateway(events):
 
 def build_join(link_count=LINK_COUNT, fork_index=None, **changes):
     chain_hash = read_link(build_chain(link_count, fork_index), link_count - 1).chain_hash
-    return msgspec.structs.replace(wire.Join(TERM, RUN_ID, FINGERPRINT, link_count, chain_hash), **changes)
+    return msgspec.structs.replace(
+        wire.Join(TERM, RUN_ID, FINGERPRINT, link_count, chain_hash, MaskingKey(bytes(32), b"")), **changes
+    )
 
 
 def connect_client(gateway, join, name="0", protocol_version=wire.PROTOCOL_VERSION):
@@ -91,7 +94,7 @@ def send_weights(gateway, window, byte_count):
 def test_client_with_a_prefix_of_the_chain_gets_a_session_and_the_rest(gateway, events, link_count):
     channel = connect_client(gateway, build_join(link_count))
     links = build_chain(LINK_COUNT).read_links(link_count - 1, LINK_COUNT)
-    assert events == [CERTIFICATE_IN_USE, local.SessionOpened(0, b"certificate")]
+    assert events == [CERTIFICATE_IN_USE, local.SessionOpened(0, MaskingKey(bytes(32), b"", b"certificate"))]
     assert channel.messages[-1] == wire.ChainUpdate(link_count - 1, links)
 
 

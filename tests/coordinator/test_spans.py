@@ -97,7 +97,7 @@ class Replica(Leader):
     def _handle_event(self, gateway, event):
         match event:
             case local.SessionOpened():
-                self.sessions.record_certificate(event.client, event.certificate)
+                self.sessions.record_masking_key(event.client, event.masking_key)
                 self.sessions.open_session(event.client, gateway)
                 self.pipeline.handle_session_opened(event.client)
             case local.BarrierPassed():

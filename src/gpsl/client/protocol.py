@@ -28,6 +28,7 @@ from gpsl.ledger.commands import Allocation
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.fixed_point import encode_gradient
 from gpsl.protocol.masking import GradientMasker
+from gpsl.transport.key_agreement import MaskingKey
 
 logger = logging.getLogger(__name__)
 
@@ -101,7 +102,7 @@ class ClientProtocol:
         self._environment = environment
         self._process_id = process_id
         self._masker = masker
-        self._neighbor_certificates: dict[int, bytes] = {}
+        self._neighbor_keys: dict[int, MaskingKey] = {}
         self._announcements: dict[int, wire.Announcement] = {}
         self.leader: int | None = None
         """The replica with which the client has a session."""
@@ -170,6 +171,8 @@ class ClientProtocol:
         if self.announcement is None or self.announcement.run_id != announcement.run_id:
             self._worker = None
         self.announcement = announcement
+        if self._worker is None:
+            self._masker.begin_run(announcement.run_id)
         self._worker = worker = self._worker or self._environment.open_worker(announcement)
         self._link_count = worker.chain.get_link_count()
         self._chain_hash = (
@@ -189,6 +192,7 @@ class ClientProtocol:
                 worker.fingerprint,
                 self._link_count,
                 self._chain_hash,
+                self._masker.own_key,
                 self._process_id,
             )
         )
@@ -270,22 +274,22 @@ class ClientProtocol:
         )
 
     def _begin_backward(self, worker: Worker, request: wire.BackwardRequest) -> None:
-        self._neighbor_certificates |= request.certificates
+        self._neighbor_keys |= request.masking_keys
         job = self._work.get(request.window)
         if job is None or request.attempt != self._attempt or job.is_backward:
             return
         job.is_backward = True
         job.gradient_parts.append(request.activation_gradients)
-        certificates = [self._neighbor_certificates[neighbor] for neighbor in request.neighbors]
+        keys = [self._neighbor_keys[neighbor] for neighbor in request.neighbors]
         self._schedule(
             Priority(request.window, False),
-            self._finish_job(job, self._run_masked_backward(worker, job, request, certificates)),
+            self._finish_job(job, self._run_masked_backward(worker, job, request, keys)),
             lambda: self._work.get(request.window) is job,
             job.request.is_paced,
         )
 
     def _run_masked_backward(
-        self, worker: Worker, job: WindowJob, request: wire.BackwardRequest, certificates: list[bytes]
+        self, worker: Worker, job: WindowJob, request: wire.BackwardRequest, keys: list[MaskingKey]
     ) -> Generator[None, None, wire.ClientMessage]:
         """The worker's reply holds the float32 gradient."""
         reply = yield from worker.run_backward(job, job.gradient_parts)
@@ -295,7 +299,7 @@ class ClientProtocol:
             context = msgspec.msgpack.encode(
                 (self.announcement.run_id, job.request.spec, request.gradient_format)
             )
-            self._masker.add_masks(words, certificates, context)
+            self._masker.add_masks(words, keys, context)
             reply.gradient = words.data.cast("B")
         return reply
 

@@ -142,7 +142,7 @@ class ClientRunner:
         on_failure: Callable[[Exception], None] = lambda _: None,
     ) -> None:
         self._tls_context = build_client_context(config.credentials)
-        masker = GradientMasker(KeyAgreement(config.credentials).derive_key)
+        masker = GradientMasker(KeyAgreement(config.credentials, config.state_directory))
         self.protocol = ClientProtocol(config.context.client_id, self, masker, secrets.randbits(63))
         self.has_left = asyncio.Event()
         """Set when the departure that `protocol.announce_departure` asked for has committed."""

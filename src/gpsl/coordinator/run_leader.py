@@ -317,7 +317,8 @@ class RunLeader:
         is_new_process = self.arbiter.is_new_process(client, event.process_id)
         if not self.arbiter.admit_session(client, gateway, event.process_id):
             return
-        if self.sessions.record_certificate(client, event.certificate) and self.pipeline:
+        has_new_key = self.sessions.record_masking_key(client, event.masking_key)
+        if has_new_key and self._has_masks_in_flight(client):
             self.discard_speculation()
         self.membership.timers.record_contact(client)
         self.membership.offer_return(client)
@@ -329,6 +330,11 @@ class RunLeader:
             self.opener.inventory.handle_session_opened(client)
         if self.evaluation:
             self.evaluation.request_rows(client)
+
+    def _has_masks_in_flight(self, client: int) -> bool:
+        """Return whether an incomplete gradient sum depends on the masking key of `client`."""
+        windows = self.pipeline.windows.values() if self.pipeline else ()
+        return any(w.phase is Phase.BACKWARD and w.missing_clients and client in w for w in windows)
 
     def _handle_client_event(self, client: int, event: wire.ClientEvent) -> None:
         match event:

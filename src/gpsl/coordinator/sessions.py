@@ -6,7 +6,8 @@ from collections.abc import Iterable
 from gpsl.coordinator.environment import Environment, broadcast_command
 from gpsl.coordinator.spans import Spans
 from gpsl.protocol.client_messages import ControlRequest
-from gpsl.protocol.gateway_messages import ClientCertificates, CloseSession, SendToClient
+from gpsl.protocol.gateway_messages import CloseSession, MaskingKeys, SendToClient
+from gpsl.transport.key_agreement import MaskingKey
 
 
 class Sessions:
@@ -19,8 +20,8 @@ class Sessions:
         self._last_gateways: dict[int, int] = {}
         self._environment = environment
         self._gateways: dict[int, int] = {}
-        self._certificates: dict[int, bytes] = {}
-        self._unpublished_certificates: dict[int, bytes] = {}
+        self._keys: dict[int, MaskingKey] = {}
+        self._unpublished_keys: dict[int, MaskingKey] = {}
 
     def __contains__(self, client: int) -> bool:
         return client in self._gateways
@@ -36,17 +37,17 @@ class Sessions:
             self._spans.call_after_barrier(lambda: self._finish_move(client))
         self._gateways[client] = self._last_gateways[client] = gateway
 
-    def record_certificate(self, client: int, certificate: bytes) -> bool:
-        """Return whether `certificate` replaces another one, whose masks the client can no longer derive."""
-        previous = self._certificates.get(client)
-        if previous != certificate:
-            self._certificates[client] = self._unpublished_certificates[client] = certificate
-        return previous not in (None, certificate)
+    def record_masking_key(self, client: int, key: MaskingKey) -> bool:
+        """Return whether `key` replaces another one, whose masks the client can no longer derive."""
+        previous = self._keys.get(client)
+        if previous != key:
+            self._keys[client] = self._unpublished_keys[client] = key
+        return previous is not None and previous.public_key != key.public_key
 
     def publish_certificates(self) -> None:
-        if certificates := self._unpublished_certificates:
-            self._unpublished_certificates = {}
-            broadcast_command(self._environment, ClientCertificates(certificates))
+        if keys := self._unpublished_keys:
+            self._unpublished_keys = {}
+            broadcast_command(self._environment, MaskingKeys(keys))
 
     def get_gateway(self, client: int) -> int | None:
         return self._gateways.get(client)

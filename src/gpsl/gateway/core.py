@@ -31,6 +31,7 @@ from gpsl.protocol.masking import find_neighbors
 from gpsl.release import describe_mismatch
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.transport.arena import SharedMemory
+from gpsl.transport.key_agreement import MaskingKey
 from gpsl.transport.silence import SilenceTimer
 from gpsl.transport.tls import Identity
 
@@ -69,7 +70,7 @@ class Peer:
     link_count: int = 0
     weights_digest: bytes = b""
     """That of the session's last forward request."""
-    neighbor_certificates: dict[int, bytes] = dataclasses.field(default_factory=dict)
+    neighbor_keys: dict[int, MaskingKey] = dataclasses.field(default_factory=dict)
     """Those that the session has been sent."""
     outstanding: dict[int, OpenRequest] = dataclasses.field(default_factory=dict)
     max_reply_bytes: int = 0
@@ -111,7 +112,7 @@ class Gateway:
         """Since the last `ObserveClients`. Their connections may have closed again."""
         self._roster = local.Roster([], departure_timeout_s=300.0)
         self._client_indices: dict[str, int] = {}
-        self._certificates: dict[int, bytes] = {}
+        self._masking_keys: dict[int, MaskingKey] = {}
         self._leadership: local.Leadership | None = None
         self._link_count = 0
         self._chain: ChainStore
@@ -206,8 +207,8 @@ class Gateway:
             case local.BackwardBatch():
                 self._batch_count += 1
                 self._send_backward_requests(command)
-            case local.ClientCertificates():
-                self._certificates |= command.certificates
+            case local.MaskingKeys():
+                self._masking_keys |= command.keys
             case local.Barrier():
                 for offset in self._windows.keys() & command.released_offsets:
                     self._windows.pop(offset).release_span()
@@ -352,10 +353,11 @@ class Gateway:
             peer.outstanding.clear()
             if peer.flow:
                 peer.flow.cancel_transfers()
-            peer.weights_digest, peer.neighbor_certificates = b"", {}
+            peer.weights_digest, peer.neighbor_keys = b"", {}
             peer.link_count = max(join.link_count - 1, 0)  # The client compares its last link too.
             peer.channel.send(*self._take_chain_updates(peer))
-            self._emit(local.SessionOpened(client, peer.certificate, join.process_id))
+            masking_key = msgspec.structs.replace(join.masking_key, certificate=peer.certificate)
+            self._emit(local.SessionOpened(client, masking_key, join.process_id))
 
     def _verify_links(self, run_id: bytes, first_index: int) -> None:
         """Raise if this replica's chain is damaged, so that no client is blamed. A restart rebuilds it."""
@@ -458,15 +460,15 @@ class Gateway:
                     yield wire.GradientRows(batch.attempt, batch.window, gradients)
                     continue
                 neighbors = find_neighbors(batch.participants, client)
-                certificates = {
-                    neighbor: self._certificates[neighbor]
+                keys = {
+                    neighbor: self._masking_keys[neighbor]
                     for neighbor in neighbors
-                    if peer.neighbor_certificates.get(neighbor) != self._certificates[neighbor]
+                    if peer.neighbor_keys.get(neighbor) != self._masking_keys[neighbor]
                 }
-                peer.neighbor_certificates |= certificates
+                peer.neighbor_keys |= keys
                 yield (
                     wire.BackwardRequest(
-                        batch.attempt, batch.window, gradients, batch.gradient_format, neighbors, certificates
+                        batch.attempt, batch.window, gradients, batch.gradient_format, neighbors, keys
                     )
                 )
         except NonFiniteGradientError:

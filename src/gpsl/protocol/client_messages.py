@@ -19,6 +19,7 @@ from gpsl.release import FIRST_RELEASE, RELEASE
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.settings import RunSettings
 from gpsl.transport.framing import MAX_FRAME_BYTES, Message
+from gpsl.transport.key_agreement import MaskingKey
 
 PROTOCOL_VERSION = 3
 MAX_DETAIL_CHARACTERS = 2000
@@ -78,6 +79,7 @@ class Join(Message):
     fingerprint: Digest
     link_count: Count
     chain_hash: bytes
+    masking_key: MaskingKey
     process_id: int = 0
     """Random for each start of the client. It tells a reconnection from a second host."""
 
@@ -270,8 +272,8 @@ class BackwardRequest(Message):
     gradient_format: GradientFormat
     neighbors: list[int]
     """The clients that share a mask with this one."""
-    certificates: dict[int, bytes]
-    """The neighbors' certificates that this session has not been sent yet."""
+    masking_keys: dict[int, MaskingKey]
+    """The neighbors' keys that this session has not been sent yet."""
 
 
 class ValidationRequest(Message):

@@ -13,6 +13,7 @@ from gpsl.protocol.operator_messages import OperatorReply, OperatorRequest, Star
 from gpsl.protocol.window_buffer import WindowSpan
 from gpsl.settings import RunSettings
 from gpsl.transport.framing import Message
+from gpsl.transport.key_agreement import MaskingKey
 from gpsl.transport.shared_buffer import Blob
 
 
@@ -75,10 +76,10 @@ class BackwardBatch(Message):
     """All clients of the window, in order."""
 
 
-class ClientCertificates(Message):
+class MaskingKeys(Message):
     """The certificates of the clients' latest sessions, from which their neighbors derive the masks."""
 
-    certificates: dict[int, bytes]
+    keys: dict[int, MaskingKey]
 
 
 class Barrier(Message):
@@ -119,7 +120,7 @@ class ReplyToOperator(Message):
 
 class SessionOpened(Message):
     client: int
-    certificate: bytes
+    masking_key: MaskingKey
     process_id: int = 0
 
 
@@ -223,7 +224,7 @@ GatewayCommand = (
     | BeginAttempt
     | ForwardBatch
     | BackwardBatch
-    | ClientCertificates
+    | MaskingKeys
     | Barrier
     | SendToClient
     | CloseSession

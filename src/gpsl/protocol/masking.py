@@ -7,13 +7,13 @@ before a window commits, so no mask is ever recovered. docs/secure-aggregation.m
 
 import bisect
 import hashlib
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from gpsl.sampling.draws import Array
-from gpsl.transport.key_agreement import PairwiseKey
+from gpsl.transport.key_agreement import KeyAgreement, MaskingKey
 
 NEIGHBORS_PER_SIDE = 2
 """The ring stays connected without any 3 of its clients, so 3 colluding ones reveal only the others' sum."""
@@ -31,13 +31,18 @@ def find_neighbors(participants: Sequence[int], client: int) -> list[int]:
 class GradientMasker:
     """One client's keys, and the masks that it derives from them."""
 
-    def __init__(self, derive_key: Callable[[bytes], PairwiseKey]) -> None:
-        self._derive_key = derive_key
-        self._ciphers: dict[bytes, tuple[AESGCM, bool]] = {}
+    def __init__(self, agreement: KeyAgreement) -> None:
+        self.own_key: MaskingKey
+        self._agreement = agreement
+        self._ciphers: dict[MaskingKey, tuple[AESGCM, bool]] = {}
 
-    def add_masks(self, words: Array, certificates: Iterable[bytes], context: bytes) -> None:
+    def begin_run(self, run_id: bytes) -> None:
+        self._ciphers.clear()
+        self.own_key = self._agreement.begin_run(run_id)
+
+    def add_masks(self, words: Array, neighbor_keys: Iterable[MaskingKey], context: bytes) -> None:
         """Mask `words` in place. `context` names the run, the attempt and the window, so no mask repeats."""
-        ciphers = list(map(self._get_cipher, certificates))
+        ciphers = list(map(self._get_cipher, neighbor_keys))
         chunk_length = _CHUNK_BYTES // words.itemsize
         for start in range(0, len(words), chunk_length):
             chunk = words[start : start + chunk_length]
@@ -50,8 +55,8 @@ class GradientMasker:
                 (np.add if is_added else np.subtract)(chunk, mask, out=chunk)
         words[-1:] -= words.sum(dtype=words.dtype)  # It follows from the masked words, so it reveals nothing.
 
-    def _get_cipher(self, certificate: bytes) -> tuple[AESGCM, bool]:
-        if certificate not in self._ciphers:
-            key = self._derive_key(certificate)
-            self._ciphers[certificate] = AESGCM(key.secret), key.is_first
-        return self._ciphers[certificate]
+    def _get_cipher(self, neighbor_key: MaskingKey) -> tuple[AESGCM, bool]:
+        if neighbor_key not in self._ciphers:
+            key = self._agreement.derive_key(neighbor_key)
+            self._ciphers[neighbor_key] = AESGCM(key.secret), key.is_first
+        return self._ciphers[neighbor_key]

@@ -1,17 +1,40 @@
-"""Derives a key that only two clients know from their certificates, by ECDH on P-256 and HKDF."""
+"""A client's masking key, from which it derives a secret with each neighbor by X25519 and HKDF.
 
+The client generates the key for one run, and signs it with its certificate's key, so no bundle can remove a
+mask. It keeps the key in its state directory until the next run, so that a restart changes no mask. The file
+holds a digest of the run id and the client's name, and then the private key. If it is lost, the key is new.
+"""
+
+import contextlib
 import functools
-from typing import NamedTuple
+import hashlib
+import os
+from pathlib import Path
+from typing import Annotated, NamedTuple
 
+import msgspec
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from cryptography.x509.oid import NameOID
 
 from gpsl.errors import ConfigurationError
 from gpsl.transport.tls import Credentials
+
+KEY_FILE_NAME = "masking-key"
+_DOMAIN = b"gpsl masking key 1"
+_SIGNATURE_ALGORITHM = ec.ECDSA(hashes.SHA256())
+
+
+class MaskingKey(msgspec.Struct, frozen=True, array_like=True, cache_hash=True):
+    public_key: Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+    signature: Annotated[bytes, msgspec.Meta(max_length=72)]
+    """Of `public_key` and the run id."""
+    certificate: bytes = b""
+    """In DER. A gateway adds that of the client's connection."""
 
 
 class PairwiseKey(NamedTuple):
@@ -21,36 +44,57 @@ class PairwiseKey(NamedTuple):
 
 
 class KeyAgreement:
-    def __init__(self, credentials: Credentials) -> None:
+    def __init__(self, credentials: Credentials, state_directory: Path) -> None:
         self._authority = x509.load_pem_x509_certificate(credentials.ca_path.read_bytes())
-        certificate = x509.load_pem_x509_certificate(credentials.certificate_path.read_bytes())
-        self.certificate = certificate.public_bytes(serialization.Encoding.DER)
-        private_key = serialization.load_pem_private_key(credentials.key_path.read_bytes(), password=None)
-        assert isinstance(private_key, ec.EllipticCurvePrivateKey)
-        self._private_key = private_key
+        self._subject = x509.load_pem_x509_certificate(credentials.certificate_path.read_bytes()).subject
+        signing_key = serialization.load_pem_private_key(credentials.key_path.read_bytes(), password=None)
+        assert isinstance(signing_key, ec.EllipticCurvePrivateKey)
+        self._signing_key = signing_key
+        self._path = state_directory / KEY_FILE_NAME
+        self._run_id: bytes
+        self._private_key: X25519PrivateKey
 
-    def derive_key(self, peer_certificate: bytes) -> PairwiseKey:
-        """The coordinator relays `peer_certificate`, in DER, and cannot substitute one of its own."""
-        public_key = _verify_client_key(peer_certificate, self._authority)
-        info = b"gpsl gradient mask" + b"".join(sorted([self.certificate, peer_certificate]))
-        secret = HKDF(hashes.SHA256(), 16, None, info).derive(
-            self._private_key.exchange(ec.ECDH(), public_key)
-        )
-        return PairwiseKey(secret, self.certificate < peer_certificate)
+    def begin_run(self, run_id: bytes) -> MaskingKey:
+        self._run_id, self._private_key = run_id, self._load_private_key(run_id)
+        public_key = self._private_key.public_key().public_bytes_raw()
+        signature = self._signing_key.sign(_DOMAIN + public_key + run_id, _SIGNATURE_ALGORITHM)
+        return MaskingKey(public_key, signature)
+
+    def derive_key(self, neighbor_key: MaskingKey) -> PairwiseKey:
+        """The coordinator relays `neighbor_key`, and cannot substitute one of its own."""
+        shared_secret = self._private_key.exchange(_verify_key(neighbor_key, self._run_id, self._authority))
+        own_key, other_key = self._private_key.public_key().public_bytes_raw(), neighbor_key.public_key
+        info = _DOMAIN + b"".join(sorted([own_key, other_key]))
+        return PairwiseKey(HKDF(hashes.SHA256(), 16, None, info).derive(shared_secret), own_key < other_key)
+
+    def _load_private_key(self, run_id: bytes) -> X25519PrivateKey:
+        header = hashlib.sha256(_DOMAIN + self._subject.public_bytes() + run_id).digest()
+        with contextlib.suppress(OSError, ValueError):
+            if (content := self._path.read_bytes()).startswith(header):
+                return X25519PrivateKey.from_private_bytes(content.removeprefix(header))
+        private_key = X25519PrivateKey.generate()
+        self._path.parent.mkdir(parents=True, exist_ok=True)
+        with open(os.open(self._path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
+            file.write(header + private_key.private_bytes_raw())
+        return private_key
 
 
-@functools.cache
-def _verify_client_key(certificate_der: bytes, authority: x509.Certificate) -> ec.EllipticCurvePublicKey:
+@functools.lru_cache(maxsize=2**14)
+def _verify_key(key: MaskingKey, run_id: bytes, authority: x509.Certificate) -> X25519PublicKey:
     """The check takes longer than the key agreement, and the clients of one process share its result."""
     try:
-        certificate = x509.load_der_x509_certificate(certificate_der)
+        certificate = x509.load_der_x509_certificate(key.certificate)
         certificate.verify_directly_issued_by(authority)
     except (ValueError, TypeError, InvalidSignature) as error:
         raise ConfigurationError("a masking neighbor's certificate is not from the cluster's CA") from error
-    roles = [
-        role.value for role in certificate.subject.get_attributes_for_oid(NameOID.ORGANIZATIONAL_UNIT_NAME)
-    ]
-    public_key = certificate.public_key()
-    if roles != ["client"] or not isinstance(public_key, ec.EllipticCurvePublicKey):
+    subject, verifying_key = certificate.subject, certificate.public_key()
+    roles = [role.value for role in subject.get_attributes_for_oid(NameOID.ORGANIZATIONAL_UNIT_NAME)]
+    if roles != ["client"] or not isinstance(verifying_key, ec.EllipticCurvePublicKey):
         raise ConfigurationError(f"a masking neighbor's certificate has the roles {roles}, expected 'client'")
-    return public_key
+    try:
+        verifying_key.verify(key.signature, _DOMAIN + key.public_key + run_id, _SIGNATURE_ALGORITHM)
+    except InvalidSignature as error:
+        raise ConfigurationError(
+            f"the masking key of neighbor {subject.rfc4514_string()!r} is not signed by it for this run"
+        ) from error
+    return X25519PublicKey.from_public_bytes(key.public_key)
