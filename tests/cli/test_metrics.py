@@ -41,8 +41,6 @@ def start_run(deployment, metric, *options, exit_code=0):
 
 
 def find_best_step(losses, kept_steps, partial_steps=(), departure_steps=()):
-    run = mock.Mock(checkpoints=[mock.Mock(step=step) for step in kept_steps])
-    run.settings.training.keep_checkpoints = len(kept_steps)
     missing_clients = {step: [1] for step in (*partial_steps, *departure_steps)}
     evaluations = [
         RecordEvaluation(
@@ -50,11 +48,17 @@ def find_best_step(losses, kept_steps, partial_steps=(), departure_steps=()):
         )
         for step, loss in losses.items()
     ]
+    return select_best_step(evaluations, kept_steps)
+
+
+def select_best_step(evaluations, kept_steps, metric="loss"):
+    run = mock.Mock(checkpoints=[mock.Mock(step=step) for step in kept_steps])
+    run.settings.training.keep_checkpoints = len(kept_steps)
     with (
         mock.patch.object(export, "call_leader", return_value=mock.Mock(runs=[run])),
         mock.patch.object(export, "fetch_evaluations", return_value=evaluations),
     ):
-        return export._find_best_step(None, "", "loss")[1]
+        return export._find_best_step(None, "", metric)[1]
 
 
 def read_scalars(path):
@@ -133,8 +137,8 @@ def test_export_prefers_the_earliest_kept_checkpoint_of_equal_ones():
     ("omissions", "expected_step", "expected_message"),
     [
         ({"partial_steps": [20]}, 10, "did not answer in time: the results of steps 20"),
-        ({"partial_steps": [10, 20]}, 20, "this result omits 1 clients"),
-        ({"departure_steps": [20]}, 20, "this result omits 1 clients"),
+        ({"partial_steps": [10, 20]}, 20, "This result omits 1 clients"),
+        ({"departure_steps": [20]}, 20, "This result omits 1 clients"),
     ],
 )
 def test_export_skips_or_reports_a_result_with_missing_clients(

@@ -64,7 +64,7 @@ def test_required_evaluation_waits_until_the_client_departs():
     result = finish_evaluation(leader, evaluation)
     assert result.missing_clients == [1] and not result.is_partial and not evaluation.is_outdated(result)
     leader.run.apply_command(result, b"")
-    assert leader.run.early_stopping.best_missing_count == 1
+    assert leader.run.early_stopping.best_evaluation.missing_clients == [1]
 
 
 def test_result_is_outdated_after_a_membership_change():
@@ -120,7 +120,8 @@ def test_partial_final_evaluation_is_not_the_best_and_is_repeated_after_a_contin
 
 @pytest.mark.parametrize("is_evaluated_first", [False, True])
 def test_evaluation_of_the_continued_step_is_not_counted_in_either_order(is_evaluated_first):
-    stopping = EarlyStopping("loss", 2, best_score=0.0, best_step=10)
+    stopping = EarlyStopping("loss", 2)
+    stopping.add_evaluation(commands.RecordEvaluation(10, 1, {"loss": 0.0}, [], []))
     result = commands.RecordEvaluation(20, 1, {"loss": 1.0}, [], [])
     actions = [lambda: stopping.restart_count(20), lambda: stopping.add_evaluation(result)]
     for action in reversed(actions) if is_evaluated_first else actions:

@@ -1,5 +1,6 @@
 """`gpsl export`."""
 
+import functools
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -19,6 +20,7 @@ from gpsl.errors import ConfigurationError, GpslError, TaskError
 
 if TYPE_CHECKING:
     from gpsl.deployment.operator import Operator
+    from gpsl.ledger.commands import RecordEvaluation
     from gpsl.ledger.run_state import Checkpoint
     from gpsl.ledger.state import PastRun
 
@@ -102,22 +104,27 @@ def _find_best_step(operator: "Operator", run_prefix: str, metric: str) -> tuple
     run = _select_run(call_leader(operator, api.ListRuns(), api.RunList).runs, run_prefix)
     kept_steps = {checkpoint.step for checkpoint in run.checkpoints}
     evaluations = {e.step: e for e in fetch_evaluations(operator, run.run_id)}
-    scores = {step: score for step, e in evaluations.items() if (score := goal.get_score(e)) is not None}
-    if not scores:
+    candidates = [e for _, e in sorted(evaluations.items()) if goal.get_score(e) is not None]
+    if not candidates:
         names = ", ".join({name: None for e in evaluations.values() for name in e.metrics}) or "none"
         raise GpslError(f"no checkpoint has a validation result for {goal.name!r}; the metrics are: {names}")
-    partial_steps = [step for step in scores if evaluations[step].is_partial]
-    if 0 < len(partial_steps) < len(scores):
-        scores = {step: score for step, score in scores.items() if step not in partial_steps}
+    partial_steps = [e.step for e in candidates if e.is_partial]
+    if 0 < len(partial_steps) < len(candidates):
+        candidates = [e for e in candidates if not e.is_partial]
         print_lines(
             "Skipped, because a client failed or did not answer in time: the results of steps "
             + "; ".join(f"{step:,}" for step in partial_steps),
             to_stderr=True,
         )
-    ranked_steps = sorted(scores, key=lambda step: (-scores[step], step not in kept_steps, step))
-    best = evaluations[ranked_steps[0]]
+
+    def choose_better(best: "RecordEvaluation", later: "RecordEvaluation") -> "RecordEvaluation":
+        improvement = goal.compute_improvement(later, best)
+        return later if (improvement, later.step in kept_steps) > (0, best.step in kept_steps) else best
+
+    best = functools.reduce(choose_better, candidates)
     if best.step not in kept_steps:
-        kept = next((evaluations[step] for step in ranked_steps if step in kept_steps), None)
+        kept_candidates = [e for e in candidates if e.step in kept_steps]
+        kept = functools.reduce(choose_better, kept_candidates) if kept_candidates else None
         raise GpslError(
             f"step {best.step:,} had the best {goal.name}, {best.metrics[goal.name]:.4f}, but "
             f"training.keep_checkpoints = {run.settings.training.keep_checkpoints} has deleted it; "
@@ -128,13 +135,13 @@ def _find_best_step(operator: "Operator", run_prefix: str, metric: str) -> tuple
             )
         )
     print_lines(
-        f"Of {len(scores):,} evaluated checkpoints, step {best.step:,} has the best {goal.name}: "
+        f"Of {len(candidates):,} evaluated checkpoints, step {best.step:,} has the best {goal.name}: "
         f"{best.metrics[goal.name]:.4f} on {best.sample_count:,} samples"
     )
     if best.missing_clients:
         print_lines(
-            f"Warning: this result omits {len(best.missing_clients):,} clients, so the others may cover "
-            "different samples; see `gpsl run metrics --history`",
+            f"This result omits {len(best.missing_clients):,} clients. It was compared with the others on "
+            "their common clients; see `gpsl run metrics --history`",
             to_stderr=True,
         )
     return run.run_id.hex(), best.step

@@ -214,13 +214,13 @@ def _format_run(run: "RunStatus") -> Iterator[str]:
             f"Early stopping: {stopping.metric} was best at step {stopping.best_step:,}, and has not "
             f"improved in {stopping.unimproved_count} of {stopping.max_unimproved_count} allowed evaluations"
         )
-        if stopping.best_missing_count:
-            yield f"  The best result omits {stopping.best_missing_count:,} departed clients."
     if run.checkpoint_steps:
         yield f"Checkpoints: {len(run.checkpoint_steps):,}, the latest at step {run.checkpoint_steps[-1]:,}"
     if evaluation := run.evaluation:
         metrics = ", ".join(f"{key} {value:.4f}" for key, value in evaluation.metrics.items())
         yield f"Validation of step {evaluation.step:,}: {evaluation.error or metrics or 'no samples'}"
+        if evaluation.non_finite_metrics:
+            yield f"  NaN or infinite: {', '.join(evaluation.non_finite_metrics)}"
         if evaluation.missing_clients or evaluation.unreadable_samples:
             yield (
                 f"  It omits {len(evaluation.missing_clients):,} clients and "

@@ -144,6 +144,7 @@ class Evaluation:
                     reply.result,
                     unreadable_samples=self._count_unreadable_samples(reply.result),
                     is_partial=not self._get_departed_clients() >= set(reply.result.missing_clients),
+                    is_compared_by_client=True,
                 )
             case trainer.EvaluationFailed():
                 return RecordEvaluation(self.checkpoint.step, 0, {}, [], [], reply.detail)

@@ -295,6 +295,10 @@ class RecordEvaluation(_Command, frozen=True, tag="RecordEvaluation"):
     """The count of skipped validation samples, by client. Optional in both formats."""
     is_partial: bool = False
     """Whether `missing_clients` has a client that had not departed, but failed or did not answer in time."""
+    non_finite_metrics: list[str] = []
+    """The names that `metrics` lacks because the value is NaN or infinite."""
+    is_compared_by_client: bool = False
+    """False before format 4, whose early stopping compared the pooled values even of different clients."""
 
 
 class Build(msgspec.Struct, frozen=True):

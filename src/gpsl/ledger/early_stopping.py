@@ -12,12 +12,10 @@ from gpsl.settings import TrainingSettings
 class EarlyStopping(msgspec.Struct):
     metric: str
     max_unimproved_count: int
-    best_score: float | None = None
     best_step: int | None = None
     unimproved_count: int = 0
     """The evaluations since the best one, or since an operator continued the run."""
-    best_missing_count: int = 0
-    """The departed clients that the best evaluation omits."""
+    best_evaluation: RecordEvaluation | None = None
     restart_step: int = 0
     """The step of the last continuation. Its evaluation may commit before or after the continuation."""
 
@@ -34,18 +32,23 @@ class EarlyStopping(msgspec.Struct):
         self.unimproved_count, self.restart_step = 0, step
 
     def add_evaluation(self, evaluation: RecordEvaluation) -> str:
-        """Return why `evaluation` cannot be used, or an empty string. A partial one is ignored."""
+        """Return why `evaluation` cannot be used, or an empty string.
+
+        A partial one is ignored. A non-finite value is no improvement, and counts only after a finite one.
+        """
         if evaluation.is_partial:
             return ""
         goal = MetricGoal.parse(self.metric)
-        if (score := goal.get_score(evaluation)) is None:
+        has_score, best = goal.get_score(evaluation) is not None, self.best_evaluation
+        if not has_score and goal.name not in evaluation.non_finite_metrics:
             cause = evaluation.error or f"its metrics are {', '.join(evaluation.metrics) or 'empty'}"
             return (
                 f"the evaluation of step {evaluation.step} has no {goal.name!r} for early stopping: {cause}"
             )
-        if self.best_score is None or score > self.best_score:
-            self.best_score, self.best_step, self.unimproved_count = score, evaluation.step, 0
-            self.best_missing_count = len(evaluation.missing_clients)
-        elif evaluation.step > self.restart_step:
+        if best and not evaluation.is_compared_by_client:
+            best = msgspec.structs.replace(best, clients=evaluation.clients)
+        if has_score and (best is None or goal.compute_improvement(evaluation, best) > 0):
+            self.best_evaluation, self.best_step, self.unimproved_count = evaluation, evaluation.step, 0
+        elif best and evaluation.step > self.restart_step:
             self.unimproved_count += 1
         return ""

@@ -1,10 +1,16 @@
-"""A validation metric, and whether a lower or a higher value is better."""
+"""A validation metric, and which of two evaluations is better by it.
+
+Pooled values are comparable only if they cover the same samples. Other evaluations are compared on the
+clients that both cover, by the mean of those clients' own values, weighted by their sample counts.
+"""
 
 import math
 from typing import NamedTuple, Self
 
 from gpsl.errors import ConfigurationError
-from gpsl.ledger.commands import RecordEvaluation
+from gpsl.ledger.commands import ClientMetrics, RecordEvaluation
+
+LOSS = "loss"
 
 
 class MetricGoal(NamedTuple):
@@ -17,14 +23,49 @@ class MetricGoal(NamedTuple):
         name, _, direction = text.rpartition(":")
         if name and direction in ("min", "max"):
             return cls(name, direction == "min")
-        if text in ("loss", "accuracy") or text.startswith("auroc_"):
-            return cls(text, text == "loss")
+        if text in (LOSS, "accuracy") or text.startswith("auroc_"):
+            return cls(text, text == LOSS)
         raise ConfigurationError(
             f"metric {text!r} is not loss, accuracy or auroc_*, so it needs a direction; "
             f"write '{text}:min' or '{text}:max'"
         )
 
-    def get_score(self, evaluation: RecordEvaluation) -> float | None:
-        """Return a value for which higher is better, or None if `evaluation` has no finite one."""
-        value = evaluation.metrics.get(self.name, math.nan)
+    def get_score(self, result: RecordEvaluation | ClientMetrics) -> float | None:
+        """Return a value for which higher is better, or None if `result` has no finite one."""
+        value = result.metrics.get(self.name, math.nan)
         return (-value if self.is_minimized else value) if math.isfinite(value) else None
+
+    def compute_improvement(self, evaluation: RecordEvaluation, baseline: RecordEvaluation) -> float:
+        """Return a value that is positive if `evaluation` is better. Both must have a score."""
+        if _get_sample_counts(evaluation) != _get_sample_counts(baseline):
+            # A metric may be undefined for every single client, such as an AUROC with one class each.
+            for goal in (self, MetricGoal.parse(LOSS)):
+                if (improvement := goal._compare_common_clients(evaluation, baseline)) is not None:
+                    return improvement
+        improvement = self._subtract_scores(evaluation, baseline)
+        assert improvement is not None
+        return improvement
+
+    def _compare_common_clients(
+        self, evaluation: RecordEvaluation, baseline: RecordEvaluation
+    ) -> float | None:
+        """A client whose sample count has changed has other samples, and counts only if all have changed."""
+        baseline_results = {result.client: result for result in baseline.clients}
+        differences = [
+            (difference, result.sample_count, other.sample_count)
+            for result in evaluation.clients
+            if (other := baseline_results.get(result.client))
+            and (difference := self._subtract_scores(result, other)) is not None
+        ]
+        differences = [entry for entry in differences if entry[1] == entry[2]] or differences
+        if not (sample_count := sum(min(counts) for _, *counts in differences)):
+            return None
+        return math.fsum(difference * min(counts) for difference, *counts in differences) / sample_count
+
+    def _subtract_scores(self, *results: RecordEvaluation | ClientMetrics) -> float | None:
+        score, other_score = map(self.get_score, results)
+        return None if score is None or other_score is None else score - other_score
+
+
+def _get_sample_counts(evaluation: RecordEvaluation) -> dict[int, int]:
+    return {result.client: result.sample_count for result in evaluation.clients}

@@ -278,6 +278,8 @@ class RunState(msgspec.Struct):
                 self.evaluation = command
                 if self.early_stopping and (error := self.early_stopping.add_evaluation(command)):
                     self.pause_step, self.error = self.step_count, error
+                elif self.is_stopped_early:
+                    self.error = ""  # A window after the last step may have failed.
             case commands.ContinueRun():
                 self._continue_run(command)
             case _:
