@@ -35,6 +35,7 @@ from gpsl.trainer.optimizers import (
     is_plain_optimizer,
     load_optimizer_state,
 )
+from gpsl.trainer.scheduled_keys import find_scheduled_keys
 from gpsl.trainer.task_state import TaskState, create_local_objects
 
 OptimizerBuilder = Callable[[Iterable[torch.nn.Parameter]], torch.optim.Optimizer]
@@ -188,12 +189,18 @@ class ModelHalf:
     def _replan_rates(self, tree: dict[str, Any], completed_steps: int) -> dict[str, Any]:
         if self.optimizer is None:
             return tree
+        keys, lost_steps = (
+            find_scheduled_keys(self._task, self.optimizer, self._total_steps),
+            self._lost_steps,
+        )
+        self.reset_optimizer(self._total_steps)
+        self.shorten_schedule(lost_steps)
         self._scale_rates(self._rate_factor)
         self.advance_scheduler(completed_steps - self._lost_steps)
         groups = zip(tree["optimizer"]["param_groups"], self.optimizer.param_groups, strict=True)
         return tree | {
             "optimizer": tree["optimizer"]
-            | {"param_groups": [old | {"lr": new["lr"]} for old, new in groups]},
+            | {"param_groups": [old | {k: v for k, v in new.items() if k in keys} for old, new in groups]},
             "scheduler": self.scheduler.state_dict() if self.scheduler else None,
             "scheduler_steps_left": self._scheduler_steps_left,
         }
