@@ -61,8 +61,8 @@ class Clients:
         weight: float,
         is_backward: bool,
         scheduled_s: float = 0.0,
-    ) -> float:
-        """Return when the last reply arrives. A shared processor would end the work at `scheduled_s`."""
+    ) -> Floats:
+        """Return when each reply arrives. A shared processor would end the work at `scheduled_s`."""
         self.download_bytes[clients] += weight * request_bytes
         self.upload_bytes[clients] += weight * reply_bytes
         delays_s = self._delays_s[clients]
@@ -75,7 +75,7 @@ class Clients:
             times_s = np.maximum(times_s, self.uplinks.free_at_s[clients])
         upload = self.uplinks.serve_urgent_work if is_backward else self.uplinks.serve_work
         times_s = upload(self._skip_stalls(times_s, clients), upload_s, weight, clients)
-        return float((times_s + delays_s).max())
+        return np.asarray(times_s + delays_s)
 
     def _skip_stalls(self, times_s: Floats, clients: Indices) -> Floats:
         from_s, until_s = self._running_periods_s[:, clients]

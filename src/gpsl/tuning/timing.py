@@ -214,7 +214,7 @@ class _Simulation:
                 ),
                 self._clients.answer_requests(
                     start_s, clients, request_bytes, work_s, reply_bytes, weight, is_backward
-                ),
+                ).max(),
             )
         )
 
@@ -266,6 +266,7 @@ class _SharedMachineSimulation(_Simulation):
             (self._cores, (host_s + gateway_s) / machine.core_count),
         )
         scheduled_s = max(stage.serve_work(time_s, work_s, weight) for stage, work_s in stages)
-        return self._clients.answer_requests(
+        times_s = self._clients.answer_requests(
             time_s, clients, request_bytes, quotas * sample_s, reply_bytes, weight, is_backward, scheduled_s
         )
+        return float(times_s.max())
