@@ -41,14 +41,14 @@ times take 0.15 ms. The rest is TLS, masks, records, the event loop and cold cac
 | --- | --- |
 | Constants for a request and a byte | They belong to one machine and one version. |
 | Time more functions alone | Not built: the masks' own timing had misled in that way. |
-| A pilot run of the real workload, at two window lengths | Chosen. Each kind of process gets a fixed and a per-sample CPU cost. |
+| A calibration run of the real workload, at two window lengths | Chosen. Each kind of process gets a fixed and a per-sample CPU cost. |
 
-The model then queues each phase's CPU time on the hosts, the gateways and the cores. What the pilot's windows take beyond that is added as
+The model then queues each phase's CPU time on the hosts, the gateways and the cores. What the calibration's windows take beyond that is added as
 latency. Nothing is fitted to a full run. The figure for separate machines stays, since a deployment needs that one.
 
 | Change | Effect |
 | --- | --- |
-| The pilot's CPU costs | `lan.toml` -55% to +7%, the tuned reference -18% to +4%, the short `resnet_size.toml` -29% to -19% |
+| The calibration's CPU costs | `lan.toml` -55% to +7%, the tuned reference -18% to +4%, the short `resnet_size.toml` -29% to -19% |
 | Spreading the replies over the busy period, or making the trainer wait for the cores | At most 2 s; dropped |
 | Slowing the trainer by its share of the runnable processes | Closer for the ResNet sizes, but it would also slow a trainer that runs alone; dropped |
 | Not following each commit | Each status request makes TLS connections, which had put a small Task at 1 x 1 at +37%. Then +2%. |
@@ -61,8 +61,14 @@ The code under test changed between some of these pairs. Long stalls make a run'
 
 On 32 cores, the full `resnet_size.toml` first missed: 209 s against 284 for seed 1, whose virtual cores waited 379 s for their host. After
 the last two changes, the plan gave 213, 205 and 187 s for seeds 1 to 3, against the same runs' 284, 229 and 220. With the CPU times that
-those runs used, the model gives 233, 207 and 208 s. So it is still short by itself, and the pilot adds to that, probably because one
-window in flight does not saturate the memory bandwidth. A pilot with a full pipeline is the next thing to try.
+those runs used, the model gives 233, 207 and 208 s. So it is still short by itself, and the calibration adds to that, probably because one
+window in flight does not saturate the memory bandwidth. A calibration with a full pipeline is the next thing to try.
+
+## Steps and windows
+
+The cost of a window was first the difference between two timings of whole windows. With `--step-ms`, the noise of a 1 s local step stayed
+in that difference, and counted for every window. The trainer now times its steps itself, and the rest of the same window is the window's cost.
+Six identical plans of a Task with steps of 0.7 to 1.3 s give 138 to 140 s.
 
 ## Reconstruction
 
