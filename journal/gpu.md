@@ -40,13 +40,13 @@ PyTorch 2.11's CUDA library. Neither its effect nor its cost has been measured o
 | Option | According to PyTorch |
 | --- | --- |
 | `cudnn.deterministic` alone, the first version | Covers convolutions. The gradients of `gather`, `index_select` and others stay nondeterministic. |
-| `use_deterministic_algorithms(True)` | Raises for operations without a deterministic kernel, such as the gradients of `AdaptiveAvgPool2d` and `grid_sample`. Such models could not train. |
-| The same with `warn_only=True`, chosen | Selects the deterministic kernels, and warns for those operations. |
+| `use_deterministic_algorithms(True)`, chosen | Raises for operations without a deterministic kernel, such as the gradients of `AdaptiveAvgPool2d` and `grid_sample`. Such models are refused on a GPU. |
+| The same with `warn_only=True`, the second version | Selects the deterministic kernels, and warns for those operations, so a failover changed their weights. |
 
 The first guess was that `warn_only=True` selects every deterministic kernel that exists. It does not:
 memory-efficient attention warns that it is deterministic only with `warn_only=False`, and flash and cuDNN attention
-have similar warnings. A Task that needs P6 with attention calls `torch.use_deterministic_algorithms(True)` in its
-constructor, which runs after `select_device`.
+have similar warnings. The mode is set again after each model is built, because training scripts often begin with
+`cudnn.benchmark = True`, which chooses kernels by their measured time.
 
 The mode also fills every `torch.empty` tensor by default, an extra pass over each window's activations and each
 restored state. `select_device` turns that off.

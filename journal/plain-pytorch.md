@@ -80,11 +80,37 @@ No check of a fixed length sees a list that first matters at step 11, so the rul
   into an initial container, which the Task and a layer may share.
 - Refusing every object that a step assigns would refuse a VAE's `self.posterior = Normal(...)` and a lazily created loss module. So the
   objects that the run's first window assigns are allowed, provided that each first window after a restore assigns them again.
-- A library's object is not searched: restoring a log writer's process id or descriptors would break it.
 
-Globals, class attributes and closures stay outside, since the check's second Task instance and the evaluator share them. Saving the
-synthetic task's state takes 0.48 ms instead of 0.28 (the fastest of 300 calls), once for each window.
+Saving the synthetic task's state takes 0.48 ms instead of 0.28 (the fastest of 300 calls), once for each window.
 
 The first version seemed to cost nothing, because it skipped a half's submodules; every test had its stateful layer at the top. It also
 kept a submodule or a hook that a step had added, while it reset the attributes beside them. On real processes, a Task with a list and a
 deque that first matter at steps 11 and 10 now writes the same weights with and without a leader kill, and did not before.
+
+## State outside the Task's own attributes
+
+That version searched no object of an installed package, and no closure, global or class attribute. A package's running average or an
+`itertools.count` that first mattered after step 4 changed the weights in a failover, with a passing audit. It also broke a Task that
+opens its log file when its step counter is 0: the counter was restored, and the file was not.
+
+| Option | Verdict |
+| --- | --- |
+| Restore only `Task.state_dict`, and refuse every other change | It refuses a global list that only logs, and every Task that works today. |
+| Trust a Task that has a `state_dict` | An incomplete one is the usual mistake. Only the attributes that it names are exempt. |
+| Pickle what is unknown | Nothing is ever unpickled, and generators cannot be pickled. |
+| Restore all that has attributes, and refuse an iterator or a byte buffer whose state changes | Chosen. |
+
+- A package's object that owns a file, socket, thread or process is not searched. In other package objects, an unchanged number is
+  not saved, because it may be a process id or a pointer.
+- Globals and class attributes are found by following names from `compute_loss`, `forward` and the optimizers' builders, so a cache of
+  the data loader is not copied. The evaluator and the check run another instance of the Task, and their changes are undone.
+- A closure's constants are not saved: `total_steps` differs in a continued run. For the same reason a scheduler's closures are not
+  searched at all, since they may hold a table of rates.
+- A new leader that lacks a log file runs one step on zeros from the initial attributes, keeps the files that it opened, and then loads
+  the state. Not restoring the counter would be wrong whenever the loss uses it too.
+- The server half's state is saved before its window's client-side update. So a counter that a client-side hook kept in the Task was one
+  update behind after a failover. **Wrong guess: that the check covered this.** It saved both halves at the same moment. It now saves them
+  in the real order, and runs the server half ahead if the pipeline can.
+
+Still invisible after step 4: the state inside an extension module's object, a scheduler's closure, and a value that one half's code
+changes and the other half's hook reads.

@@ -20,7 +20,13 @@ from tests.cli.harness import REPOSITORY_ROOT, Deployment
 from tests.cli.image_task import write_clinic
 from tests.training.reference import assert_weights_close, train_unsplit
 from tests.training.tasks import CLASSES, CUT, OPTIMIZERS, VARIANTS, Variant, build_task
-from tests.training.test_trainer import WINDOW_LENGTHS, SplitRun, discard_speculative_window, fail_over
+from tests.training.test_trainer import (
+    WINDOW_LENGTHS,
+    SplitRun,
+    TrainerFailedError,
+    discard_speculative_window,
+    fail_over,
+)
 
 DEVICE = str(torch.accelerator.current_accelerator())
 pytestmark = [
@@ -163,6 +169,17 @@ def test_long_window_equals_the_same_window_on_the_cpu():
     config, pipeline = {"variant": "cnn", "optimizer": "momentum"}, PipelineSettings(12, 1)
     weights = DeviceRun(config, pipeline).train_windows([12])
     assert_weights_close(weights, SplitRun(config, pipeline).train_windows([12]), 1e-4)
+
+
+@pytest.mark.skipif(not torch.cuda.is_available(), reason="requires CUDA")
+def test_layer_without_a_deterministic_kernel_is_refused(monkeypatch):
+    layers = nn.AdaptiveAvgPool2d(4), nn.Flatten()
+    variant = VARIANTS["cnn"]._replace(
+        build_server_model=lambda: nn.Sequential(*layers, nn.Linear(64, CLASSES))
+    )
+    monkeypatch.setitem(VARIANTS, "custom", variant)
+    with pytest.raises(TrainerFailedError, match="has no deterministic kernel"):
+        DeviceRun({"variant": "custom"}).train_windows()
 
 
 @pytest.mark.timm

@@ -109,7 +109,8 @@ class SplitRun:
 
     def train_window(self, batches):
         weights, chunks = self.train_server(batches)
-        gradient = sum(self.engine.run_backward(weights, *chunk, self.layout) for chunk in chunks)
+        first, *others = (self.engine.run_backward(weights, *chunk, self.layout) for chunk in chunks)
+        gradient = sum(others, first)
         gradient_format = GradientFormat(self.sizes, 8, (0,) * len(self.sizes), len(batches))
         words, gradient_format = encode_sum(encode_tensor(gradient), gradient_format)
         self.buffer.gradient_sums[0] = np.frombuffer(words, np.uint8)

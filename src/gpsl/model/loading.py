@@ -14,6 +14,7 @@ import torch
 
 from gpsl.errors import ConfigurationError, GpslError, TaskError
 from gpsl.model.batch_norm import check_batch_independence
+from gpsl.model.determinism import describe_nondeterministic_kernel, require_deterministic_kernels
 from gpsl.model.model_part import list_aliases, list_model_parts
 from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import seed_generators
@@ -36,7 +37,7 @@ def describe_exception(error: BaseException) -> str:
         and "site-packages" not in frame.filename
     ]
     location = f" ({frames_of_user[-1].filename}, line {frames_of_user[-1].lineno})" if frames_of_user else ""
-    return f"{type(error).__name__}: {error}{location}"
+    return f"{type(error).__name__}: {describe_nondeterministic_kernel(error) or error}{location}"
 
 
 @contextmanager
@@ -122,28 +123,22 @@ def compute_fingerprint(task_name: str, client_model: torch.nn.Module) -> bytes:
 
 
 def select_device(name: str) -> torch.device:
-    """Return the device `name` after checking that it works, and choose deterministic CUDA kernels.
-
-    Fused attention and operations without a deterministic kernel only warn. See journal/gpu.md.
-    """
+    """Return the device `name` after checking that it works, and require deterministic kernels."""
     try:
         device = torch.device(name)
         torch.zeros(1, device=device)
     except (RuntimeError, AssertionError) as error:
         raise ConfigurationError(f"--device {name} is not usable: {str(error).splitlines()[0]}") from error
-    if device.type == "cuda":
-        if device.index is not None:
-            torch.cuda.set_device(device)
-        torch.backends.cudnn.deterministic = True
-        torch.use_deterministic_algorithms(True, warn_only=True)
-        # Otherwise `torch.empty` fills every tensor that `decode_tensor` is about to overwrite.
-        torch.utils.deterministic.fill_uninitialized_memory = False  # type: ignore[attr-defined]
+    if device.type == "cuda" and device.index is not None:
+        torch.cuda.set_device(device)
+    require_deterministic_kernels(device)
     return device
 
 
 def _prepare_model(model: torch.nn.Module, device: torch.device) -> torch.nn.Module:
     for part in list_model_parts(model).values():
         part.cut.model.to(device)  # Its `forward` may read the device of the other half's parameters.
+    require_deterministic_kernels(device)
     return model.to(device).train()
 
 

@@ -1,6 +1,7 @@
 """Default validation metrics."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from typing import Any
 
 import torch
 
@@ -9,7 +10,7 @@ MASKED_LABEL = -1
 
 
 def compute_default_metrics(
-    outputs: torch.Tensor, labels: torch.Tensor, class_names: Sequence[str] | None = None
+    outputs: Any, labels: torch.Tensor, class_names: Sequence[str] | None = None
 ) -> dict[str, float]:
     """Return the metrics that the shapes and values of `outputs` and `labels` imply.
 
@@ -18,7 +19,10 @@ def compute_default_metrics(
       are ignored, and a class without both a positive and a negative sample is omitted. A class is named by
       its index unless `class_names` is given.
     - Anything else: no metrics.
+
+    The scores in a dictionary of outputs are its `logits`.
     """
+    outputs = outputs.get("logits") if isinstance(outputs, Mapping) else outputs
     if not isinstance(outputs, torch.Tensor) or outputs.numel() == 0 or not 1 <= outputs.ndim <= 2:
         return {}
     if not 1 <= labels.ndim <= 2 or len(labels) != len(outputs):

@@ -129,6 +129,8 @@ class Trainer:
 
     def _prepare(self, request: messages.Prepare) -> None:
         self._settings, self._is_task_checked = request.settings, False
+        if hasattr(self, "_engine"):  # The Task's global variables would outlive the previous run.
+            self._engine.model.task_state.variables.reset_attributes()
         self._engine = TrainingEngine(request.settings, self._device)
         self._evaluator = Evaluator(request.settings, self._engine.model, self._device)
         self._send(describe_model(self._engine.model, request.run_id))

@@ -4,9 +4,11 @@ import functools
 import logging
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any
 
 import torch
+from torch.utils._pytree import tree_map
 
 from gpsl.errors import TaskError
 from gpsl.ledger.commands import ClientMetrics, RecordEvaluation
@@ -15,12 +17,13 @@ from gpsl.model.export import select_inference_weights
 from gpsl.model.loading import (
     build_client_model,
     build_server_model,
+    convert_task_errors,
     describe_exception,
     find_shared_tensor,
     load_task,
 )
 from gpsl.model.module_state import load_model_state
-from gpsl.model.randomness import preserve_generators
+from gpsl.model.precision import select_precision
 from gpsl.model.state_codec import decode_state
 from gpsl.model.task import Task
 from gpsl.model.tensors import WeightsCodec, decode_rows, get_torch_dtype
@@ -28,10 +31,16 @@ from gpsl.protocol import trainer_messages as messages
 from gpsl.settings import RunSettings
 from gpsl.storage.blobs import BlobError
 from gpsl.trainer.halves import SplitModel
+from gpsl.trainer.task_state import create_local_objects, load_task_state_dict
 
 logger = logging.getLogger(__name__)
 
-_Rows = tuple[torch.Tensor, torch.Tensor]
+_Rows = tuple[Any, torch.Tensor]
+"""Outputs, as a tensor or a container of tensors, and labels."""
+
+
+def has_validation(task: Task) -> bool:
+    return type(task).load_validation_dataset is not Task.load_validation_dataset
 
 
 class Evaluator:
@@ -41,6 +50,7 @@ class Evaluator:
         self._settings = settings
         self._training = settings.training
         self._trained_model = torch.nn.ModuleList([trained.client.model, trained.server.model])
+        self._preserve_shared_state = trained.preserve_shared_state
         self._device = device
         self._rows: defaultdict[int, list[_Rows]] = defaultdict(list)
         self._model: torch.nn.Module
@@ -55,7 +65,7 @@ class Evaluator:
         self, request: messages.EvaluationRequest, read_blob: Callable[[bytes], bytes]
     ) -> messages.EvaluationReply | messages.StateUnreadable:
         try:
-            with preserve_generators():
+            with self._preserve_shared_state():
                 match request:
                     case messages.BeginEvaluation():
                         weights, version = self.load_state(read_blob(request.state_digest), request.layout)
@@ -80,11 +90,14 @@ class Evaluator:
         self._model = build_server_model(self._task, self._training.seed, self._device)
         if find_shared_tensor(torch.nn.ModuleList([client_model, self._model]), self._trained_model):
             raise TaskError("validation needs each Task instance to build modules of its own")
+        if any(trees["server"].get(key) for key in ("attributes_local", "other_attributes_local")):
+            create_local_objects(self._task, self._model, (), layout, self._device)
         trees["server"]["model"] |= select_inference_weights(trees)[1]
         paired_client = trees.get("paired_client", {})
         trees["client"]["model"] |= paired_client.get("model", {})
         load_model_state(client_model, trees["client"], self._task, self._device)
         load_model_state(self._model, trees["server"], self._task, self._device)
+        load_task_state_dict(self._task, trees)
         self._model.eval()
         weights = WeightsCodec(client_model).encode_weights(trees["client"].get("average"))
         return memoryview(weights), paired_client.get("version")
@@ -93,13 +106,12 @@ class Evaluator:
     def add_rows(self, client: int, activations: memoryview, labels: memoryview) -> None:
         dtype = get_torch_dtype(self._layout.compute_dtype)
         batches = decode_rows(activations, self._layout.activation).split(self._training.batch_size)
-        parts = [self._model(batch.to(self._device, dtype)) for batch in batches]
-        if not isinstance(parts[0], torch.Tensor):
-            raise TaskError("in evaluation mode, the server model must return one tensor")
-        outputs = torch.cat(parts).cpu()
-        if outputs.dtype in (torch.float16, torch.bfloat16):  # From autocast. NumPy has no bfloat16.
-            outputs = outputs.float()
-        self._rows[client].append((outputs, decode_rows(labels, self._layout.label)))
+        parts = []
+        for batch in batches:
+            with select_precision(self._training, self._device):
+                outputs = self._model(batch.to(self._device, dtype))
+            parts.append(tree_map(functools.partial(_convert_output, len(batch)), outputs))
+        self._rows[client].append((_concatenate_rows(parts), decode_rows(labels, self._layout.label)))
 
     def _finish_evaluation(self, request: messages.FinishEvaluation) -> messages.EvaluationFinished:
         clients = sorted(self._rows.keys() - request.missing_clients)
@@ -122,10 +134,28 @@ class Evaluator:
         """Return the number of rows of `clients`, and the finite metrics of all those rows together."""
         if not (parts := [rows for client in clients for rows in self._rows[client]]):
             return 0, {}
-        outputs, labels = (torch.cat(tensors) for tensors in zip(*parts, strict=True))
+        outputs, labels = _concatenate_rows(parts)
         metrics: dict[str, float | torch.Tensor] = {
             "loss": self._task.compute_loss(outputs, labels),
             **self._task.compute_metrics(outputs, labels),
         }
-        values = {str(name): float(value) for name, value in metrics.items()}
+        with convert_task_errors("converting the results of compute_metrics to numbers"):
+            values = {str(name): float(value) for name, value in metrics.items()}
         return len(labels), {name: value for name, value in values.items() if math.isfinite(value)}
+
+
+def _convert_output(row_count: int, output: object) -> torch.Tensor | None:
+    if output is None:
+        return None
+    if not isinstance(output, torch.Tensor) or output.ndim == 0:
+        kind = f"shape {list(output.shape)}" if isinstance(output, torch.Tensor) else type(output).__name__
+        raise TaskError(
+            f"in evaluation mode, the server model returned {kind} for {row_count} samples; return a tensor "
+            "with rows for each sample, or a dict or tuple of such tensors"
+        )
+    is_narrow = output.dtype in (torch.float16, torch.bfloat16)  # From autocast. NumPy has no bfloat16.
+    return output.cpu().float() if is_narrow else output.cpu()
+
+
+def _concatenate_rows(parts: Sequence[Any]) -> Any:
+    return tree_map(lambda *tensors: None if tensors[0] is None else torch.cat(tensors), *parts)

@@ -3,9 +3,9 @@
 import torch
 
 from gpsl.model.loading import compute_fingerprint
-from gpsl.model.task import Task
 from gpsl.model.tensors import get_state_tensors
 from gpsl.protocol.trainer_messages import Prepared
+from gpsl.trainer.evaluator import has_validation
 from gpsl.trainer.fisher import count_factor_elements
 from gpsl.trainer.halves import SplitModel
 
@@ -33,5 +33,5 @@ def describe_model(model: SplitModel, run_id: bytes = b"") -> Prepared:
         server_parameter_count=sum(map(torch.numel, model.server.parameters)),
         has_plain_client_optimizer=model.client.has_plain_optimizer,
         gradient_sizes=tuple(filter(None, map(torch.numel, model.client.parameters))),
-        has_validation=type(model.task).load_validation_dataset is not Task.load_validation_dataset,
+        has_validation=has_validation(model.task),
     )

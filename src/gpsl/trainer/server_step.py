@@ -1,6 +1,5 @@
 """The server-side steps of a window: forward pass, loss, backward pass, optimizer and scheduler."""
 
-import contextlib
 import functools
 import math
 from collections.abc import Callable, Generator
@@ -11,6 +10,7 @@ import torch
 
 from gpsl.errors import TaskError
 from gpsl.ledger.layout import Layout
+from gpsl.model.precision import select_precision
 from gpsl.model.randomness import derive_seed, seed_generators, seed_torch
 from gpsl.model.tensors import decode_rows, get_torch_dtype
 from gpsl.settings import TrainingSettings
@@ -147,8 +147,7 @@ class ServerTrainer:
             parameter.grad = None
         # Autograd forbids an in-place first layer on a leaf and on its views, but not on this alias.
         alias = torch.ops.aten._unsafe_view(inputs.requires_grad_(needs_input_gradient), inputs.shape)
-        is_mixed = self._training.mixed_precision
-        with torch.autocast(self._device.type, torch.bfloat16) if is_mixed else contextlib.nullcontext():
+        with select_precision(self._training, self._device):
             loss = self._compute_loss(server.model(alias), labels)
         if not isinstance(loss, torch.Tensor) or loss.numel() != 1:
             raise TaskError("compute_loss must return a tensor with one value, the mean over the batch")

@@ -2,7 +2,7 @@
 
 A second instance of the Task trains in a plain loop on a few rows of the first batch. The trainer's model
 restores that instance's state of the middle step, as a new leader would, and must reproduce the later steps.
-The clients check their own passes, in `client/model_check.py`.
+Validation then runs on the first batch. The clients check their own passes, in `client/model_check.py`.
 """
 
 import logging
@@ -23,6 +23,7 @@ from gpsl.model.state_codec import Snapshot, decode_state
 from gpsl.model.tensors import decode_rows, get_state_tensors, get_torch_dtype
 from gpsl.settings import RunSettings
 from gpsl.trainer.cpu.fused_step import step_optimizer
+from gpsl.trainer.evaluator import Evaluator, has_validation
 from gpsl.trainer.halves import SplitModel
 from gpsl.trainer.server_step import ServerTrainer
 
@@ -72,7 +73,20 @@ class TaskCheck:
                     "the result; save what the steps change in Task.state_dict, let the two optimizers' "
                     "hooks share no changing value, and use no unseeded generator or nondeterministic kernel"
                 )
+            if has_validation(model.task):
+                yield
+                self._check_validation(model, initial_state)
             break
+
+    def _check_validation(self, model: SplitModel, state: memoryview) -> None:
+        evaluator = Evaluator(self.settings, model, self.device)
+        with model.preserve_shared_state(), convert_task_errors("validation on the first batch"):
+            evaluator.load_state(state, self.layout)
+            evaluator.add_rows(0, *self._select_rows(0, self.settings.training.batch_size))
+            try:
+                evaluator.compute_metrics([0])
+            except (ValueError, ArithmeticError, IndexError) as error:  # One batch may lack a class.
+                logger.warning("the first batch has no validation metrics: %s", describe_exception(error))
 
     def _train_plainly(
         self, source: SplitModel, initial_state: memoryview, row_count: int

@@ -1,0 +1,28 @@
+"""Makes a GPU repeat its results, as a failover requires. See journal/gpu.md."""
+
+import os
+
+import torch
+
+
+def require_deterministic_kernels(device: torch.device) -> None:
+    """An operation without such a kernel then raises. Call this again after a Task's code has run."""
+    if device.type != "cuda":
+        return
+    os.environ.setdefault("CUBLAS_WORKSPACE_CONFIG", ":4096:8")
+    torch.backends.cudnn.deterministic = True
+    torch.backends.cudnn.benchmark = False  # It would choose kernels by their measured time.
+    torch.use_deterministic_algorithms(True)
+    # Otherwise `torch.empty` fills every tensor that `decode_tensor` is about to overwrite.
+    torch.utils.deterministic.fill_uninitialized_memory = False  # type: ignore[attr-defined]
+
+
+def describe_nondeterministic_kernel(error: BaseException) -> str | None:
+    """Replace PyTorch's message, which advises turning the requirement off."""
+    operation, separator, _ = str(error).partition(" does not have a deterministic implementation")
+    if not separator:
+        return None
+    return (
+        f"{operation} has no deterministic kernel, so a failover would change the weights; replace the "
+        "layer (such as AdaptiveAvgPool2d by AvgPool2d), or use --device cpu"
+    )

@@ -1,0 +1,121 @@
+"""Validation works on what training accepts, or the Task is refused before the first step."""
+
+from unittest import mock
+
+import pytest
+import torch
+from torch import nn
+
+from gpsl.model.determinism import require_deterministic_kernels
+from gpsl.model.tensors import encode_tensor
+from gpsl.protocol import trainer_messages as messages
+from tests.training.reference import assert_weights_close
+from tests.training.tasks import CLASSES, CUT, VARIANTS, ConfigurableTask, Variant
+from tests.training.test_python_state import LateStateTask, start_run
+from tests.training.test_restore import Autocast
+from tests.training.test_trainer import DIGEST, SplitRun, TrainerFailedError
+
+OUTPUT_BUILDERS = {
+    "tensor": lambda scores: scores,
+    "dict": lambda scores: {"logits": scores, "attentions": None},
+    "auxiliary_loss": lambda scores: {"logits": scores, "penalty": scores.mean()},
+}
+METRICS = {
+    "undefined": lambda scores: 1 / 0,
+    "wrong_shape": lambda scores: (scores @ scores).mean(),
+    "vector": lambda scores: scores.mean(0),
+}
+
+
+class Head(nn.Linear):
+    def __init__(self, output_kind):
+        super().__init__(CUT, CLASSES)
+        self.output_kind = output_kind
+
+    def forward(self, inputs):
+        return OUTPUT_BUILDERS[self.output_kind](super().forward(inputs))
+
+
+class ValidatedTask(ConfigurableTask):
+    load_validation_dataset = ConfigurableTask.load_dataset
+
+    def build_client_model(self):
+        model = super().build_client_model()
+        return Autocast(model) if self.training_settings.mixed_precision else model
+
+    def build_server_model(self):
+        return Head(self.config.get("output", "tensor"))
+
+    def compute_loss(self, outputs, labels):
+        return super().compute_loss(outputs["logits"] if "output" in self.config else outputs, labels)
+
+    def compute_metrics(self, outputs, labels):
+        if name := self.config.get("metric"):
+            return {name: METRICS[name](outputs)}
+        return super().compute_metrics(outputs, labels)
+
+
+def train_first_step(config, **options):
+    run = SplitRun(config, task_name=f"{__name__}:ValidatedTask", **options)
+    run.train_window(run.batches[:1])
+    return run
+
+
+def evaluate_first_batch(run):
+    inputs, labels = run.batches[0]
+    (begun,) = run.send_request(messages.BeginEvaluation(1, run.layout, DIGEST))
+    activations = run.engine.run_validation(begun.weights, inputs)
+    run.send_request(messages.EvaluateRows(1, 0, activations, encode_tensor(labels)))
+    (finished,) = run.send_request(messages.FinishEvaluation(1, 0, []))
+    return finished.result.metrics
+
+
+@pytest.mark.parametrize(("config", "options"), [({"output": "dict"}, {}), ({}, {"mixed_precision": True})])
+def test_validation_equals_that_of_the_exported_model(config, options):
+    run = train_first_step(config, **options)
+    task, (inputs, labels) = run.engine.task, run.batches[0]
+    model = nn.ModuleDict({"client": task.build_client_model(), "server": Head("tensor")})
+    model.load_state_dict(run.get_weights())
+    with torch.autocast("cpu", torch.bfloat16, enabled=bool(options)):
+        scores = model.server(model.client(inputs)).float()
+    loss, accuracy = nn.functional.cross_entropy(scores, labels), (scores.argmax(1) == labels).float().mean()
+    assert evaluate_first_batch(run) == pytest.approx({"loss": loss.item(), "accuracy": accuracy.item()})
+
+
+@pytest.mark.parametrize(
+    ("config", "message"),
+    [
+        ({"output": "auxiliary_loss"}, r"returned shape \[\] for 6 samples"),
+        ({"metric": "wrong_shape"}, "validation on the first batch failed"),
+        ({"metric": "vector"}, "compute_metrics to numbers"),
+    ],
+)
+def test_task_whose_validation_fails_is_refused_before_the_first_step(config, message):
+    with pytest.raises(TrainerFailedError, match=message):
+        train_first_step(config)
+
+
+def test_metric_may_be_undefined_on_the_first_batch():
+    assert train_first_step({"metric": "undefined"}).completed_steps == 1
+
+
+def test_validation_leaves_the_global_variables_of_training_unchanged():
+    expected = start_run(LateStateTask, case="global_list").train_windows()
+    actual = start_run(LateStateTask, case="global_list").train_windows(before_window=evaluate_first_batch)
+    assert_weights_close(actual, expected, 0)
+
+
+def test_mode_of_a_gpu_refuses_a_nondeterministic_kernel(monkeypatch):
+    """`put_` has no deterministic kernel on the CPU either."""
+
+    def compute_loss(outputs, labels):
+        return outputs.mean() * torch.zeros(CLASSES).put_(labels, labels.float()).sum()
+
+    monkeypatch.setitem(VARIANTS, "custom", Variant(compute_loss=compute_loss))
+    monkeypatch.setattr(torch.backends, "cudnn", mock.Mock())
+    require_deterministic_kernels(torch.device("cuda"))
+    try:
+        with pytest.raises(TrainerFailedError, match="put_ has no deterministic kernel"):
+            SplitRun({"variant": "custom"}).train_windows()
+    finally:
+        torch.use_deterministic_algorithms(False)
