@@ -11,7 +11,7 @@ from gpsl.model.tensors import encode_tensor
 from gpsl.protocol import trainer_messages as messages
 from tests.training.reference import assert_weights_close
 from tests.training.tasks import CLASSES, CUT, VARIANTS, ConfigurableTask, Variant
-from tests.training.test_python_state import LateStateTask, start_run
+from tests.training.test_python_state import FIRST_STEP, LateStateTask, start_run
 from tests.training.test_restore import Autocast
 from tests.training.test_trainer import DIGEST, SplitRun, TrainerFailedError
 
@@ -103,6 +103,15 @@ def test_validation_leaves_the_global_variables_of_training_unchanged():
     expected = start_run(LateStateTask, case="global_list").train_windows()
     actual = start_run(LateStateTask, case="global_list").train_windows(before_window=evaluate_first_batch)
     assert_weights_close(actual, expected, 0)
+
+
+@pytest.mark.parametrize("case", ["slots", "global_number"])
+def test_validation_depends_only_on_the_committed_state(case):
+    run = start_run(LateStateTask, case=case)
+    run.train_window(run.batches[:FIRST_STEP])
+    expected = evaluate_first_batch(run)
+    run.train_server(run.batches[:2])
+    assert [evaluate_first_batch(run) for _ in range(FIRST_STEP)] == [expected] * FIRST_STEP
 
 
 def test_mode_of_a_gpu_refuses_a_nondeterministic_kernel(monkeypatch):

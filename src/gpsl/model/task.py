@@ -87,7 +87,7 @@ class Task(ABC):
         """Return the client's held-out `(input, label)` pairs, or None if it has none."""
         return None
 
-    def compute_metrics(self, outputs: torch.Tensor, labels: torch.Tensor) -> dict[str, float]:
+    def compute_metrics(self, outputs: Any, labels: torch.Tensor) -> dict[str, float]:
         """Return validation metrics: by default accuracy, or per-class AUROC for label vectors."""
         return compute_default_metrics(outputs, labels)
 

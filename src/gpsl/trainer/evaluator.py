@@ -13,6 +13,7 @@ from torch.utils._pytree import tree_map
 from gpsl.errors import TaskError
 from gpsl.ledger.commands import ClientMetrics, RecordEvaluation
 from gpsl.ledger.layout import Layout
+from gpsl.model.attributes import AttributeStore
 from gpsl.model.export import select_inference_weights
 from gpsl.model.loading import (
     build_client_model,
@@ -23,6 +24,7 @@ from gpsl.model.loading import (
     load_task,
 )
 from gpsl.model.module_state import load_model_state
+from gpsl.model.namespaces import list_namespaces
 from gpsl.model.precision import select_precision
 from gpsl.model.state_codec import decode_state
 from gpsl.model.task import Task
@@ -31,7 +33,7 @@ from gpsl.protocol import trainer_messages as messages
 from gpsl.settings import RunSettings
 from gpsl.storage.blobs import BlobError
 from gpsl.trainer.halves import SplitModel
-from gpsl.trainer.task_state import create_local_objects, load_task_state_dict
+from gpsl.trainer.task_state import TaskState, create_local_objects
 
 logger = logging.getLogger(__name__)
 
@@ -51,6 +53,9 @@ class Evaluator:
         self._training = settings.training
         self._trained_model = torch.nn.ModuleList([trained.client.model, trained.server.model])
         self._preserve_shared_state = trained.preserve_shared_state
+        self._variables = trained.task_state.variables
+        self._variables_tree: dict[str, Any] = {}
+        self._halves: list[torch.nn.Module] = []
         self._device = device
         self._rows: defaultdict[int, list[_Rows]] = defaultdict(list)
         self._model: torch.nn.Module
@@ -60,6 +65,17 @@ class Evaluator:
     def _task(self) -> Task:
         """An instance of its own, because a Task may return the same modules from every call."""
         return load_task(self._settings)
+
+    @functools.cached_property
+    def _task_attributes(self) -> AttributeStore:
+        task = self._task
+        return AttributeStore(
+            "other_attributes",
+            lambda: list_namespaces({"": task}, task, self._halves),
+            task,
+            (),
+            self._device,
+        )
 
     def handle_request(
         self, request: messages.EvaluationRequest, read_blob: Callable[[bytes], bytes]
@@ -86,24 +102,32 @@ class Evaluator:
         self._rows.clear()
         self._layout = layout
         trees = decode_state(state)
+        if self._halves:
+            self._task_attributes.reset_attributes()
         client_model = build_client_model(self._task, self._training.seed, self._device)
         self._model = build_server_model(self._task, self._training.seed, self._device)
         if find_shared_tensor(torch.nn.ModuleList([client_model, self._model]), self._trained_model):
             raise TaskError("validation needs each Task instance to build modules of its own")
-        if any(trees["server"].get(key) for key in ("attributes_local", "other_attributes_local")):
+        self._halves = [client_model, self._model]
+        if not self._task_attributes.restore_local_objects(trees["server"]) or trees["server"].get(
+            "attributes_local"
+        ):
             create_local_objects(self._task, self._model, (), layout, self._device)
         trees["server"]["model"] |= select_inference_weights(trees)[1]
         paired_client = trees.get("paired_client", {})
         trees["client"]["model"] |= paired_client.get("model", {})
         load_model_state(client_model, trees["client"], self._task, self._device)
         load_model_state(self._model, trees["server"], self._task, self._device)
-        load_task_state_dict(self._task, trees)
+        self._task_attributes.load_attributes(trees["server"])
+        TaskState(self._task, self._variables, self._task_attributes).load_state(trees)
+        self._variables_tree = trees.get("task", {})
         self._model.eval()
         weights = WeightsCodec(client_model).encode_weights(trees["client"].get("average"))
         return memoryview(weights), paired_client.get("version")
 
     @torch.no_grad()
     def add_rows(self, client: int, activations: memoryview, labels: memoryview) -> None:
+        self._load_variables()
         dtype = get_torch_dtype(self._layout.compute_dtype)
         batches = decode_rows(activations, self._layout.activation).split(self._training.batch_size)
         parts = []
@@ -112,6 +136,13 @@ class Evaluator:
                 outputs = self._model(batch.to(self._device, dtype))
             parts.append(tree_map(functools.partial(_convert_output, len(batch)), outputs))
         self._rows[client].append((_concatenate_rows(parts), decode_rows(labels, self._layout.label)))
+
+    def _load_variables(self) -> None:
+        """Between two requests, the global variables have the values of the speculative steps."""
+        if self._variables_tree.get("variables"):
+            self._variables.reset_attributes()
+            self._variables.restore_local_objects(self._variables_tree)
+            self._variables.load_attributes(self._variables_tree)
 
     def _finish_evaluation(self, request: messages.FinishEvaluation) -> messages.EvaluationFinished:
         clients = sorted(self._rows.keys() - request.missing_clients)
@@ -134,6 +165,7 @@ class Evaluator:
         """Return the number of rows of `clients`, and the finite metrics of all those rows together."""
         if not (parts := [rows for client in clients for rows in self._rows[client]]):
             return 0, {}
+        self._load_variables()
         outputs, labels = _concatenate_rows(parts)
         metrics: dict[str, float | torch.Tensor] = {
             "loss": self._task.compute_loss(outputs, labels),

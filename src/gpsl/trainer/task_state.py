@@ -56,18 +56,13 @@ class TaskState:
 
     def load_state(self, trees: dict[str, Any]) -> None:
         self.variables.load_attributes(trees.get("task", {}))
-        load_task_state_dict(self._task, trees)
+        if state_dict := trees.get("task", {}).get("state_dict"):  # A run may begin without one.
+            with convert_task_errors("Task.load_state_dict"):
+                self._task.load_state_dict(state_dict)
         changes = trees.get("task_changes") or [((), {})] * len(self._client_paths)
         for store, (paths, tree) in zip(self._client_paths, changes, strict=True):
             self._client_paths[store] = set(paths)
             store.load_attributes(tree or {})
-
-
-def load_task_state_dict(task: Task, trees: dict[str, Any]) -> None:
-    """The state is empty if it was saved before the Task had the two methods."""
-    if state_dict := trees.get("task", {}).get("state_dict"):
-        with convert_task_errors("Task.load_state_dict"):
-            task.load_state_dict(state_dict)
 
 
 def create_local_objects(
