@@ -11,6 +11,7 @@ from torch import nn
 from torch.nn import functional
 from torch.utils.checkpoint import checkpoint
 
+import gpsl
 from gpsl.ledger.layout import Layout, RowType
 from gpsl.model.tensors import encode_tensor
 from gpsl.settings import TrainingSettings
@@ -161,6 +162,11 @@ CAPTURED_MODELS = {
     "unused_parameter": lambda: CustomModel(unused=nn.Linear(1, 1)),
     "unused_input": lambda: CustomModel(lambda model, hidden: torch.ones_like(hidden)),
     "tensor_counter": lambda: CustomModel(lambda model, hidden: hidden * (model.counter.add_(1) > 12)),
+    "disabled_option": lambda: CustomModel(
+        lambda model, hidden: import_generator(model, hidden) if model.is_enabled else hidden,
+        is_enabled=False,
+    ),
+    "split_model": lambda: gpsl.split_model(nn.Sequential(nn.LSTMCell(1, WIDTH), CustomModel()), "0")[1],
     "tensor_noise": lambda: CustomModel(lambda model, hidden: hidden + torch.randn_like(hidden)),
 }
 

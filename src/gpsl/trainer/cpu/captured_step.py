@@ -12,7 +12,9 @@ Anything else runs eagerly. See journal/step-capture.md.
 
 import contextlib
 import logging
+import sys
 from collections.abc import Callable, Iterator, Sequence
+from types import CodeType
 from typing import NamedTuple
 
 import torch
@@ -98,6 +100,8 @@ class CapturedPass:
         self._replay: _Replay | None = None
         self._guard: StateGuard | None = None
         """Set while the state equals one that an eager pass left unchanged."""
+        self._called_code: set[CodeType] = set()
+        """That of the pass before an attempt. A library's model has much code that its options disable."""
         self._eager_count = 0
         self._next_capture_count = FIRST_CAPTURE_STEP
 
@@ -118,13 +122,19 @@ class CapturedPass:
             return self._replay.run_pass(inputs, labels)
 
         self._eager_count += 1
-        if self._eager_count >= self._next_capture_count:
-            self._next_capture_count = 4 * self._eager_count
+        if self._eager_count + 1 < self._next_capture_count:
+            return self._run_eagerly(*self._prepare_batch(inputs, labels))
+        if self._eager_count >= self._next_capture_count and self._called_code:
+            self._next_capture_count *= 4
             with self._tolerate_failure():
-                self._guard = StateGuard(*self._roots)
-        result = self._run_eagerly(*self._prepare_batch(inputs, labels))
-        if self._guard and not self._guard.is_unchanged():
+                self._guard = StateGuard(*self._roots, called_code=self._called_code)
+        with _record_calls() as called_code:
+            result = self._run_eagerly(*self._prepare_batch(inputs, labels))
+        if self._guard and not (
+            self._guard.is_unchanged() and called_code.isdisjoint(self._guard.skipped_code)
+        ):
             self._abandon_capture("it changes Python objects")
+        self._called_code = called_code
         return result
 
     @contextlib.contextmanager
@@ -137,6 +147,17 @@ class CapturedPass:
     def _abandon_capture(self, reason: str) -> None:
         self._guard = None
         logger.info("the server-side step runs eagerly: %s", reason)
+
+
+@contextlib.contextmanager
+def _record_calls() -> Iterator[set[CodeType]]:
+    called_code: set[CodeType] = set()
+    previous_function = sys.gettrace()
+    sys.settrace(lambda frame, event, argument: called_code.add(frame.f_code))
+    try:
+        yield called_code
+    finally:
+        sys.settrace(previous_function)
 
 
 @contextlib.contextmanager

@@ -58,7 +58,10 @@ _get_tensor_state = operator.attrgetter("requires_grad", "_backward_hooks", "_po
 class StateGuard:
     """A snapshot of the state that calls of `roots` can read."""
 
-    def __init__(self, *roots: object) -> None:
+    def __init__(self, *roots: object, called_code: Collection[types.CodeType] | None = None) -> None:
+        """With `called_code`, other functions are not searched. The present state must not call them."""
+        self._called_code = called_code
+        self.skipped_code: set[types.CodeType] = set()
         self.tensors: list[torch.Tensor] = []
         self._visited: dict[int, object] = {}
         self._names = {"__getattr__"}
@@ -188,6 +191,10 @@ class StateGuard:
             self._member_names.update(
                 name for name in function.__code__.co_names if not name.startswith("__")
             )
+            return ()
+        if self._called_code is not None and function.__code__ not in self._called_code:
+            self.skipped_code.add(function.__code__)
+            self._add_namespace(function)
             return ()
         values: list[object] = [function.__defaults__, function.__kwdefaults__]
         for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
