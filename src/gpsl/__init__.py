@@ -10,16 +10,18 @@ from gpsl.release import RELEASE
 
 if TYPE_CHECKING:
     from gpsl.model.batch_norm import freeze_batch_norm
+    from gpsl.model.dataset_split import split_dataset
     from gpsl.model.splitting import split_model
     from gpsl.model.task import ClientContext, Task
 
 __version__ = RELEASE
-__all__ = ["ClientContext", "Task", "freeze_batch_norm", "split_model"]
+__all__ = ["ClientContext", "Task", "freeze_batch_norm", "split_dataset", "split_model"]
 
 _MODULE_BY_NAME = {
     "ClientContext": "gpsl.model.task",
     "Task": "gpsl.model.task",
     "freeze_batch_norm": "gpsl.model.batch_norm",
+    "split_dataset": "gpsl.model.dataset_split",
     "split_model": "gpsl.model.splitting",
 }
 

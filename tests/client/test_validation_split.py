@@ -6,6 +6,7 @@ import pytest
 import torch
 from torch.utils.data import ConcatDataset, Subset, random_split
 
+import gpsl
 from gpsl.client.validation_split import SPLITS_DIRECTORY_NAME
 from gpsl.errors import DataError
 from gpsl.protocol import client_messages as wire
@@ -57,3 +58,15 @@ def test_random_split_is_also_refused_after_the_state_is_lost(tmp_path):
     shutil.rmtree(tmp_path / SPLITS_DIRECTORY_NAME)
     with pytest.raises(DataError, match="samples moved between"):
         clinic.take_inventory(2)
+
+
+def test_split_dataset_admits_new_samples(tmp_path):
+    clinic = GrowingClinic(tmp_path, lambda data: gpsl.split_dataset(data, 0.5))
+    assert clinic.take_inventory(2).sample_count + run_validation(clinic.worker).total_rows == 24
+
+
+def test_split_dataset_keeps_the_role_of_an_index():
+    _, validation = gpsl.split_dataset(range(1000), 0.2)
+    training, grown_validation = gpsl.split_dataset(range(2000), 0.2)
+    assert 160 < len(validation) < 240 and grown_validation.indices[: len(validation)] == validation.indices
+    assert sorted(training.indices + grown_validation.indices) == list(range(2000))
