@@ -197,3 +197,10 @@ def test_input_that_bypasses_the_cut_is_refused():
     assert client(torch.ones(1, 4)).shape == (1, 4)
     with pytest.raises(TaskError, match="calls 'first' 0 times"):
         client(-torch.ones(1, 4))
+
+
+def test_assumptions_hold_after_the_interpreter_specializes_the_code():
+    model = Network(lambda model, x: model.second(model.first(x)) if len(x.shape) == 2 else None)
+    client, server = gpsl.split_model(model, "first")
+    for inputs in torch.randn(100, 1, 4):
+        assert server(client(inputs)).equal(model(inputs))

@@ -8,6 +8,7 @@ import torch
 
 from gpsl.model.loading import convert_task_errors
 from gpsl.model.state_codec import decode_state
+from gpsl.model.stored_aliases import replace_copies
 from gpsl.model.task import Task, prefix_state_dicts
 from gpsl.storage.files import write_file_atomically
 
@@ -57,6 +58,8 @@ def _combine_halves(trees: dict[str, Any], task: Task | None) -> dict[str, torch
     client_state, server_state = select_inference_weights(trees)
     if task is None:
         return prefix_state_dicts(client_state, server_state)
+    if trees["client"].get("has_unsplit_keys") and not trees["client"].get("has_own_aliases"):
+        replace_copies(task, client_state, server_state)
     is_default = type(task).export_state_dict is Task.export_state_dict
     if is_default and all(tree.get("has_unsplit_keys") for tree in halves):
         return client_state | server_state

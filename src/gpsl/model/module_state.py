@@ -8,6 +8,7 @@ import torch
 from gpsl.model.attributes import load_attributes
 from gpsl.model.model_part import ModelPart
 from gpsl.model.namespaces import list_model_namespaces
+from gpsl.model.stored_aliases import remove_copies
 
 
 def save_model_state(model: torch.nn.Module) -> dict[str, Any]:
@@ -16,6 +17,7 @@ def save_model_state(model: torch.nn.Module) -> dict[str, Any]:
     return {
         "model": state,
         "has_unsplit_keys": isinstance(model, ModelPart),
+        "has_own_aliases": True,
         "buffers": {key: buffer for key, buffer in buffers.items() if key not in state},
     }
 
@@ -39,7 +41,7 @@ def load_model_state(
             module._buffers[name] = None if saved is None else saved.to(device)
         elif key in tree["buffers"] and not _are_equal(current, saved):
             current.detach().copy_(saved)
-    load_state_dict(model, tree["model"])
+    load_state_dict(model, remove_copies(model, tree["model"]))
 
 
 def load_state_dict(model: torch.nn.Module, values: Mapping[str, Any]) -> None:

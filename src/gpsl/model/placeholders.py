@@ -4,11 +4,12 @@ An operation on a placeholder returns a placeholder. Where Python needs a real v
 the pass makes an assumption. Every tensor is assumed to have the activations' device and first dimension.
 """
 
+import functools
 import inspect
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextvars import ContextVar
-from types import FrameType
+from types import CodeType, FrameType
 from typing import Any
 
 import torch
@@ -19,7 +20,7 @@ from gpsl.errors import TaskError
 MAX_CONDITION_COUNT = 10_000
 """Ends a loop whose exit condition is assumed to be false."""
 
-Condition = tuple[tuple[tuple[str, int], ...], int]
+Condition = tuple[tuple[object, ...], int]
 """The call stack that tests a placeholder, and how often the pass has tested one there before."""
 
 _OPERATOR_NAMES = "add sub mul matmul truediv floordiv mod pow and or xor lshift rshift".split()  # noqa: SIM905
@@ -196,7 +197,7 @@ class SymbolicPass(TorchFunctionMode):
         while frame and frame is not self._root_frame:
             # These frames depend on a module's hooks and on the kind of pass.
             if not frame.f_globals.get("__name__", "").startswith(("gpsl.model.", "torch.nn.modules.module")):
-                stack.append((frame.f_code.co_qualname, frame.f_lasti))
+                stack.append(_get_source_position(frame.f_code, frame.f_lasti))
             frame = frame.f_back
         self._test_counts[site := tuple(stack)] += 1
         if self._test_counts[site] > MAX_CONDITION_COUNT:
@@ -221,6 +222,12 @@ def flatten_values(value: Any) -> Iterator[Any]:
 def get_function_name(function: Any) -> str:
     name: str = getattr(function, "__name__", "")
     return function.__self__.__name__ if name in ("__get__", "__set__") else name
+
+
+@functools.lru_cache(4096)
+def _get_source_position(code: CodeType, byte_offset: int) -> object:
+    """The offset itself changes when the interpreter specializes a call."""
+    return code.co_qualname, list(code.co_positions())[byte_offset // 2]
 
 
 def _get_active_pass() -> SymbolicPass:

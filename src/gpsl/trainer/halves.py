@@ -25,6 +25,7 @@ from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import preserve_generators, seed_generators
 from gpsl.model.shared_variables import find_shared_variables
 from gpsl.model.state_codec import Snapshot
+from gpsl.model.stored_aliases import renumber_optimizer_state
 from gpsl.model.task import Task
 from gpsl.model.tensors import WeightsCodec, get_state_tensors
 from gpsl.settings import PipelineSettings
@@ -178,7 +179,9 @@ class ModelHalf:
         self._average.step_count = tree.get("average_steps", 0)
         self._average.tensors = tree["average"] if self._average.step_count else {}
         if self.optimizer:
-            load_optimizer_state(self.optimizer, tree["optimizer"])
+            load_optimizer_state(
+                self.optimizer, renumber_optimizer_state(self.model, tree, self._build_optimizer)
+            )
         if self.scheduler:
             self.scheduler.load_state_dict(tree["scheduler"])
         self.other_attributes.load_attributes(tree)
