@@ -121,3 +121,8 @@ layers trained, and 0.27 to 0.34 ms afterwards. **A mean of 0.4 ms is not shown.
 Calling the fused kernels directly was limited to PyTorch 2.13, because they are private, and the deployment guide installs 2.14.
 So deployments got the default kernel. The trainer now sets `fused=True` for the duration of one `step()`. Setting it once in the
 constructor is not safe: the kernels ignore strides, refuse sparse gradients, and SGD's fails if only some momentum buffers exist.
+
+**Wrong guess: that the public step costs 0.04 ms more.** That holds in a loop of its own. Between two passes, with cold caches, it took
+130 us for a kernel of 21 us, a fifth of the synthetic step. The functional `torch.optim.adam.adam` keeps most of that Python code. So
+while the pass is replayed, a `TorchFunctionMode` records the kernel calls of one public step, and later steps repeat them with the
+present options. No private function is named, and the bits are those of `step()`.

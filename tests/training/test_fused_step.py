@@ -9,7 +9,7 @@ from torch import nn
 from torch.optim import SGD, Adam, AdamW
 from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 
-from gpsl.trainer.cpu.fused_step import step_optimizer, try_fused_step
+from gpsl.trainer.cpu.fused_step import ReplayedStep, step_optimizer, try_fused_step
 
 STEP_COUNT = 6
 
@@ -132,3 +132,44 @@ def test_parameter_with_other_strides_than_its_state_gets_the_public_method():
     assert try_fused_step(optimizer)
     parameter.data = torch.ones(3, 2).t()
     assert not try_fused_step(optimizer)
+
+
+def train_with_reused_gradients(build_step, optimizer_class, modify_optimizer):
+    torch.manual_seed(0)
+    unused, *parameters = (nn.Parameter(torch.randn(5)) for _ in range(3))
+    optimizer = optimizer_class([{"params": [parameter]} for parameter in (unused, *parameters)], lr=0.1)
+    scheduler = torch.optim.lr_scheduler.OneCycleLR(
+        optimizer, [0.1, 0.2, 0.3], total_steps=2 * STEP_COUNT + 1
+    )
+    step, gradients = build_step(optimizer), [torch.empty(5) for _ in parameters]
+    for index in range(2 * STEP_COUNT):
+        if index == STEP_COUNT:
+            modify_optimizer(optimizer)
+        for parameter, gradient in zip(parameters, gradients, strict=True):
+            parameter.grad = gradient.normal_()
+        if not step():
+            optimizer.step()
+        scheduler.step()
+    return parameters, optimizer.state_dict()["state"]
+
+
+@pytest.mark.parametrize("optimizer_class", [Adam, AdamW, SGD])
+@pytest.mark.parametrize(
+    "modify_optimizer",
+    [
+        lambda optimizer: optimizer.param_groups[1].update(weight_decay=0.5, maximize=True),
+        lambda optimizer: optimizer.param_groups[2].update(fused=False),
+        lambda optimizer: optimizer.register_step_pre_hook(lambda optimizer, *_: optimizer.zero_grad()),
+        lambda optimizer: optimizer.load_state_dict(optimizer.state_dict()),
+        lambda optimizer: optimizer.state.clear(),
+    ],
+)
+def test_replayed_step_is_bit_identical(optimizer_class, modify_optimizer):
+    arguments = optimizer_class, modify_optimizer
+    expected = train_with_reused_gradients(lambda optimizer: lambda: try_fused_step(optimizer), *arguments)
+    with mock.patch.object(
+        optimizer_class, "_init_group", autospec=True, side_effect=optimizer_class._init_group
+    ) as init_group:
+        actual = train_with_reused_gradients(lambda optimizer: ReplayedStep(optimizer).try_step, *arguments)
+    torch.testing.assert_close(actual, expected, rtol=0, atol=0)
+    assert init_group.call_count <= 3 * (2 + STEP_COUNT), "only 2 of the first steps run the Python code"

@@ -15,7 +15,7 @@ from gpsl.model.randomness import derive_seed, seed_generators, seed_torch
 from gpsl.model.tensors import decode_rows, get_torch_dtype
 from gpsl.settings import TrainingSettings
 from gpsl.trainer.cpu.captured_step import CapturedPass, PassResult
-from gpsl.trainer.cpu.fused_step import try_fused_step
+from gpsl.trainer.cpu.fused_step import ReplayedStep, step_optimizer
 from gpsl.trainer.halves import SplitModel
 from gpsl.trainer.row_transfers import CudaRowTransfers, RowSource, RowTransfers
 from gpsl.trainer.threaded_transfers import ThreadedRowTransfers, needs_threads
@@ -46,6 +46,7 @@ class ServerTrainer:
         self._device = device
         self._has_threads = needs_threads(layout, training.batch_size, device)
         self._are_batches_allocated = False
+        self._replayed_step = ReplayedStep(server.optimizer) if server.optimizer else None
         self._passes = {
             needs_input_gradient: CapturedPass(
                 functools.partial(self._run_eager_pass, needs_input_gradient),
@@ -160,11 +161,12 @@ class ServerTrainer:
     def _update_weights(self, are_gradients_reused: bool) -> None:
         server = self._server
         server.clip_gradients()
-        if server.optimizer and not try_fused_step(server.optimizer):
+        is_stepped = are_gradients_reused and self._replayed_step and self._replayed_step.try_step()
+        if server.optimizer and not is_stepped:
             for parameter in server.parameters if are_gradients_reused else ():
                 if parameter.grad is not None:  # The optimizer may keep it in its state.
                     parameter.grad = parameter.grad.clone()
-            server.optimizer.step()
+            step_optimizer(server.optimizer)
         server.advance_scheduler(1)
 
 

@@ -4,11 +4,14 @@ An optimizer that sets `fused` or `foreach` keeps its choice. The fused kernel d
 rounding. Whether it is used depends only on the optimizer's present state. See journal/step-capture.md.
 """
 
+import operator
 import sys
+from collections.abc import Callable
 from typing import Any
 
 import torch
 from torch.optim import SGD, Adam, AdamW, Optimizer
+from torch.overrides import TorchFunctionMode
 
 
 def step_optimizer(optimizer: Optimizer) -> None:
@@ -30,6 +33,71 @@ def try_fused_step(optimizer: Optimizer) -> bool:
         for group in default_groups:
             group["fused"] = None
     return True
+
+
+class ReplayedStep:
+    """Equivalent to `try_fused_step` while the gradients stay in the same tensors, as in a replayed pass.
+
+    The Python code of `step` takes five times as long as a small model's kernel. So its kernel calls are
+    recorded once, and repeated with the present learning rates and other options.
+    """
+
+    def __init__(self, optimizer: Optimizer) -> None:
+        self._optimizer = optimizer
+        self._operands: list[object] = []
+        self._recorder = _KernelRecorder([])
+
+    def try_step(self) -> bool:
+        optimizer, operands = self._optimizer, self._list_operands()
+        if not operands:
+            return False
+        if len(operands) == len(self._operands) and all(map(operator.is_, operands, self._operands)):
+            self._recorder.replay_calls()
+            return True
+        if not all(_can_fuse_group(optimizer, group) for group in optimizer.param_groups):
+            return False
+        self._recorder = _KernelRecorder(optimizer.param_groups)
+        with self._recorder:
+            step_optimizer(optimizer)
+        self._operands = operands
+        return True
+
+    def _list_operands(self) -> list[object]:
+        """Return the objects that decide which kernels run on which tensors, or none for a modified step."""
+        operands: list[object] = []
+        for group in self._optimizer.param_groups if _is_unmodified(self._optimizer) else ():
+            operands += (group, group["fused"], group["foreach"], *map(bool, group.values()))
+            for parameter in group["params"]:
+                operands += (parameter, parameter.grad, *self._optimizer.state.get(parameter, {}).values())
+        return operands
+
+
+class _KernelRecorder(TorchFunctionMode):
+    """Records the in-place calls of a fused step. A group with gradients has one that takes its options."""
+
+    def __init__(self, groups: list[dict[str, Any]]) -> None:
+        super().__init__()
+        self._groups = [group for group in groups if any(p.grad is not None for p in group["params"])]
+        self._calls: list[tuple[Callable[..., object], tuple[Any, ...], dict[str, Any]]] = []
+
+    def __torch_function__(
+        self, func: Any, types: Any, args: tuple[Any, ...] = (), kwargs: dict[str, Any] | None = None
+    ) -> Any:
+        kwargs = kwargs or {}
+        if func.__name__.endswith("_") and not func.__name__.endswith("__"):
+            self._calls.append((func, args, kwargs))
+        return func(*args, **kwargs)
+
+    def replay_calls(self) -> None:
+        remaining_groups = iter(self._groups)
+        with torch.no_grad():
+            for function, args, kwargs in self._calls:
+                if "lr" in kwargs:
+                    group = next(remaining_groups)
+                    kwargs.update((name, group[name]) for name in kwargs.keys() & group.keys())
+                    if "beta1" in kwargs:
+                        kwargs["beta1"], kwargs["beta2"] = group["betas"]
+                function(*args, **kwargs)
 
 
 def _is_unmodified(optimizer: Optimizer) -> bool:
