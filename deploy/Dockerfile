@@ -9,7 +9,7 @@ RUN python -m venv /opt/gpsl/venv \
 
 FROM python:3.11-slim-bookworm
 # A new named volume takes the owner of the directory on which it is mounted.
-RUN useradd --uid 10001 --create-home gpsl && install -d -o gpsl -g gpsl -m 700 /var/lib/gpsl
+RUN useradd --uid 10001 --create-home gpsl && install -d -o gpsl -g gpsl -m 700 /var/lib/gpsl /mnt/replicas
 COPY --from=build /opt/gpsl/venv /opt/gpsl/venv
 COPY examples/chest_xray/*.py /opt/gpsl/task/
 ENV PATH=/opt/gpsl/venv/bin:$PATH PYTHONPATH=/opt/gpsl/task PYTHONUTF8=1

@@ -1,5 +1,5 @@
 # A trial on one machine: 3 replicas, and 2 clinics with generated X-rays. See docs/containers.md.
-# Every container can read every bundle here. In production, give each host only its own.
+# The replicas' volume has neither the CA's key nor a client's. In production, give each host only its own bundle.
 name: gpsl-trial
 
 x-node: &node
@@ -20,24 +20,28 @@ services:
     build:
       context: ..
       dockerfile: deploy/Dockerfile
-    volumes: ["trial:/var/lib/gpsl", "./trial:/etc/gpsl:ro"]
+    volumes: ["trial:/var/lib/gpsl", "replicas:/mnt/replicas", "./trial:/etc/gpsl:ro"]
     entrypoint: ["sh", "-ec"]
     command:
       - |
-        test -d bundles && exit
-        rm -rf data
+        test -d /mnt/replicas/bundles && exit
+        rm -rf bundles data
         python -m generate_clinics data --clinics /etc/gpsl/clinics.csv --image-size 64
         gpsl init /etc/gpsl/cluster.toml --clients /etc/gpsl/clinics.csv
+        mv bundles/replicas /mnt/replicas/bundles
 
   replica-0:
     <<: *node
-    command: coordinator --bundle bundles/replicas/0 --state-dir replicas/0
+    volumes: ["replicas:/var/lib/gpsl"]
+    command: coordinator --bundle bundles/0 --state-dir replicas/0
   replica-1:
     <<: *node
-    command: coordinator --bundle bundles/replicas/1 --state-dir replicas/1
+    volumes: ["replicas:/var/lib/gpsl"]
+    command: coordinator --bundle bundles/1 --state-dir replicas/1
   replica-2:
     <<: *node
-    command: coordinator --bundle bundles/replicas/2 --state-dir replicas/2
+    volumes: ["replicas:/var/lib/gpsl"]
+    command: coordinator --bundle bundles/2 --state-dir replicas/2
 
   north:
     <<: *node
@@ -58,3 +62,4 @@ services:
 
 volumes:
   trial:
+  replicas:
