@@ -21,9 +21,43 @@ float32 gradient that 0.1.0 sent.
 ## Masks
 
 Every participant must answer, so pairwise masks need no secret sharing. All pairs would cost 899 key streams for
-each reply. A ring with two neighbors on each side costs 4, and tolerates 3 colluding clients. The keys come from
-ECDH on the certificates' own keys: a restarted client derives the same masks without any state, and existing bundles
-work. Separate signed keys would need the same relay and one more signature.
+each reply. A ring with two neighbors on each side costs 4, and tolerates 3 colluding clients.
+
+## Keys
+
+The keys first came from ECDH on the certificates' own keys, because a restarted client then needs no state. That was a
+mistake. The operator generates those keys, they last two years, and the documented recovery wrote all of them on a
+replica's host. Any copy removed the masks from every reply ever recorded.
+
+| A client's own signed key for each | Cost |
+| --- | --- |
+| Session | A signature, 4 checks and 4 agreements for each client inside every failover. Not built. |
+| Process | Every restart repeats the backward phases in flight for all clients, so 900 installed renewals would starve training. Not built. |
+| Run, kept in the state directory | Only a lost disk repeats them. Whoever reads the key there is already on the host with the images. Chosen. |
+
+CPU time for one client, in µs, as the mean of 2,000, in three alternating runs on a busy machine:
+
+| | Certificate keys | Keys for each run |
+| --- | --- | --- |
+| Generate, store and sign | 0 | 255, 192, 274 |
+| A neighbor that the process has not checked | 236, 284, 276 | 329, 266, 374 |
+| One that it has | 64, 101, 97 | 65, 56, 79 |
+
+With 4 neighbors that adds at most 0.7 ms for each client and run: 0.6 CPU-seconds at 900 clients and 7 at 10,000,
+spread over their hosts. Each later neighbor costs up to 0.1 ms more than before, once. A failover costs no signature.
+
+## Unused parameters
+
+An optimizer treats a missing gradient and a zero one differently. The first marker for a missing one was 1e-30 in the
+first element, on the guess that no real gradient is that small. With a loss scaled by 1e-22, real elements were erased.
+Negative zero is the exact identity of addition, so it needs no threshold, and adding 0.0 removes it from real gradients.
+
+## Several epochs
+
+The first threat model compared a layer's outputs with one window's samples. But the windows of several epochs overlap, so
+their equations combine. With the synthetic task (128 inputs, 32 outputs), 1,024 samples and exact training at B = 256,
+least squares on the sums of 12 epochs gave all 1,024 inputs, with a median relative error of 6e-7. No masking prevents
+that, since training needs the sums. `gpsl plan` therefore counts the equations.
 
 ## The fixed-point unit
 
@@ -68,8 +102,6 @@ With warm caches, on one core:
 | --- | --- | --- | --- |
 | 8,256 values, 64 bits | 21 µs | 45 µs | 35 µs |
 | 157,504 values, 32 bits | 226 µs | 241 µs | 2 ms |
-
-A new neighbor's certificate check and key cost 158 µs.
 
 These figures misled. The reference without stalls, 16,384 steps at 256 × 16 on only 8 client hosts and a busy
 machine, alternately before and after: 14.2, 13.6 and 14.5 s against 15.6, 20.0 and 17.4 s. The hosts' CPU time for
