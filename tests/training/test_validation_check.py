@@ -24,6 +24,7 @@ METRICS = {
     "undefined": lambda scores: 1 / 0,
     "wrong_shape": lambda scores: (scores @ scores).mean(),
     "vector": lambda scores: scores.mean(0),
+    "precision": lambda scores: scores[:0].mean(),
 }
 
 
@@ -67,7 +68,7 @@ def evaluate_first_batch(run):
     activations = run.engine.run_validation(begun.weights, inputs)
     run.send_request(messages.EvaluateRows(1, 0, activations, encode_tensor(labels)))
     (finished,) = run.send_request(messages.FinishEvaluation(1, 0, []))
-    return finished.result.metrics
+    return finished.result
 
 
 @pytest.mark.parametrize(("config", "options"), [({"output": "dict"}, {}), ({}, {"mixed_precision": True})])
@@ -79,7 +80,9 @@ def test_validation_equals_that_of_the_exported_model(config, options):
     with torch.autocast("cpu", torch.bfloat16, enabled=bool(options)):
         scores = model.server(model.client(inputs)).float()
     loss, accuracy = nn.functional.cross_entropy(scores, labels), (scores.argmax(1) == labels).float().mean()
-    assert evaluate_first_batch(run) == pytest.approx({"loss": loss.item(), "accuracy": accuracy.item()})
+    assert evaluate_first_batch(run).metrics == pytest.approx(
+        {"loss": loss.item(), "accuracy": accuracy.item()}
+    )
 
 
 @pytest.mark.parametrize(
@@ -109,9 +112,9 @@ def test_validation_leaves_the_global_variables_of_training_unchanged():
 def test_validation_depends_only_on_the_committed_state(case):
     run = start_run(LateStateTask, case=case)
     run.train_window(run.batches[:FIRST_STEP])
-    expected = evaluate_first_batch(run)
+    expected = evaluate_first_batch(run).metrics
     run.train_server(run.batches[:2])
-    assert [evaluate_first_batch(run) for _ in range(FIRST_STEP)] == [expected] * FIRST_STEP
+    assert [evaluate_first_batch(run).metrics for _ in range(FIRST_STEP)] == [expected] * FIRST_STEP
 
 
 def test_mode_of_a_gpu_refuses_a_nondeterministic_kernel(monkeypatch):
@@ -128,3 +131,8 @@ def test_mode_of_a_gpu_refuses_a_nondeterministic_kernel(monkeypatch):
             SplitRun({"variant": "custom"}).train_windows()
     finally:
         torch.use_deterministic_algorithms(False)
+
+
+def test_evaluation_names_a_metric_that_is_nan():
+    result = evaluate_first_batch(train_first_step({"metric": "precision"}))
+    assert (list(result.metrics), result.non_finite_metrics) == (["loss"], ["precision"])

@@ -146,10 +146,17 @@ class Evaluator:
 
     def _finish_evaluation(self, request: messages.FinishEvaluation) -> messages.EvaluationFinished:
         clients = sorted(self._rows.keys() - request.missing_clients)
-        pooled = self.compute_metrics(clients)
+        sample_count, values = self._compute_values(clients)
         per_client = list(map(self._compute_client_metrics, clients))
         self._rows.clear()
-        result = RecordEvaluation(request.step, *pooled, per_client, request.missing_clients)
+        result = RecordEvaluation(
+            request.step,
+            sample_count,
+            _select_finite(values),
+            per_client,
+            request.missing_clients,
+            non_finite_metrics=[name for name, value in values.items() if not math.isfinite(value)],
+        )
         return messages.EvaluationFinished(request.evaluation_id, result)
 
     def _compute_client_metrics(self, client: int) -> ClientMetrics:
@@ -163,6 +170,10 @@ class Evaluator:
     @torch.no_grad()
     def compute_metrics(self, clients: Iterable[int]) -> tuple[int, dict[str, float]]:
         """Return the number of rows of `clients`, and the finite metrics of all those rows together."""
+        sample_count, values = self._compute_values(clients)
+        return sample_count, _select_finite(values)
+
+    def _compute_values(self, clients: Iterable[int]) -> tuple[int, dict[str, float]]:
         if not (parts := [rows for client in clients for rows in self._rows[client]]):
             return 0, {}
         self._load_variables()
@@ -172,8 +183,11 @@ class Evaluator:
             **self._task.compute_metrics(outputs, labels),
         }
         with convert_task_errors("converting the results of compute_metrics to numbers"):
-            values = {str(name): float(value) for name, value in metrics.items()}
-        return len(labels), {name: value for name, value in values.items() if math.isfinite(value)}
+            return len(labels), {str(name): float(value) for name, value in metrics.items()}
+
+
+def _select_finite(values: dict[str, float]) -> dict[str, float]:
+    return {name: value for name, value in values.items() if math.isfinite(value)}
 
 
 def _convert_output(row_count: int, output: object) -> torch.Tensor | None:
