@@ -39,6 +39,29 @@ class CountingClient(Plain):
         return super().forward(inputs * 2 if self.call_count > 1000 else inputs)
 
 
+class LateUnfreezing(Plain):
+    def __init__(self):
+        super().__init__()
+        self.progress = {"step": 0}
+
+    def forward(self, inputs):
+        with torch.set_grad_enabled(self.progress["step"] > 500):
+            features = self.body(inputs)
+        self.progress["step"] += 1
+        return self.head(features)
+
+
+class PeriodicScale(Plain):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("step", torch.ones((), dtype=torch.int64), persistent=False)
+
+    def forward(self, inputs):
+        features = self.body(inputs if self.step % 50 else inputs * 2)
+        self.step += 1
+        return self.head(features)
+
+
 class ExtraState(Plain):
     def get_extra_state(self):
         return torch.ones(2)
@@ -75,7 +98,9 @@ def test_equal_halves_are_accepted(caplog, model_class):
         (MissingSkipConnection, "the halves fail, unlike the unsplit model: AttributeError"),
         (HiddenSharedWeight, "in step 1, the gradient of 'body.0.bias' differs"),
         (ExtraState, "the exported tensor '_extra_state' differs"),
-        (CountingClient, "the code before 'body.1' depends on 'call_count'"),
+        (CountingClient, "the code before 'body.1' depends on .*call_count"),
+        (LateUnfreezing, "the code before 'body.1' depends on .*progress.step"),
+        (PeriodicScale, "the code before 'body.1' depends on .*step"),
     ],
 )
 def test_different_halves_are_refused(model_class, message):

@@ -1,5 +1,6 @@
 """Models whose `forward` or `train` does more than call layers, and a Task that splits them."""
 
+import numpy as np
 import torch
 from torch import nn
 from torch.nn import functional
@@ -93,7 +94,7 @@ class Checkpointed(Plain):
 class Counting(Plain):
     def forward(self, inputs):
         self.call_count += self.training
-        features = self.body(inputs) * min(1, self.call_count / 4)
+        features = min(1, self.call_count / 4) * self.body(inputs)
         return self.head(self.norm(features.tanh()) if self.call_count > 6 else features)
 
 
@@ -107,6 +108,14 @@ class RunningMean(Plain):
         features = self.body(inputs)
         self.step += 1
         self.mean = self.mean + (features.detach().mean(0) - self.mean) / self.step
+        return self.head(features - self.mean)
+
+
+class LazyBuffer(Plain):
+    def forward(self, inputs):
+        features = self.body(inputs / np.sqrt(inputs.shape[1]))
+        if not hasattr(self, "mean"):
+            self.register_buffer("mean", features.detach().mean(0), persistent=False)
         return self.head(features - self.mean)
 
 

@@ -12,10 +12,11 @@ from typing import Any
 import torch
 from torch import nn
 
+from gpsl.client.split_state_check import check_state_independence
 from gpsl.model.cut_search import isolate_state
 from gpsl.model.loading import build_client_model, describe_exception, get_trainable_parameters, load_task
-from gpsl.model.model_part import ModelPart, join_path, list_model_parts
-from gpsl.model.placeholders import CutError, Placeholder, flatten_values
+from gpsl.model.model_part import ModelPart, list_model_parts
+from gpsl.model.placeholders import CutError, flatten_values
 from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import seed_generators
 from gpsl.model.splitting import split_model
@@ -44,7 +45,7 @@ def check_split_model(settings: RunSettings, inputs: Any) -> None:
         if client.is_client and (part_inputs := _record_inputs(model, client, inputs)):
             server = split_model(other_parts[path].cut.model, client.cut.name)[1]
             assert isinstance(server, ModelPart)
-            _check_client_attributes(client, part_inputs[0])
+            check_state_independence(task, client, part_inputs[0])
             _compare_training(task, client, server, part_inputs[0])
 
 
@@ -55,30 +56,6 @@ def _record_inputs(model: nn.Module, part: ModelPart, inputs: Any) -> list[Any]:
     with hook, isolate_state(part.cut.model), torch.no_grad():
         model(copy.deepcopy(inputs))
     return recorded
-
-
-def _check_client_attributes(client: ModelPart, inputs: Any) -> None:
-    """Refuse activations that depend on an attribute that every pass changes, even if only after many."""
-    with isolate_state(client.cut.model), torch.no_grad():
-        client(copy.deepcopy(inputs))
-        ancestors = client.cut.list_ancestors()
-        previous = {path: dict(vars(module)) for path, module in ancestors.items()}
-        client(copy.deepcopy(inputs))
-        changes = [
-            (path, name)
-            for path, module in ancestors.items()
-            for name, value in vars(module).items()
-            if isinstance(value, int | float) and value != previous[path].get(name)
-        ]
-        for path, name in changes:
-            vars(ancestors[path])[name] = Placeholder()
-            try:
-                client(copy.deepcopy(inputs))
-            except CutError:
-                raise CutError(
-                    f"the code before {client.cut.name!r} depends on {join_path(path, name)!r}, which every "
-                    "pass changes, but the clients keep no state; use it only after the cut"
-                ) from None
 
 
 def _compare_training(task: Task, client: ModelPart, server: ModelPart, inputs: Any) -> None:

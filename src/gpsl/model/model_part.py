@@ -55,7 +55,7 @@ class ModelPart(nn.Module):
 
     def forward(self, inputs: Any) -> Any:
         with self._install_members():
-            return (_run_client_half if self.is_client else _run_server_half)(self.cut, inputs)
+            return (run_until_cut if self.is_client else _run_from_cut)(self.cut, inputs)
 
     def train(self, mode: bool = True) -> "ModelPart":
         """Call the unsplit model's `train`, which may be overridden, and keep the other half's mode."""
@@ -92,6 +92,7 @@ class ModelPart(nn.Module):
         finally:
             for container, module in pairs:
                 vars(container)["training"] = module.training
+                container._non_persistent_buffers_set.update(module._non_persistent_buffers_set)
             for own, unsplit, members, names in registries:
                 own.update({name: unsplit[name] for name in members if name in unsplit})
                 own.update({name: unsplit.pop(name) for name in list(unsplit) if name not in names})
@@ -155,7 +156,7 @@ def has_state(module: nn.Module) -> bool:
     return bool(module.state_dict(keep_vars=True))
 
 
-def _run_client_half(cut: Cut, inputs: Any) -> Any:
+def run_until_cut(cut: Cut, inputs: Any) -> Any:
     def stop_at_cut(module: nn.Module, /, *args: Any, **kwargs: Any) -> None:
         raise _CutReached(call_intercepted_module(module, *args, **kwargs))
 
@@ -171,7 +172,7 @@ def _run_client_half(cut: Cut, inputs: Any) -> Any:
     raise build_call_count_error(cut.name, 0)
 
 
-def _run_server_half(cut: Cut, activations: torch.Tensor) -> Any:
+def _run_from_cut(cut: Cut, activations: torch.Tensor) -> Any:
     client_tensors = (operator.attrgetter(path)(cut.model) for path in cut.client_tensors)
     symbolic_pass = SymbolicPass(activations, cut.true_conditions[cut.model.training], client_tensors)
     skipped_modules = cut.list_skipped_modules()

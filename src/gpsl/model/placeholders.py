@@ -24,7 +24,9 @@ Condition = tuple[tuple[object, ...], int]
 """The call stack that tests a placeholder, and how often the pass has tested one there before."""
 
 _OPERATOR_NAMES = "add sub mul matmul truediv floordiv mod pow and or xor lshift rshift".split()  # noqa: SIM905
-_OTHER_OPERATOR_NAMES = "eq ne lt le gt ge neg pos abs invert round floor ceil trunc call".split()  # noqa: SIM905
+_OTHER_OPERATOR_NAMES = (
+    "eq ne lt le gt ge neg pos abs invert round floor ceil trunc call array_ufunc".split()  # noqa: SIM905
+)
 _METADATA_NAMES = frozenset(
     """
     __len__ device dim dtype element_size is_complex is_contiguous is_cpu is_cuda is_floating_point is_meta
