@@ -6,16 +6,41 @@ call `torch.flatten`, add class tokens and apply dropout in their own `forward`.
 | Option | Result |
 | --- | --- |
 | A table of layer orders for each architecture | Not built: every new model or library version needs an entry. |
-| A hook that aborts the forward pass at the cut | Not built: it gives the client half, but the server half cannot skip the first layers, and nothing says who owns `cls_token`. |
-| Trace the whole model with `torch.fx` | Not built: any block that branches on a tensor would fail, and BatchNorm subclasses would dissolve into functions. |
-| Trace only the modules that contain the cut | Chosen. Every other module stays a leaf with its own class, hooks and keys. |
+| Trace the modules that contain the cut with `torch.fx` | Released in 0.2.0, and wrong. Outputs were bit-identical, and only outputs were compared. A trace drops `no_grad`, autocast, custom backward passes, Python state and `train()`. It refused any test of a shape or a dtype. |
+| Require an example input, and run the whole model on it in the server half | Not built: it breaks every existing Task, and repeats the client layers in each step. |
+| Send the input's shape from the clients | Not built: the optimizers and the fingerprint need the partition before any client joins. |
+| Call the model in both halves, with a placeholder as the server half's input | Chosen. |
 
-A trace fixes `self.training` (timm's ResNet passes it to `F.dropout`), so each half holds two traces. A trace would also
-fix a random draw without any error, so the generators' states are compared around it. The first version refused a
-constant buffer that both halves read; each now gets a copy.
+## Placeholders
 
-Outputs are bit-identical to the unsplit model's, in both modes, for ResNet-18, DenseNet-121 and a ViT from each of timm 1.1.0
-and torchvision 0.29.1.
+The client half raises an exception when the cut returns. The server half skips the client's modules, and the cut returns the
+activations. In between, Python may test a placeholder. `split_model` searches once for answers that reach the cut: each condition
+is first false, and then true in a further pass. All such paths must run the same operations after the cut. The same passes give
+the order of first use, so the fingerprint and the parameter order equal 0.2.0's for all 18 compared cuts of timm 1.1.0 and
+torchvision 0.29.1. The search takes 0.03 to 0.5 s there, and 2.3 s for torchxrayvision 1.5.7's DenseNet.
+
+What went wrong:
+
+- A condition was identified by its bytecode offset. CPython 3.11 specializes `len(...)` after a few calls, and the offset
+  then differs. The unit tests passed, since their models were already warm. It is now the source position.
+- To find client code that depends on a step counter, the counter was replaced with a placeholder. `set_grad_enabled` accepted
+  that silently, and a counter that advances after the cut was missed. The check now extrapolates each changed number to 10^7 steps.
+- timm's ResNet lost its replayed step, because its `forward` mentions `checkpoint_seq`, which the state guard cannot follow.
+  The guard now skips functions that the pass does not call.
+
+A check on one model would pass a hook that stores a client-side tensor for later layers, so it uses two instances. With 2 images of
+224 x 224 on one loaded core, its steps took 3.5 s for ResNet-18, 8 s for DenseNet-121 and 21 s for ViT-B/32.
+
+Server-side forward and backward pass, medians of three alternating runs on a heavily loaded host:
+
+| Model | Trace | Own `forward` |
+| --- | --- | --- |
+| Perceptron, B = 256 | 436, 263, 419 µs (never replayed) | 143, 245, 140 µs |
+| The same with an operator that prevents a replay | 497, 296, 467 µs | 422, 427, 364 µs |
+| ResNet-18 after `layer1`, 32 x 32 images, B = 4 | 45, 51, 59 ms | 55, 56, 58 ms |
+| The same, B = 32 | 126, 156, 97 ms | 94, 104, 112 ms |
+
+An earlier series of the second row gave 459, 478, 452 against 388, 714, 597 µs. An eager step does pay for the placeholder's pass.
 
 ## An environment for timm
 
