@@ -3,6 +3,7 @@
 import csv
 import dataclasses
 import fractions
+import functools
 import importlib
 import itertools
 import logging
@@ -132,6 +133,11 @@ RESTORED_CASES = {
     "library_object": (build_library_meter, lambda task: task.value.add_one()),
     "bound_method": (lambda: build_library_meter().add_one, call_value),
     "slots": (Counter, lambda task: task.value.add_one()),
+    "partial": (lambda: functools.partial(lambda calls: calls.append(1) or len(calls), []), call_value),
+    "tensor_beside_an_object": (
+        lambda: [Counter(), torch.zeros(())],
+        lambda task: task.value[1].add_(1).item(),
+    ),
     "closure": (build_closure, call_value),
     "default_argument": (lambda: lambda calls=[]: calls.append(1) or len(calls), call_value),
     "global_number": (int, add_to_global),
@@ -292,6 +298,15 @@ def test_log_that_the_first_step_opens_works_in_every_process(tmp_path, case):
     path = tmp_path / "log"
     assert_restored(LoggingTask, case=case, log_path=str(path), rotation_step=FIRST_STEP)
     assert path.read_text().splitlines().count("step 12") == 2
+
+
+def test_log_that_a_discarded_step_has_closed_is_opened_again(tmp_path):
+    run = start_run(LoggingTask, case="file", log_path=str(tmp_path / "log"))
+    run.train_window(run.batches[:FIRST_STEP])
+    run.trainer._engine.model.task.log.close()
+    run.restore_state()
+    run.train_window(run.batches[FIRST_STEP:])
+    assert (tmp_path / "log").read_text().endswith("step 12\n")
 
 
 def test_task_attribute_that_a_client_side_hook_changes_is_restored():

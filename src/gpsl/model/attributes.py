@@ -15,7 +15,7 @@ import torch
 from torch.utils._pytree import tree_leaves, tree_map_only
 
 from gpsl.model.change_guard import MAX_COPIED_BYTES, ChangeGuard, Objects
-from gpsl.model.namespaces import AttributePath, Namespaces, is_plain_data
+from gpsl.model.namespaces import AttributePath, IndexedItems, Namespaces, is_plain_data
 from gpsl.model.object_kinds import is_process_local
 from gpsl.model.state_codec import decode_tree, encode_tree
 from gpsl.model.task import Task, list_declared_names
@@ -91,16 +91,16 @@ class AttributeStore:
         self._initial_checkpoint.undo_changes()
 
     def restore_local_objects(self, tree: dict[str, Any]) -> bool:
-        """Give each process-local attribute of `tree` its last object. Return whether all have one."""
+        """Give each process-local attribute of `tree` its last object. Return whether all are open."""
         is_complete = True
         for key, name in tree.get(f"{self._name}_local", ()):
             namespace = self._list_namespaces().get(key)
             if namespace is None or is_process_local(namespace.values.get(name), self._task):
                 continue
-            if (key, name) in self._local_objects:
-                namespace.values[name] = self._local_objects[key, name]
-            else:
-                is_complete = False
+            value = self._local_objects.get((key, name))
+            if value is not None:
+                namespace.values[name] = value
+            is_complete &= value is not None and getattr(value, "closed", False) is not True
         return is_complete
 
     def save_attributes(self) -> dict[str, Any]:
@@ -214,6 +214,7 @@ def load_attributes(namespaces: Namespaces, saved: dict[str, Any], device: torch
             if _is_encoded_as(current, encode_tree(value)):
                 continue  # It may be an alias of restored state, or a subclass of the saved container.
             is_in_place, is_off_device = flags.get(name, (False, False))
+            is_in_place |= isinstance(namespace.values, IndexedItems)
             value = value if is_off_device else _move_tensors(value, device)
             if not (is_in_place and _overwrite_value(current, value)):
                 namespace.values[name] = value

@@ -63,6 +63,19 @@ class ObjectAttributes(MutableMapping[str, Any]):
         return sum(1 for _ in self)
 
 
+class IndexedItems(dict[str, Any]):
+    """The mutable plain data in a container of other objects. A restore can change it only in place."""
+
+    def __init__(self, owner: object) -> None:
+        super().__init__(
+            (str(index), item)
+            for index, item in enumerate(_list_members(owner))
+            if isinstance(item, (dict, np.ndarray, torch.Tensor, *_SEQUENCE_TYPES))
+            and is_plain_data(item, True)
+        )
+        self.owner = owner
+
+
 class Namespace(NamedTuple):
     values: MutableMapping[str, Any]
     internal_names: frozenset[str] = frozenset()
@@ -109,9 +122,11 @@ def list_namespaces(roots: dict[str, object], task: object, halves: Iterable[tor
                     namespaces[f"{path}.{kind}"] = Namespace(members)
         elif isinstance(owner, Optimizer):
             namespaces[path] = Namespace(vars(owner), _OPTIMIZER_NAMES)
-        elif (values := _get_attributes(owner)) is not None:
-            namespaces[path] = Namespace(values, is_library_object=_is_library_object(owner, task))
-        for name, child in _iterate_children(owner, namespaces.get(path)):
+        else:
+            namespaces[path] = Namespace(
+                _get_attributes(owner), is_library_object=_is_library_object(owner, task)
+            )
+        for name, child in _iterate_children(owner, namespaces[path]):
             if id(child) not in visited and _is_searched(child, task):
                 visited.add(id(child))
                 queue.append((f"{path}.{name}" if path else str(name), child))
@@ -136,11 +151,11 @@ def list_instructions(code: types.CodeType) -> Iterator[dis.Instruction]:
             yield from list_instructions(constant)
 
 
-def _get_attributes(owner: Any) -> MutableMapping[str, Any] | None:
+def _get_attributes(owner: Any) -> MutableMapping[str, Any]:
     if isinstance(owner, ObjectAttributes) or (isinstance(owner, dict) and has_names(owner)):
         return owner
     if isinstance(owner, (*_SEARCHED_CONTAINER_TYPES, *WRAPPER_TYPES)):
-        return None
+        return IndexedItems(owner)
     if isinstance(owner, types.CellType):
         return ObjectAttributes(owner, ["cell_contents"])
     values = getattr(owner, "__dict__", {})
@@ -151,13 +166,15 @@ def _get_attributes(owner: Any) -> MutableMapping[str, Any] | None:
     return ObjectAttributes(owner, [*values, *slot_names]) if slot_names else values
 
 
-def _iterate_children(owner: Any, namespace: Namespace | None) -> Iterator[tuple[int | str, object]]:
-    if namespace is not None:
-        yield from namespace.list_items()
-    elif isinstance(owner, WRAPPER_TYPES):
-        yield from enumerate(gc.get_referents(owner))
-    else:
-        yield from enumerate(owner.values() if isinstance(owner, dict) else owner)
+def _list_members(owner: Any) -> Iterable[object]:
+    if isinstance(owner, WRAPPER_TYPES):
+        return gc.get_referents(owner)
+    return list(owner.values() if isinstance(owner, dict) else owner)
+
+
+def _iterate_children(owner: Any, namespace: Namespace) -> Iterator[tuple[int | str, object]]:
+    is_indexed = isinstance(namespace.values, IndexedItems)
+    yield from enumerate(_list_members(owner)) if is_indexed else namespace.list_items()
     if isinstance(owner, torch.nn.Module):
         yield from owner.named_children()
     elif isinstance(owner, Optimizer):

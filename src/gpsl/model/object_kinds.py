@@ -84,12 +84,12 @@ def is_process_local(value: object, task: object) -> bool:
     return False
 
 
-def read_opaque_state(value: Any, depth: int = 0) -> object:
+def read_opaque_state(value: Any, depth: int = 0, is_in_iterator: bool = False) -> object:
     """Return a value that changes with the state that `value` keeps outside any attribute, or else None."""
     if isinstance(value, bytearray | array.array):
         return zlib.crc32(value)
     if isinstance(value, int | float | str):
-        return repr(value) if depth else None
+        return repr(value) if depth == 1 or is_in_iterator else None
     if depth > _MAX_ITERATOR_DEPTH or isinstance(value, io.IOBase):
         return None
     if isinstance(value, Iterator) and not is_helper_class(type(value)):
@@ -102,7 +102,8 @@ def read_opaque_state(value: Any, depth: int = 0) -> object:
     else:
         return None
     items = list(value.values()) if isinstance(value, dict) else gc.get_referents(value)
-    states = [read_opaque_state(item, depth + 1) for item in items[:MAX_SEARCHED_ITEMS]]
+    is_in_iterator |= own_state is not None
+    states = [read_opaque_state(item, depth + 1, is_in_iterator) for item in items[:MAX_SEARCHED_ITEMS]]
     return (own_state, states) if own_state or any(states) else None
 
 
