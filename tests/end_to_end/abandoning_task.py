@@ -10,7 +10,8 @@ from tests.training.tasks import ConfigurableTask
 TASK_NAME = "tests.end_to_end.abandoning_task:AbandoningTask"
 REASON = "injected failure of the trial"
 GENERATOR = np.random.default_rng(7)
-"""It outlives the abandoned run, whose draws must not affect the next one."""
+STEP_COUNT = 0
+"""Both outlive the abandoned run, whose changes must not affect the next one."""
 _update_client_half = TrainingEngine.update_client_half
 
 
@@ -25,6 +26,11 @@ class AbandoningTask(ConfigurableTask):
     def __init__(self):
         super().__init__()
         TrainingEngine.update_client_half = update_client_half
+
+    def compute_loss(self, outputs, labels):
+        global STEP_COUNT
+        STEP_COUNT += 1
+        return super().compute_loss(outputs, labels) * min(1, STEP_COUNT / 20)
 
     def load_dataset(self, client):
         dataset = super().load_dataset(client)

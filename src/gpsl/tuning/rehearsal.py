@@ -63,6 +63,7 @@ def rehearse_run(
             completed_steps += window.step_count
             report_progress(completed_steps / run.engine.plan.total_steps)
     if run.is_abandoned:
+        run.engine.model.task_state.variables.reset_attributes()
         successor = msgspec.structs.replace(workload, training=workload.disable_trial().training)
         rehearsal = rehearse_run(successor, data_directories, device, report_progress)
         return msgspec.structs.replace(rehearsal, abandoned_windows=windows)
