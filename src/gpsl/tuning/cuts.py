@@ -27,6 +27,7 @@ class Cut(msgspec.Struct, frozen=True):
     """From 0 (no better than the mean input) to 1 (exact). None if it was not measured."""
 
 
+@torch.no_grad()
 def list_cuts(
     client_model: nn.Module, server_model: nn.Module, inputs: Any, iteration_count: int
 ) -> list[Cut]:
@@ -38,7 +39,7 @@ def list_cuts(
         is_current = count == len(client_layers)
         if not (is_current or any(parameter.ndim > 1 for parameter in layers[count].parameters())):
             continue
-        prefix = nn.Sequential(*layers[:count]).eval().requires_grad_(False)
+        prefix = nn.Sequential(*layers[:count]).eval()
         weight_bytes = sum(tensor.nbytes for tensor in get_state_tensors(prefix).values())
         outputs = prefix(inputs.clone() if isinstance(inputs, torch.Tensor) else inputs)
         if isinstance(outputs, torch.Tensor) and (is_current or weight_bytes):
@@ -52,6 +53,7 @@ def list_cuts(
     return cuts
 
 
+@torch.enable_grad()
 def measure_recovered_variance(
     model: Callable[[torch.Tensor], torch.Tensor], inputs: Any, iteration_count: int
 ) -> float | None:
@@ -64,7 +66,7 @@ def measure_recovered_variance(
         return None
     targets, mean = inputs[:TARGET_COUNT], inputs[TARGET_COUNT:].mean(0)
     estimates = mean.expand_as(targets).clone().requires_grad_()
-    activations, initial_outputs = model(targets.clone()), model(estimates.clone())
+    activations, initial_outputs = model(targets.clone()).detach(), model(estimates.clone())
     initial_error = (initial_outputs.detach() - activations).square().sum()
     if not (initial_outputs.requires_grad and initial_error > 0):
         return None
