@@ -66,3 +66,8 @@ def test_training_approximates_float32_and_is_bit_identical_after_failovers(dtyp
     assert_weights_close(runs[1].train_windows(WINDOW_LENGTHS, fail_over), weights, 0)
     expected = SplitRun(config, PipelineSettings(3, 2)).train_windows(WINDOW_LENGTHS)
     assert_weights_close(weights, expected, 0.02)
+
+
+def test_adjacent_values_have_adjacent_codes(dtype):
+    codes = encode_rows(torch.tensor([[0.0, 15, 1, 14, 3]]), dtype)[5:]
+    assert codes.hex() == {"qint8": "00ff11ee33", "qint4": "f0e103"}[dtype]

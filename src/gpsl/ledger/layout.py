@@ -18,7 +18,7 @@ class RowType(msgspec.Struct, frozen=True, array_like=True):
     """The element type and shape of one sample's tensor.
 
     A quantized row holds the channels' float32 scales, their uint8 zero points, and then the codes.
-    With 4 bits, the first half of the codes is in the low nibbles, and the second half in the high ones.
+    With 4 bits, a byte holds two adjacent codes, low nibble first, so compression uses their correlation.
     """
 
     dtype: ElementType

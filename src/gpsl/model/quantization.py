@@ -23,8 +23,8 @@ def quantize_rows(rows: torch.Tensor, row_type: RowType) -> torch.Tensor:
     codes = (values / scales).round_().add_(zero_points).clamp_(0, max_code).to(torch.uint8).flatten(1)
     if bits == 4:
         codes = functional.pad(codes, (0, codes.shape[1] % 2))
-        first_half, second_half = codes.chunk(2, dim=1)
-        codes = first_half | second_half << 4
+        pairs = codes.view(torch.int16)
+        codes = (pairs | pairs >> 4).to(torch.uint8)
     scale_bytes = scales.flatten().view(torch.uint8).view(len(rows), -1)
     return torch.cat([scale_bytes, zero_points.to(torch.uint8).flatten(1), codes], dim=1)
 
@@ -34,7 +34,8 @@ def dequantize_rows(data: torch.Tensor, row_type: RowType) -> torch.Tensor:
     channel_count = row_type.channel_count
     scale_bytes, zero_points, codes = data.tensor_split([4 * channel_count, 5 * channel_count], dim=1)
     if QUANTIZED_BITS[row_type.dtype] == 4:
-        codes = torch.cat([codes & 15, codes >> 4], dim=1)[:, : math.prod(row_type.shape)]
+        pairs = codes.to(torch.int16, memory_format=torch.contiguous_format)
+        codes = ((pairs | pairs << 4) & 0x0F0F).view(torch.uint8)[:, : math.prod(row_type.shape)]
     scales = scale_bytes.flatten().clone().view(torch.float32).view(len(data), channel_count, 1)
     values = codes.float().view(len(data), channel_count, -1).sub_(zero_points.float().unsqueeze(2))
     return values.mul_(scales).view(len(data), *row_type.shape)

@@ -22,7 +22,7 @@ MAX_PAYLOAD_BYTES = LARGE_FRAME_BYTES
 """A larger payload would block the event loop."""
 MAX_SIZE_RATIO = 0.97
 MAX_TIME_FRACTION = 0.1
-"""Of one core, which compresses about 6 Gbit/s."""
+"""Of one core, which compresses 2 to 4 Gbit/s."""
 BURST_PERIOD_S = 10.0
 
 
@@ -30,9 +30,7 @@ class _Contexts(threading.local):
     """Zstandard's contexts are not thread-safe, and too large to keep for each connection."""
 
     def __init__(self) -> None:
-        # Short matches in noisy codes cost more bits than the Huffman codes of their bytes.
-        parameters = zstandard.ZstdCompressionParameters.from_level(1, min_match=7, hash_log=6)
-        self.compressor = zstandard.ZstdCompressor(compression_params=parameters)
+        self.compressor = zstandard.ZstdCompressor(level=1)
         self.decompressor = zstandard.ZstdDecompressor()
 
 
