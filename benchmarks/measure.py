@@ -26,7 +26,7 @@ from typing import NamedTuple
 import psutil
 
 from gpsl.audit.ledger_file import read_ledger
-from gpsl.ledger.commands import CommitWindow, decode_record
+from gpsl.ledger.commands import CommitWindow, RecordActivity, StartRun, decode_record
 
 SAMPLE_INTERVAL_S = 2.0
 SUMMARY_KEYS = """
@@ -82,10 +82,21 @@ def sample_processes(launcher):
     return Sample(time.time(), cpu_times, {replica: sum(sizes.values()) for replica, sizes in memory.items()})
 
 
-def read_commits(directory):
-    """Return the time and the command of each commit."""
+def read_commands(directory, kind):
+    """Return the time and the command of each record of type `kind`."""
     records = (decode_record(entry.payload) for entry in read_ledger(directory / "ledger") if entry.payload)
-    return [(record.time, record.command) for record in records if isinstance(record.command, CommitWindow)]
+    return [(record.time, record.command) for record in records if isinstance(record.command, kind)]
+
+
+def summarize_traffic(directory, step_count):
+    """Return the bytes of all clients' sessions, after compression and before encryption."""
+    sample_count = step_count * read_commands(directory, StartRun)[-1][1].settings.training.batch_size
+    records = read_commands(directory, RecordActivity)
+    activities = [activity for _, record in records for activity in record.activities.values()]
+    return {
+        f"{key}_per_sample": sum(getattr(activity, key) for activity in activities) // sample_count
+        for key in ("uploaded_bytes", "downloaded_bytes")
+    }
 
 
 def count_cores(samples):
@@ -141,9 +152,10 @@ def main():
         if not (directory / "summary.json").exists():
             raise subprocess.CalledProcessError(launcher.returncode, command)
         summary = json.loads((directory / "summary.json").read_text())
-        commits = read_commits(directory)
+        commits = read_commands(directory, CommitWindow)
+        traffic = summarize_traffic(directory, summary["committed_steps"])
     result = {key: summary[key] for key in SUMMARY_KEYS.split() if key in summary}
-    result |= summarize_samples(history, commits)
+    result |= traffic | summarize_samples(history, commits)
     result |= summarize_steady_state(history, commits, summary["pipeline_depth"])
     print(json.dumps(json.loads(json.dumps(result), parse_float=lambda text: round(float(text), 4))))
     sys.exit(launcher.returncode)
