@@ -77,6 +77,8 @@ class ClusterSettings(Table, frozen=True):
 
     replicas: Annotated[int, Meta(ge=1, le=9)] = 3
     departure_timeout_s: PositiveFloat = 300.0
+    deferral_timeout_s: PositiveFloat = 45.0
+    """From `departure_timeout_s` on, no client is deferred. See journal/deferral.md."""
     max_drop_fraction: Fraction = 0.05
     max_input_ratio: Annotated[float, Meta(ge=1, le=1e30)] = 100.0
     election_timeout_ms: Annotated[int, Meta(ge=50, le=600_000)] = 400

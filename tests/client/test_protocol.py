@@ -31,6 +31,7 @@ class Client:
     def __init__(self, leader_link_count=5):
         self.sent_messages, self.jobs, self.failures = [], [], []
         self.worker = Mock(fingerprint=bytes(32), chain=build_chain(SEEN_LINK_COUNT))
+        self.worker.gradient_windows.window_count = 2
         self.protocol = ClientProtocol("0", self, Mock(own_key=MASKING_KEY))
         self.receive_message(wire.Announcement(1, RUN_ID, RunSettings(), 0, leader_link_count))
 
@@ -79,7 +80,11 @@ def test_leader_that_extends_the_chain_is_served(first_index, build_request):
     client.receive_message(build_chain_update(first_index))
     client.receive_message(build_request(4, get_weights(4)))
     chain_hash = read_link(client.worker.chain, SEEN_LINK_COUNT - 1).chain_hash
-    assert client.sent_messages == [wire.Join(1, RUN_ID, bytes(32), SEEN_LINK_COUNT, chain_hash, MASKING_KEY)]
+    assert client.sent_messages == [
+        wire.Join(
+            1, RUN_ID, bytes(32), SEEN_LINK_COUNT, chain_hash, MASKING_KEY, 0, wire.GradientHistory(5, 2)
+        )
+    ]
     assert client.worker.chain.content == build_chain(5).content
     assert len(client.jobs) == 1 and not client.failures
 

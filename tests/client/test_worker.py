@@ -79,9 +79,7 @@ def commit_allocation(worker):
 def create_work(allocation, positions, window=0, attempt=1):
     rows = np.array(positions, "<u4").data.cast("B")
     spec = wire.WindowSpec(attempt, window, 0, 0, bytes(32))
-    request = SimpleNamespace(
-        spec=spec, weights=WEIGHTS, positions=rows, offsets=rows, allocation=allocation, head_allocation=None
-    )
+    request = wire.ForwardRequest(spec, WEIGHTS, allocation, None, rows, rows)
     return WindowJob(request, link_count=1)
 
 

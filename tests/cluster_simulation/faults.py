@@ -139,6 +139,9 @@ class ClusterFaultInjector(FaultInjector):
         client.kill(resets_connections=self._random.random() < 0.5)
         if (sample := self._random.random()) < 0.3:
             client.chains.clear()
+            client.gradient_windows.clear()
+            for replies in self._simulation.history.replies.values():
+                replies.handle_wiped_disk(client.index)
             client.disk_number += 1
             client.saved_sample_counts.clear()
         elif sample < 0.6:

@@ -11,54 +11,8 @@ from gpsl.protocol import client_messages as wire
 from gpsl.protocol import operator_messages as api
 from gpsl.storage.blobs import BlobError, load_blob
 from tests.cluster_simulation import model
-from tests.cluster_simulation.reference import Sample
+from tests.cluster_simulation.client_replies import ClientReplies
 from tests.cluster_simulation.run_checker import TIMEOUT_REASONS, RunChecker, digest_values, require
-from tests.cluster_simulation.worker import decode_indices
-
-
-class ClientReplies:
-    """What the clients sent in one run."""
-
-    def __init__(self):
-        self.sample_counts = set()
-        self._requests = {}
-        self._rows = defaultdict(dict)
-        self._gradient_senders = defaultdict(set)
-
-    def record_request(self, client, request):
-        self._requests[client, request.spec.attempt, request.spec.window] = request
-
-    def record_reply(self, client, reply):
-        match reply:
-            case wire.Inventory():
-                self.sample_counts.add((client, reply.sample_count))
-            case wire.ForwardReply():
-                key = reply.request_key.attempt, reply.request_key.window
-                request = self._requests[client, *key]
-                offsets, labels = decode_indices(request.offsets), model.decode_values(reply.labels)
-                head_start = len(offsets) - (
-                    request.head_allocation.head_count if request.head_allocation else 0
-                )
-                for row, (offset, label) in enumerate(zip(offsets, labels, strict=True)):
-                    allocation = request.allocation if row < head_start else request.head_allocation
-                    sample = Sample(allocation.epoch, *model.get_sample(label))
-                    require(
-                        self._rows[key].setdefault(offset, sample) == sample,
-                        f"a retry of window {key[1]} names another sample at offset {offset}",
-                    )
-            case wire.BackwardReply():
-                self._gradient_senders[reply.request_key.attempt, reply.request_key.window].add(client)
-
-    def get_window_samples(self, attempt, window, trains_client):
-        """Return the samples of a committed window in slot order."""
-        samples = [sample for _, sample in sorted(self._rows[attempt, window].items())]
-        senders = self._gradient_senders[attempt, window]
-        require(trains_client or not senders, f"window {window} has no backward phase, but got gradients")
-        missing_clients = {sample.client for sample in samples} - senders if trains_client else set()
-        require(
-            not missing_clients, f"P1: window {window} commits without the gradients of {missing_clients}"
-        )
-        return samples
 
 
 class _SyncedFiles:
@@ -92,7 +46,7 @@ class History:
         self._simulation = simulation
         self._cluster = simulation.cluster
         self._coverage = simulation.coverage
-        self._replies = defaultdict(ClientReplies)
+        self.replies = defaultdict(ClientReplies)
         self._checked_count = 0
         self._durable_indices = set()
 
@@ -103,12 +57,14 @@ class History:
 
     def observe_connection(self, client, endpoint):
         run_id = link_count = joined_run_id = weights = None
+        window_weights = {}
 
         def check_gateway_message(message):
             nonlocal run_id, link_count, weights
             match message:
                 case wire.Announcement():
                     run_id, link_count, weights = message.run_id, None, None
+                    window_weights.clear()
                 case wire.ChainUpdate():
                     require(link_count in (None, message.first_index), f"P3: client {client} gets a gap")
                     for index, link in enumerate(decode_links(message.links), message.first_index):
@@ -118,8 +74,13 @@ class History:
                     require(message.weights != weights, f"client {client} gets unchanged weights again")
                     self._coverage["requests without weights"] += not message.weights
                     weights = message.weights or weights
-                    self._check_weights(run_id, message.spec.weights_version, weights)
-                    self._replies[run_id].record_request(client, message)
+                    key = message.spec.window, message.spec.weights_digest
+                    self._check_weights(
+                        run_id, message.spec.weights_version, window_weights.setdefault(key, weights)
+                    )
+                    self.replies[run_id].record_request(client, message)
+                case wire.GradientRows() | wire.BackwardRequest():
+                    self.replies[run_id].record_request(client, message)
                 case wire.UploadGrant():
                     self._coverage["granted parts"] += 1
                 case wire.Departed():
@@ -132,8 +93,17 @@ class History:
             if isinstance(message, wire.Join):
                 joined_run_id = message.run_id
             self._coverage["cancelled uploads"] += isinstance(message, wire.CancelUploads)
-            self._replies[joined_run_id].record_reply(client, message)
+            self.replies[joined_run_id].record_reply(client, message)
 
+        def receive_client_message(message):
+            if isinstance(message, wire.BackwardReply):
+                self.replies[receiving_run_ids[-1]].check_received_gradient(client, message.request_key)
+            elif isinstance(message, wire.Join):
+                receiving_run_ids.append(message.run_id)
+            handle_message(message)
+
+        receiving_run_ids = []
+        handle_message, endpoint.remote.on_message = endpoint.remote.on_message, receive_client_message
         endpoint.on_send, endpoint.remote.on_send = record_client_message, check_gateway_message
 
     def check_new_entries(self):
@@ -196,7 +166,7 @@ class History:
             case commands.RevokeClient():
                 self.roster[command.client] = False
             case commands.StartRun():
-                replies, scenario = self._replies[command.run_id], self._simulation.scenario
+                replies, scenario = self.replies[command.run_id], self._simulation.scenario
                 run = RunChecker(command, replies, self.roster, scenario, self._coverage)
                 if command.predecessor:
                     run.check_predecessor(self.run)
@@ -210,6 +180,8 @@ class History:
         for departure in command.departures if isinstance(command, commands.DepartClients) else ():
             if departure.reason in TIMEOUT_REASONS:
                 self._check_timeout(departure, record.time)
+        for index in command.clients if isinstance(command, commands.DeferClients) else ():
+            self._check_timeout(commands.Departure(index, "no_contact", 0, 0, True, "deferred"), record.time)
 
     def _check_timeout(self, departure, time):
         client = self._simulation.clients[departure.client]

@@ -48,8 +48,9 @@ def build_initial_state(seed):
     return _hash_values(1, seed), _hash_values(2, seed)
 
 
-def compute_activation(client_weight, window, label):
-    return _hash_values(3, client_weight, window, label)
+def compute_activation(client_weight, window, label, chunk_labels=()):
+    """Like random augmentation and rounding, it depends on the samples that are computed together."""
+    return _hash_values(3, client_weight, window, label, *chunk_labels)
 
 
 def step_server(server_weight, step, activations, labels):
@@ -62,7 +63,7 @@ def compute_gradient(client_weight, labels, activation_gradients):
     """The magnitude varies with the weights, so that the fixed-point unit has to change."""
     rows = zip(labels, activation_gradients, strict=True)
     return (2.0**30 if client_weight % 16 == 0 else 2.0**-20) * sum(
-        1 + _hash_values(6, client_weight, *row) % _GRADIENT_MODULUS for row in rows
+        1 + _hash_values(6, client_weight, *row) % _GRADIENT_MODULUS for row in rows if row[1]
     )
 
 

@@ -1,13 +1,14 @@
 """Deliberate coordinator defects that the simulation must detect. Each takes pytest's `monkeypatch`."""
 
-import sys
-
 from gpsl.coordinator import epoch_opener, membership, sample_reports
 from gpsl.coordinator.environment import broadcast_command
 from gpsl.coordinator.pipeline import Pipeline
 from gpsl.coordinator.proposer import Proposer
+from gpsl.coordinator.row_changes import RowChanges
 from gpsl.coordinator.run_leader import RunLeader
-from gpsl.coordinator.window import Phase
+from gpsl.coordinator.sum_history import SumHistory
+from gpsl.coordinator.window import Phase, Window
+from gpsl.coordinator.window_requests import WindowRequests
 from gpsl.gateway.windows import GatewayWindow
 from gpsl.ledger.commands import CommitWindow
 from gpsl.ledger.run_state import RunState
@@ -101,10 +102,10 @@ def append_returned_slots(monkeypatch):
     """A returning client's skipped slots go to the end of the sequence."""
     readmit_client = EpochSchedule.readmit_client
 
-    def readmit_at_end(self, client, offsets):
-        offsets = offsets.copy()
-        offsets[:] = range(len(self.sequence), len(self.sequence) + len(offsets))
-        readmit_client(self, client, offsets)
+    def readmit_at_end(self, client, offsets, planned_rows, planned_slots, hole_slots):
+        offsets, slot_count = offsets.copy(), len(self.sequence) - planned_slots
+        offsets[:] = range(slot_count, slot_count + len(offsets))
+        readmit_client(self, client, offsets, planned_rows, planned_slots, hole_slots)
 
     monkeypatch.setattr(EpochSchedule, "readmit_client", readmit_at_end)
 
@@ -114,41 +115,61 @@ def ignore_timeouts_of_reentering_clients(monkeypatch):
     monkeypatch.setattr(RunState, "is_present", lambda self, client: client not in self.departures)
 
 
-def drop_samples_at_first_report(monkeypatch):
-    """An unreadable sample also discards the windows before it."""
-    monkeypatch.setattr(
-        Pipeline, "is_invalidated", property(lambda self: self._first_invalid_window < sys.maxsize)
-    )
+def keep_sample_errors_after_their_drop(monkeypatch):
+    drop_samples = sample_reports.SampleReports._drop_samples
 
+    def drop_and_keep_samples(self, *arguments):
+        errors = self.errors
+        drop_samples(self, *arguments)
+        self.errors = errors
 
-def keep_sample_errors_of_earlier_attempts(monkeypatch):
-    discard_speculation = RunLeader.discard_speculation
-
-    def discard_without_sample_errors(self):
-        errors = self.reports.errors
-        discard_speculation(self)
-        self.reports.errors = errors
-
-    monkeypatch.setattr(RunLeader, "discard_speculation", discard_without_sample_errors)
+    monkeypatch.setattr(sample_reports.SampleReports, "_drop_samples", drop_and_keep_samples)
 
 
 def commit_window_with_unreadable_backward_pass(monkeypatch):
     """A client's unreadable samples in the backward pass count as a gradient of zero."""
     _remove_masks(monkeypatch)
-    invalidate_window = Pipeline.invalidate_window
+    handle_report = sample_reports.SampleReports.handle_unreadable_samples
 
-    def void_forward_pass_only(self, window, client):
-        if window.phase is Phase.BACKWARD and client in window.missing_clients:
-            window.missing_clients.remove(client)
+    def handle_forward_pass_only(self, pipeline, event, now):
+        window = pipeline.get_window(event.attempt, event.window)
+        if window and window.phase is Phase.BACKWARD:
+            window.missing_clients.discard(event.client)
         else:
-            invalidate_window(self, window, client)
+            handle_report(self, pipeline, event, now)
 
-    monkeypatch.setattr(Pipeline, "invalidate_window", void_forward_pass_only)
+    monkeypatch.setattr(sample_reports.SampleReports, "handle_unreadable_samples", handle_forward_pass_only)
 
 
 def await_client_with_unreadable_samples(monkeypatch):
-    """The void window still lacks the reply of the client that reported the samples."""
-    invalidate_window = Pipeline.invalidate_window
+    """The window gets no substitute, and still lacks the reply of the client that reported the samples."""
+    monkeypatch.setattr(Window, "computes_sample", lambda *_: False)
+
+
+def fill_holes_with_moved_samples(monkeypatch):
+    """A gateway stores the row of a sample that an earlier window has used as a substitute."""
+    monkeypatch.setattr(GatewayWindow, "set_holes", lambda *_: None)
+
+
+def change_rows_during_a_backward_phase(monkeypatch):
+    def wait_for_updates_only(self, pipeline):
+        pipeline.requests.is_held = True
+        return not pipeline.is_updating
+
+    monkeypatch.setattr(RowChanges, "_hold_sums", wait_for_updates_only)
+
+
+def complete_sums_in_any_order(monkeypatch):
     monkeypatch.setattr(
-        Pipeline, "invalidate_window", lambda self, window, _: invalidate_window(self, window, None)
+        WindowRequests,
+        "request_gradients",
+        lambda self, window: self._send_backward(window, window.missing_clients),
     )
+
+
+def ignore_sums_of_earlier_leaders(monkeypatch):
+    monkeypatch.setattr(SumHistory, "_has_inherited_sum", lambda *_: False)
+
+
+def ignore_deferral_limits(monkeypatch):
+    monkeypatch.setattr(Pipeline, "find_overdue_clients", lambda *_: set())

@@ -3,10 +3,12 @@
 It shares only the random draws and the sample order with the code under test.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
 
+from gpsl.audit.substitute_replay import replay_substitutes
 from gpsl.sampling import build_sample_order, draw_block, draw_head_slots
 from gpsl.sampling.draws import draw_return_offsets
 from gpsl.settings import WindowSchedule
@@ -25,7 +27,14 @@ class ReferenceEpoch:
         self.index = index
         self.sample_counts = {client: sample_count for client, (sample_count, _) in shares.items()}
         self.departed_clients = set()
+        self.deferral_steps = {}
         self.unreadable_samples = set()
+        self.used_samples = set()
+        self.chunks = {}
+        """For each used sample, those that its client computes with it."""
+        self._planned_rows = {}
+        """For each absent or returned client and each void sample, the rows in which its slots are holes."""
+        self._kept_rows = 0
         self.skipped_counts = dict.fromkeys(shares, 0)
         self._seed = seed
         counts, eligible_counts = np.zeros((2, max(shares) + 1), np.int64)
@@ -52,35 +61,118 @@ class ReferenceEpoch:
             counts -= np.bincount(self.blocks[-1], minlength=len(counts))
             self.slots += self.blocks[-1]
 
+    def is_absent(self, client):
+        return client in self.departed_clients or client in self.deferral_steps
+
+    def get_unused_samples(self, client):
+        samples = [Sample(self.index, client, index) for index in self.orders[client]]
+        return [s for s in samples if s not in self.unreadable_samples and s not in self.used_samples]
+
     def get_remaining_samples(self, client):
-        if client in self.departed_clients:
-            return []
-        samples = [Sample(self.index, client, i) for i in self.orders[client][self._positions[client] :]]
-        return [sample for sample in samples if sample not in self.unreadable_samples]
+        return [] if self.is_absent(client) else self.get_unused_samples(client)
 
-    def count_remaining_samples(self):
-        return sum(len(self.get_remaining_samples(client)) for client in self.orders)
+    def count_remaining_samples(self, clients=None):
+        return sum(
+            len(self.get_remaining_samples(client))
+            for client in (self.orders if clients is None else clients)
+        )
 
-    def take_samples(self, sample_count):
-        samples = []
-        while len(samples) < sample_count:
-            client = self.slots.pop(0)
-            if client in self.departed_clients:
-                self.skipped_counts[client] += 1
-                continue
-            sample = Sample(self.index, client, self.orders[client][self._positions[client]])
-            self._positions[client] += 1
-            if sample not in self.unreadable_samples:
-                samples.append(sample)
-        return samples
+    def is_moved(self, client, position):
+        """Return whether the sample has been a substitute, and its own slot is still to be computed."""
+        planned_rows = self._planned_rows.get(Sample(self.index, client, self.orders[client][position]), 0)
+        return position >= self._positions[client] and len(self.used_samples) < planned_rows < math.inf
 
-    def readmit_client(self, client, step):
-        for offset in draw_return_offsets(
-            len(self.slots), self.skipped_counts[client], self._seed, step, client
-        ).tolist():
-            self.slots.insert(offset, client)
+    def drop_sample(self, sample):
+        self._planned_rows[sample] = math.inf
+        if sample not in self.used_samples:
+            self.unreadable_samples.add(sample)
+
+    def remove_client(self, client, planned_row_count):
+        """Call it before the client counts as absent."""
+        if not self.is_absent(client):
+            self._planned_rows[client] = len(self.used_samples) + planned_row_count
+
+    def take_samples(self, sample_count, planned_row_count=0):
+        """Without `planned_row_count`, they are a part of a boundary step, which has no substitutes."""
+        first_row, clients = len(self.used_samples), self._list_eligible_clients()
+        slot_count, slots = self._scan_slots([sample_count])
+        for client in self.slots[:slot_count]:
+            if client is not None:
+                (self.skipped_counts if self.is_absent(client) else self._positions)[client] += 1
+        del self.slots[:slot_count]
+        own_samples = [
+            s
+            for _, s in slots
+            if s and not self.is_absent(s.client) and self._planned_rows.get(s) != math.inf
+        ]
+        rows = [s if s in own_samples and s not in self._planned_rows else None for _, s in slots]
+        self.used_samples.update(filter(None, rows))
+        holes = [row for row, sample in enumerate(rows) if sample is None]
+        if self.count_remaining_samples(clients) < len(holes):
+            clients = [client for client in self.orders if not self.is_absent(client)]
+        candidates = [
+            Sample(self.index, c, i) for c in sorted(clients) for i in self.orders[c][self._positions[c] :]
+        ]
+        void_indices = {index for index, sample in enumerate(candidates) if sample in self._planned_rows}
+        epoch_key, hole_rows = f"{self._seed}/{self.index}", [first_row + row for row in holes]
+        for hole, index in replay_substitutes(epoch_key, hole_rows, [range(len(candidates))], void_indices):
+            rows[holes[hole]] = candidates[index]
+        substitutes = [rows[row] for row in holes]
+        self._planned_rows |= dict.fromkeys(substitutes, first_row + planned_row_count)
+        self.used_samples.update(substitutes)
+        for group in (own_samples, substitutes) if planned_row_count else (rows,):
+            self.chunks |= {s: [other for other in group if other.client == s.client] for s in group}
+        return rows
+
+    def readmit_client(self, client, step, window_row_counts, max_return_fraction):
+        """Return whether all planned windows keep their samples."""
+        skipped_count, planned_count = self.skipped_counts[client], sum(window_row_counts)
+        remaining_count = self.count_remaining_samples(self._list_eligible_clients())
+        keeps_windows = remaining_count > planned_count and (
+            skipped_count
+            + (len(self.get_unused_samples(client)) - skipped_count) * planned_count / remaining_count
+            <= max_return_fraction * (remaining_count - planned_count)
+        )
+        kept_count = min(self._kept_rows - len(self.used_samples), self.count_remaining_samples())
+        while not keeps_windows and window_row_counts and sum(window_row_counts) > kept_count:
+            window_row_counts = window_row_counts[:-1]
+        slot_count, slots = self._scan_slots(window_row_counts)
+        planned, later = self.slots[:slot_count], self.slots[slot_count:]
+        missed_count = skipped_count + planned.count(client)
+        for offset in draw_return_offsets(len(later), missed_count, self._seed, step, client).tolist():
+            later.insert(offset, client)
+        self.slots = [
+            None if owner == client else owner
+            for i, owner in enumerate(planned)
+            if owner != client or i in dict(slots)
+        ] + later
+        self._planned_rows[client] = self._kept_rows = len(self.used_samples) + sum(window_row_counts)
         self.skipped_counts[client] = 0
-        self.departed_clients.remove(client)
+        self.departed_clients.discard(client)
+        self.deferral_steps.pop(client, None)
+        return keeps_windows
+
+    def _list_eligible_clients(self):
+        row = len(self.used_samples)
+        return [c for c in self.orders if not self.is_absent(c) and row >= self._planned_rows.get(c, 0)]
+
+    def _scan_slots(self, window_row_counts):
+        """Return how many slots the next windows consume, and the index and the sample of each row's slot."""
+        positions = {client: self._positions[client] + self.skipped_counts[client] for client in self.orders}
+        index, rows = 0, []
+        for row_count in window_row_counts:
+            first_row, stop = len(self.used_samples) + len(rows), len(rows) + row_count
+            while len(rows) < stop:
+                if (client := self.slots[index]) is None:
+                    rows.append((index, None))
+                else:
+                    sample = Sample(self.index, client, self.orders[client][positions[client]])
+                    positions[client] += 1
+                    causes = [sample, client] if self.is_absent(client) else [sample]
+                    if all(first_row < self._planned_rows.get(cause, math.inf) for cause in causes):
+                        rows.append((index, sample))
+                index += 1
+        return index, rows
 
 
 class ReferenceModel:
@@ -108,7 +200,20 @@ class ReferenceModel:
             step_count = min(step_count, 1 + self.step_count // training.window_ramp_steps)
         return min(step_count, training.max_steps - self.step_count) if training.max_steps else step_count
 
-    def train_window(self, samples):
+    def list_planned_steps(self):
+        steps, ramp_steps = [self.step_count], self._training.window_ramp_steps
+        for schedule, _ in self._plan[len(self.states) - 1 :]:
+            steps.append(
+                steps[-1]
+                + min(schedule.window_steps, 1 + steps[-1] // ramp_steps if ramp_steps else math.inf)
+            )
+        return steps
+
+    def skip_backward(self, window):
+        schedule, version = self._plan[window]
+        self._plan[window] = WindowSchedule(schedule.window_steps, schedule.pipeline_depth, False), version
+
+    def train_window(self, samples, chunks):
         window, batch_size = len(self.states) - 1, self._training.batch_size
         _, version = self._plan[window]
         forward_weight, _ = self.states[version]
@@ -116,7 +221,15 @@ class ReferenceModel:
         step_count, gradient = len(samples) // batch_size, 0
         for start in range(0, len(samples), batch_size):
             labels = [model.get_label(client, index) for _, client, index in samples[start:][:batch_size]]
-            activations = [model.compute_activation(forward_weight, window, label) for label in labels]
+            activations = [
+                model.compute_activation(
+                    forward_weight,
+                    window,
+                    model.get_label(*sample[1:]),
+                    [model.get_label(*other[1:]) for other in chunks[sample]],
+                )
+                for sample in samples[start:][:batch_size]
+            ]
             server_weight, gradients = model.step_server(server_weight, self.step_count, activations, labels)
             gradient += model.compute_gradient(forward_weight, labels, gradients)
             self.step_count += 1

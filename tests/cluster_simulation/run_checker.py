@@ -4,6 +4,7 @@ import hashlib
 import struct
 from collections import Counter
 from copy import deepcopy
+from itertools import pairwise
 
 from msgspec.structs import replace
 
@@ -59,8 +60,7 @@ class RunChecker:
         self._recorded_drops = Counter()
         self._first_sample_counts = None
         self._has_membership_events = False
-        self._drop_group = None
-        """The term of the last consecutive `DropSamples`, and the next window's samples before them."""
+        self._withdrawals = []
 
     @property
     def is_finished(self):
@@ -74,7 +74,11 @@ class RunChecker:
     def is_exhausted(self):
         """Whether the last epoch has no samples left."""
         epoch = self.epoch
-        return epoch and epoch.index == self._training.epochs - 1 and epoch.count_remaining_samples() == 0
+        return (
+            epoch
+            and epoch.index == self._training.epochs - 1
+            and not (epoch.count_remaining_samples() or epoch.deferral_steps)
+        )
 
     def _has_pool(self):
         counts = Counter(self.epoch.sample_counts) - self._count_unreadable_samples()
@@ -84,8 +88,10 @@ class RunChecker:
         return Counter(sample.client for sample in self.epoch.unreadable_samples)
 
     def check_command(self, command, entry):
-        self._check_drop_group(command, entry)
-        if isinstance(command, commands.DepartClients | commands.ReadmitClient | commands.DropSamples):
+        if isinstance(
+            command,
+            commands.DepartClients | commands.DeferClients | commands.ReadmitClient | commands.DropSamples,
+        ):
             self._coverage["openings voided by a membership change"] += self.opening is not None
             self.opening, self._has_membership_events = None, True
         match command:
@@ -104,7 +110,16 @@ class RunChecker:
             case commands.CommitWindow():
                 self._check_window(command, entry)
             case commands.DepartClients():
-                self._check_departures(command.departures)
+                self._check_departures(command.departures, command.withdrawal)
+            case commands.DeferClients():
+                self._check_deferral(command)
+            case commands.SkipBackward():
+                for window in command.windows:
+                    self._coverage["backward phases skipped after a complete sum"] += (
+                        self._replies.has_complete_sum(window)
+                    )
+                    self._coverage["backward phases skipped"] += 1
+                    self.reference.skip_backward(window)
             case commands.ReadmitClient():
                 self._check_return(command.client)
             case commands.DropSamples():
@@ -215,7 +230,7 @@ class RunChecker:
             dropped_count = self._recorded_drops[client]
             self.dropped_count += dropped_count
             # Samples remain only where a run ends: after borrowed samples, a stop or `max_steps`.
-            remaining_count = len(epoch.get_remaining_samples(client))
+            remaining_count = 0 if client in epoch.departed_clients else len(epoch.get_unused_samples(client))
             require(
                 used_counts[client] + dropped_count + remaining_count == sample_count,
                 f"P2, P4: client {client} has {sample_count} samples in epoch {epoch.index}, but used "
@@ -230,8 +245,9 @@ class RunChecker:
         require(command.window != self._failing_window, f"window {command.window} commits in a failed trial")
         require(not self.is_finished, f"window {command.window} commits after the end of the run")
         require(self._pause_step is None or step < self._pause_step, f"step {step + 1} commits in a pause")
+        withdrawn_clients = {c for c, w in self._withdrawals if w.contains_window(command.attempt, step)}
         samples = self._replies.get_window_samples(
-            command.attempt, command.window, self.reference.trains_client
+            command.attempt, command.window, self.reference.trains_client, withdrawn_clients
         )
         self._coverage["schedule changes"] += command.schedule is not None
         self._coverage["windows without a backward phase"] += not self.reference.trains_client
@@ -251,11 +267,16 @@ class RunChecker:
             self._coverage["boundary steps"] += 1
             expected = self.epoch.take_samples(remaining_count)
             expected += self.opening.take_samples(batch_size - remaining_count)
+            self.opening.chunks |= self.epoch.chunks
             self._begin_epoch()
         else:
-            expected = self.epoch.take_samples(self.reference.get_window_steps(remaining_count) * batch_size)
+            expected = self.epoch.take_samples(
+                self.reference.get_window_steps(remaining_count) * batch_size,
+                sum(self._list_planned_row_counts()),
+            )
         require(samples == expected, f"P6: window {command.window} used {samples}, expected {expected}")
-        self.reference.train_window(samples)
+        self.reference.train_window(samples, self.epoch.chunks)
+        self._check_deferral_limits()
         self._add_link(command, entry)
 
     def _add_link(self, command, entry):
@@ -268,20 +289,22 @@ class RunChecker:
         self.link_entries.append(entry)
         self.link_steps.append(self.reference.step_count)
 
-    def _check_departures(self, departures):
+    def _check_departures(self, departures, withdrawal):
         members = self.epoch.sample_counts if self.epoch else {}
         for departure in departures:
             client = departure.client
             self._coverage[f"departures: {departure.reason}"] += 1
             require(departure.step == self.reference.step_count, f"P4: {departure} names the wrong step")
             if client in members and client not in self.departures:
-                remaining_count = len(self.epoch.get_remaining_samples(client))
+                remaining_count = len(self.epoch.get_unused_samples(client))
                 require(
                     departure.dropped_samples == remaining_count,
                     f"P4: {departure} drops {remaining_count} samples",
                 )
                 self._recorded_drops[client] += remaining_count
+                self._remove_client(client, withdrawal)
                 self.epoch.departed_clients.add(client)
+                self.epoch.deferral_steps.pop(client, None)
             self.departures[client] = departure
             self.ever_departed_clients.add(client)
             if departure.reason in ("operator", "revoked"):
@@ -314,37 +337,57 @@ class RunChecker:
             f"client {client} returns with {epoch.skipped_counts[client]} slots among {len(epoch.slots)}",
         )
         self._coverage["returns with reinserted slots"] += epoch.skipped_counts[client] > 0
-        epoch.readmit_client(client, self.reference.step_count)
-        self._recorded_drops[client] -= len(epoch.get_remaining_samples(client))
-        del self.departures[client]
-
-    def _check_drop_group(self, command, entry):
-        """Unreadable samples are dropped only when one is in the next window. A failover can end a group."""
-        if self._drop_group and self._drop_group[0] != entry.term:
-            self._drop_group = None
-        if isinstance(command, commands.DropSamples):
-            if self._drop_group is None:
-                remaining_count = self.epoch.count_remaining_samples()
-                row_count = self.reference.get_window_steps(remaining_count) * self._training.batch_size
-                self._drop_group = entry.term, deepcopy(self.epoch).take_samples(row_count or remaining_count)
-        elif self._drop_group:
-            require(
-                not self.epoch.unreadable_samples.isdisjoint(self._drop_group[1]),
-                f"a drop after step {self.reference.step_count} discards a window without unreadable samples",
-            )
-            self._drop_group = None
+        self._coverage["returns that keep the planned windows"] += epoch.readmit_client(
+            client,
+            self.reference.step_count,
+            self._list_planned_row_counts(),
+            self._scenario.max_return_fraction,
+        )
+        if self.departures.pop(client, None):
+            self._recorded_drops[client] -= len(epoch.get_remaining_samples(client))
 
     def _check_unreadable_samples(self, command):
         client, epoch = command.client, self.epoch
         for position in command.positions:
             sample = Sample(epoch.index, client, epoch.orders[client][position])
+            is_remaining = sample in epoch.get_remaining_samples(client)
             require(
                 sample[1:] in self._scenario.unreadable_samples
-                and sample in epoch.get_remaining_samples(client),
+                and (is_remaining or epoch.is_moved(client, position)),
                 f"P4: {sample} is dropped, but it is readable, used or already dropped",
             )
-            epoch.unreadable_samples.add(sample)
-            self._recorded_drops[client] += 1
+            epoch.drop_sample(sample)
+            self._recorded_drops[client] += is_remaining
+
+    def _remove_client(self, client, withdrawal):
+        if not self.epoch.is_absent(client):
+            self._withdrawals.append((client, withdrawal))
+        self.epoch.remove_client(client, sum(self._list_planned_row_counts()))
+
+    def _list_planned_row_counts(self):
+        steps = self.reference.list_planned_steps()
+        return [(stop - start) * self._training.batch_size for start, stop in pairwise(steps)]
+
+    def _check_deferral(self, command):
+        for client in command.clients:
+            require(self.epoch.get_remaining_samples(client), f"client {client} is deferred without a sample")
+            self._remove_client(client, command.withdrawal)
+            self.epoch.deferral_steps[client] = self.reference.step_count
+        absences = {c: commands.Departure(c, "no_contact", 0, 0, True) for c in self.epoch.deferral_steps}
+        self._check_loss(
+            self.epoch.sample_counts, self.departures | absences, self._count_unreadable_samples()
+        )
+
+    def _check_deferral_limits(self):
+        epoch, scenario = self.epoch, self._scenario
+        for client, step in epoch.deferral_steps.items():
+            self._coverage["windows without a deferred client"] += 1
+            row_count = (self.reference.step_count - step) * self._training.batch_size
+            require(
+                row_count <= scenario.max_deferral_fraction * sum(epoch.sample_counts.values())
+                and epoch.skipped_counts[client] <= scenario.max_return_fraction * len(epoch.slots),
+                f"step {self.reference.step_count} exceeds the limits of the deferral of client {client}",
+            )
 
     def _check_evaluation(self, command):
         client_weight, server_weight = self.reference.states[self.link_steps.index(command.step)]

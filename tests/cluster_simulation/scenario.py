@@ -1,7 +1,9 @@
 """The population and the settings of one seed."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from random import Random
+
+import msgspec
 
 from gpsl.consensus.environment import Limits
 from gpsl.settings import ClusterSettings, RunSettings, TrainingSettings
@@ -30,6 +32,7 @@ class Scenario:
     fault_duration: float
     is_paced: bool = False
     """Whether windows with several clients go through a budget of a few rows."""
+    max_deferral_fraction: float = 0.05
 
     @property
     def departure_timeout(self):
@@ -41,7 +44,11 @@ def draw_scenario(seed):
     window_count_range = random.choice(WINDOW_COUNT_RANGES)
     while (scenario := _draw_candidate(random, *window_count_range)) is None:
         pass
-    return scenario
+    cluster = msgspec.structs.replace(
+        scenario.runs[0].cluster, deferral_timeout_s=random.choice([0.6, 1.2, 45.0])
+    )
+    runs = [msgspec.structs.replace(run, cluster=cluster) for run in scenario.runs]
+    return replace(scenario, runs=runs, max_deferral_fraction=random.choice([0.3, 1.0]))
 
 
 def _draw_candidate(random, min_window_count, max_window_count):

@@ -29,6 +29,7 @@ EXPECTED_EVENTS = [
     "departures: revoked",
     "entries: AcceptInputs",
     "entries: AcceptLoss",
+    "entries: DeferClients",
     "entries: DropSamples",
     "entries: RecordEvaluation",
     "entries: RescaleGradients",
@@ -39,6 +40,7 @@ EXPECTED_EVENTS = [
     "replica restarts",
     "requests without weights",
     "returns at an epoch",
+    "returns that keep the planned windows",
     "returns with reinserted slots",
     "runs compared with iterate_batches",
     "schedule changes",
@@ -140,8 +142,8 @@ def test_random_faults_detect_an_acknowledgment_before_the_blob_write(monkeypatc
 @pytest.mark.parametrize(
     ("plant_bug", "message"),
     [
-        (planted_bugs.drop_samples_at_first_report, "discards a window without unreadable samples"),
-        (planted_bugs.keep_sample_errors_of_earlier_attempts, "readable, used or already dropped"),
+        (planted_bugs.fill_holes_with_moved_samples, "differs from the reference|two different"),
+        (planted_bugs.keep_sample_errors_after_their_drop, "readable, used or already dropped"),
         (planted_bugs.commit_window_with_unreadable_backward_pass, "without the gradients"),
         (planted_bugs.await_client_with_unreadable_samples, "but its last fault ended|_are_runs_finished"),
     ],

@@ -3,9 +3,7 @@
 from dataclasses import replace
 from itertools import count
 from random import Random
-from unittest.mock import patch
 
-from gpsl.coordinator import pipeline
 from gpsl.settings import ClusterSettings, RunSettings
 from tests.cluster_simulation.faults import ClusterFaultInjector
 from tests.cluster_simulation.run_checker import require
@@ -76,15 +74,8 @@ class NoFaultInjector(TimingFaultInjector):
         self._is_active = False
 
 
-def _run_dense_scenario(seed, scenario, injector_type, is_tracing):
-    """With 6 clients at most, only a higher `MAX_UNCHECKED_FRACTION` lets a void window skip a reply."""
-    fraction = Random(f"unchecked {seed}").choice([pipeline.MAX_UNCHECKED_FRACTION, 0.34, 0.67])
-    with patch.object(pipeline, "MAX_UNCHECKED_FRACTION", fraction):
-        return run_scenario(seed, scenario, injector_type, is_tracing)
-
-
 def run_with_changing_samples(seed, is_tracing=False):
-    return _run_dense_scenario(seed, draw_dense_scenario(seed), ChangingSamplesInjector, is_tracing)
+    return run_scenario(seed, draw_dense_scenario(seed), ChangingSamplesInjector, is_tracing)
 
 
 def run_with_storage_faults(seed, is_tracing=False):
@@ -101,7 +92,7 @@ def compare_with_undisturbed_run(seed, is_tracing=False):
         runs=[RunSettings(scenario.runs[0].training, ClusterSettings(departure_timeout_s=24.0))],
     )
     simulations = [
-        _run_dense_scenario(seed, scenario, injector_type, is_tracing)
+        run_scenario(seed, scenario, injector_type, is_tracing)
         for injector_type in (NoFaultInjector, TimingFaultInjector)
     ]
     expected, actual = (simulation.history.run for simulation in simulations)

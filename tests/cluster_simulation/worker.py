@@ -21,6 +21,7 @@ class HashWorker:
 
     def __init__(self, client, announcement):
         self.chain = client.chains[announcement.run_id]
+        self.gradient_windows = client.gradient_windows[announcement.run_id]
         self._client = client
         self._index = announcement.client_index
         self._seed = announcement.settings.training.get_order_seed()
@@ -47,15 +48,21 @@ class HashWorker:
     def check_allocation(self, allocation):
         self._get_order(allocation)
 
+    def record_withdrawal(self, withdrawal):
+        self._client.check_writable()
+
     def run_forward(self, job):
         yield
+        if job.request.first_row == job.request.row_count:
+            return wire.ForwardReply(job.request_key, model.encode_values(), model.encode_values())
         if self._client.has_outage:
             return wire.UnreadableSamples(job.request_key, [0], "FileNotFoundError", burst_size=1)
         spec, magnitude = job.request.spec, self._client.input_magnitude
         limit = (job.request.allocation or job.request.head_allocation).max_input_magnitude
         if limit and magnitude > limit:
             return wire.InputOutlier(spec.attempt, spec.window, magnitude, limit)
-        labels = self._load_labels(job.request)
+        request = job.request
+        labels = self._load_labels(request, request.first_row)
         if None in labels:
             return self._report_unreadable(job, labels)
         while self._client.defect == "hang":
@@ -63,7 +70,15 @@ class HashWorker:
         if self._client.defect == "exception":
             raise TaskError("the forward pass failed")
         (weight,) = model.decode_values(job.request.weights)
-        activations = [model.compute_activation(weight, job.request.spec.window, label) for label in labels]
+        head_count = request.head_allocation.head_count if request.head_allocation else 0
+        own_count = len(labels) - request.substitute_count - head_count
+        chunks, labels = (
+            (labels[request.first_row : own_count], labels[own_count:]),
+            labels[request.first_row :],
+        )
+        activations = [
+            model.compute_activation(weight, spec.window, label, chunk) for chunk in chunks for label in chunk
+        ]
         if self._client.defect == "wrong shape":
             activations.append(0)
         return wire.ForwardReply(
@@ -107,14 +122,14 @@ class HashWorker:
             ).tolist()
         return self._orders[allocation]
 
-    def _load_labels(self, request):
+    def _load_labels(self, request, first_row=0):
         """Return each row's label, or None if its sample is unreadable."""
         positions, labels = decode_indices(request.positions), []
         head_start = len(positions) - (request.head_allocation.head_count if request.head_allocation else 0)
         for row, position in enumerate(positions):
             allocation = request.allocation if row < head_start else request.head_allocation
             index = self._get_order(allocation)[position]
-            is_readable = index not in self._client.unreadable_indices
+            is_readable = row < first_row or index not in self._client.unreadable_indices
             if not is_readable and row >= head_start:
                 self._unreadable_heads.setdefault(allocation.epoch, set()).add(index)
             labels.append(model.get_label(self._index, index) if is_readable else None)

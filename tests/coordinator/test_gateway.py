@@ -85,7 +85,7 @@ def connect_client(gateway, join, name="0", protocol_version=wire.PROTOCOL_VERSI
 def send_weights(gateway, window, byte_count):
     rows = memoryview(bytes(4))
     spec = wire.WindowSpec(1, window, window, 0, random.randbytes(32))
-    assignments = [(client, rows, rows) for client in (0, 1)]
+    assignments = [local.Assignment(client, rows, rows) for client in (0, 1)]
     span = WindowSpan(0, WindowShape(LAYOUT, 2, 1, 4))
     gateway.handle_command(local.ForwardBatch(spec, memoryview(bytes(byte_count)), assignments, span, True))
 

@@ -1,5 +1,7 @@
 """When the pipeline opens a window: the bound of `pipeline_depth`, pacing, and unreadable samples."""
 
+import itertools
+
 import numpy as np
 import pytest
 
@@ -44,7 +46,8 @@ class Leader:
             self.run.apply_command(command, b"")
         self.spans = Spans(self)
         self.sessions = Sessions(self, self.spans)
-        self.pipeline = Pipeline(1, self.run, self, self.sessions, self.spans, PREPARED)
+        self.ids = itertools.count(1)
+        self.pipeline = Pipeline(self.ids, self.run, self, self.sessions, self.spans, PREPARED)
 
     def get_time(self):
         return self.now
@@ -66,7 +69,7 @@ class Leader:
 
     def answer_forward(self, window, clients=CLIENTS):
         for client in clients:
-            self.pipeline.windows[window].add_reply(Phase.FORWARD, client, 0)
+            self.pipeline.windows[window].add_rows(client, 0)
 
     def finish_window(self, window, schedule=None):
         """Return the window's commit, which is not yet applied."""
@@ -74,12 +77,12 @@ class Leader:
         self.pipeline.send_ready_requests()
         self.pipeline.handle_window_trained(trainer.WindowTrained(1, window))
         for client in CLIENTS:
-            self.pipeline.windows[window].add_reply(Phase.BACKWARD, client, 0)
+            self.pipeline.windows[window].add_gradient(client, 0)
         self.pipeline.send_ready_requests()
         reply = trainer.WindowFinished(
             1, window, 0.0, Blob(DIGEST, self.weights), Blob(DIGEST, b""), schedule
         )
-        commit = self.pipeline.finish_window(reply)
+        commit = self.pipeline.finish_window(reply, self.run.list_planned_steps()[-1])
         self.spans.handle_barrier_passed(self.last_gateway_command.barrier_id)
         return commit
 
@@ -160,41 +163,32 @@ def test_membership_change_voids_a_rescaling_that_no_window_has_used(is_committe
     assert leader.run.gradient_exponents == ((-3,) if is_committed else ())
 
 
-def test_windows_before_an_unreadable_sample_commit_and_later_ones_never_train():
+def test_unreadable_sample_costs_only_its_client_and_its_substitute():
     leader = Leader(depth=4)
     pipeline = leader.pipeline
-    leader.advance_pipeline()
-    pipeline.invalidate_window(pipeline.windows[3], 1)
-    pipeline.invalidate_window(pipeline.windows[2], 0)
-    for window in (0, 1):
-        assert not pipeline.is_invalidated
-        leader.run.apply_command(leader.finish_window(window), b"")
-    assert leader.advance_pipeline() == [2, 3, 4, 5]
-    assert (pipeline.get_awaited_clients(), pipeline.is_invalidated) == ({1}, False)
-    leader.answer_forward(2)
-    leader.advance_pipeline()
-    assert (pipeline.get_awaited_clients(), pipeline.is_invalidated) == (set(), True)
-    trained = [request.window for request in leader.trainer_requests if type(request) is trainer.TrainWindow]
-    assert trained == [0, 1]
-
-
-def test_sample_that_is_unreadable_only_in_the_backward_pass_prevents_the_update():
-    leader = Leader(depth=2)
-    pipeline = leader.pipeline
     for window in leader.advance_pipeline():
-        leader.answer_forward(window)
-        leader.advance_pipeline()
-        pipeline.handle_window_trained(trainer.WindowTrained(1, window))
-    pipeline.windows[0].add_reply(Phase.BACKWARD, 0, 0)
-    pipeline.invalidate_window(pipeline.windows[0], 1)
+        leader.answer_forward(window, [1] if window == 2 else CLIENTS)
+    pipeline.suspend_windows(2)
     leader.advance_pipeline()
-    assert pipeline.is_invalidated
-    assert trainer.ApplyGradient not in map(type, leader.trainer_requests)
+    leader.run.apply_command(commands.DropSamples(0, 0, [2], "", is_substituted=True), b"")
+    pipeline.revise_windows()
+    assert [index for index, window in pipeline.windows.items() if window.missing_clients] == [2]
+    window = pipeline.windows[2]
+    requests = [window.get_request(client, needs_rows=True) for client in window.missing_clients]
+    assert sum(len(request.positions) // 4 - request.first_row for request in requests) == 1
+    assert [getattr(request, "window", None) for request in leader.trainer_requests] == [None, 0, 1]
 
 
-def test_void_window_does_not_wait_for_its_slowest_clients(monkeypatch):
-    monkeypatch.setattr("gpsl.coordinator.pipeline.MAX_UNCHECKED_FRACTION", 1 / len(CLIENTS))
+@pytest.mark.parametrize(("max_in_flight_bytes", "row_count"), [(2**20, 1), (3 * 2**12 + 2**10, 2)])
+def test_trained_window_keeps_its_activations_if_the_arena_has_room(max_in_flight_bytes, row_count):
     leader = Leader(depth=1)
+    leader.run.settings = RunSettings(TrainingSettings(len(CLIENTS), max_in_flight_bytes=max_in_flight_bytes))
     leader.advance_pipeline()
-    leader.pipeline.invalidate_window(leader.pipeline.windows[0], 0)
-    assert (leader.pipeline.get_awaited_clients(), leader.pipeline.is_invalidated) == ({1}, True)
+    leader.answer_forward(0)
+    leader.advance_pipeline()
+    leader.pipeline.handle_window_trained(trainer.WindowTrained(1, 0))
+    leader.run.apply_command(commands.DeferClients([0], commands.Withdrawal(0, 1, 1)), b"")
+    leader.pipeline.revise_windows()
+    window = leader.pipeline.windows[0]
+    assert (window.phase, window.missing_clients, leader.pipeline.training_pass) == (Phase.FORWARD, {1}, 2)
+    assert len(CLIENTS) - window.get_request(1, needs_rows=True).first_row == row_count

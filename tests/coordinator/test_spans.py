@@ -90,20 +90,18 @@ class Replica(Leader):
         )
 
     def begin_next_attempt(self):
-        self.pipeline = Pipeline(
-            self.pipeline.attempt + 1, self.run, self, self.sessions, self.spans, PREPARED
-        )
+        self.pipeline = Pipeline(self.ids, self.run, self, self.sessions, self.spans, PREPARED)
 
     def _handle_event(self, gateway, event):
         match event:
             case local.SessionOpened():
                 self.sessions.record_masking_key(event.client, event.masking_key)
                 self.sessions.open_session(event.client, gateway)
-                self.pipeline.handle_session_opened(event.client)
+                self.pipeline.requests.repeat_requests(event.client)
             case local.BarrierPassed():
                 self.spans.handle_barrier_passed(event.barrier_id)
-            case local.ForwardResult() if window := self.pipeline.get_window(event.attempt, event.window):
-                window.add_reply(Phase.FORWARD, event.client, gateway)
+            case local.ForwardResult():
+                self.pipeline.add_rows(event)
 
 
 @pytest.fixture

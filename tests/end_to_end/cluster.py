@@ -14,7 +14,7 @@ import uvloop
 
 from gpsl.audit.result import AuditResult
 from gpsl.audit.run import audit_entries, format_audit
-from gpsl.client.records import read_sample_records
+from gpsl.client.records import merge_revisions, read_sample_records
 from gpsl.client.runner import ClientConfig, ClientRunner, ComputeResources
 from gpsl.ledger import commands
 from gpsl.model.export import read_state_dicts
@@ -60,15 +60,23 @@ def read_run(entries, records_directory, run_id, weights):
     result, batch_size = RunResult(weights, [], ledger[start:]), ledger[start].settings.training.batch_size
     windows = defaultdict(dict)
     for directory in records_directory.glob(f"*/{run_id.hex()}"):
-        for header, records in read_sample_records(directory):
-            for record in records:
-                epochs = [epoch for epoch, _, row_count in record.segments for _ in range(row_count)]
-                offsets, indices = (
-                    np.frombuffer(b, "<u4").tolist() for b in (record.offsets, record.indices)
-                )
-                for offset, epoch, index in zip(offsets, epochs, indices, strict=True):
-                    row = (epoch, int(header.client_name), index)
-                    assert windows[record.window, record.attempt].setdefault(offset, row) == row
+        client = int(directory.parent.name)
+        withdrawals = [
+            c.withdrawal for c in result.list_commands(commands.DeferClients) if client in c.clients
+        ]
+        for command in result.list_commands(commands.DepartClients):
+            withdrawals += [command.withdrawal for d in command.departures if d.client == client]
+        records = [record for _, file_records in read_sample_records(directory) for record in file_records]
+        for record in merge_revisions(records, withdrawals):
+            epochs = [epoch for epoch, _, row_count in record.segments for _ in range(row_count)]
+            offsets, indices = (np.frombuffer(b, "<u4").tolist() for b in (record.offsets, record.indices))
+            for offset, epoch, index in zip(offsets, epochs, indices, strict=True):
+                row = (epoch, client, index)
+                assert windows[record.window, record.attempt].setdefault(offset, row) == row
+        retries = {
+            (r.attempt, r.window, r.revision, r.is_substitution, r.offsets, r.indices) for r in records
+        }
+        assert len(retries) == len({retry[:4] for retry in retries})
     for commit in result.list_commands(commands.CommitWindow):
         rows = windows[commit.window, commit.attempt]
         assert sorted(rows) == list(range(commit.step_count * batch_size))

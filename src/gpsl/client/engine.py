@@ -61,7 +61,7 @@ def _count_slice_rows(outputs: torch.Tensor) -> int:
 
 
 class _PassChecksums:
-    """The checksums of the latest attempt's activations whose backward pass has not finished."""
+    """The checksums of the latest attempt's activations whose window has not committed."""
 
     def __init__(self) -> None:
         self._attempt = 0
@@ -79,8 +79,11 @@ class _PassChecksums:
                 "unseeded generator"
             )
 
-    def discard_checksum(self, attempt: int, key: ChunkKey) -> None:
-        del self._checksums[attempt, key]
+    def discard_checksum(self, key: ChunkKey) -> None:
+        self._checksums.pop((self._attempt, key), None)
+
+    def discard_windows(self, window_count: int) -> None:
+        self._checksums = {key: value for key, value in self._checksums.items() if key[1][0] >= window_count}
 
 
 class ClientEngine:
@@ -95,6 +98,7 @@ class ClientEngine:
         self._graph_bytes_per_input_byte = 0.0
         """0 if no graph is retained."""
         self._checksums = _PassChecksums()
+        self._committed_window_count = 0
         self._model = build_client_model(self.task, self.training.seed, device)
         self._parameters = get_trainable_parameters(self._model)
         self._codec = WeightsCodec(self._model)
@@ -133,6 +137,17 @@ class ClientEngine:
         self.is_model_checked = True
         if self.device.type == "cpu" and self._parameters:  # An accelerator has less memory and more speed.
             self._probe_graph(inputs, other_inputs)
+
+    def discard_windows(self, window_count: int) -> None:
+        """Release the checksums of the first `window_count` windows, which have committed."""
+        if window_count > self._committed_window_count:
+            self._committed_window_count = window_count
+            self._checksums.discard_windows(window_count)
+
+    def discard_chunks(self, keys: Iterable[ChunkKey]) -> None:
+        """The next forward pass of each chunk may have other samples."""
+        for key in keys:
+            self._checksums.discard_checksum(key)
 
     def run_forward(
         self, weights: memoryview, inputs: Any, key: ChunkKey, attempt: int | None = None
@@ -178,7 +193,6 @@ class ClientEngine:
             outputs = self._run_model(weights, inputs, key)
         else:
             outputs = self._restore_forward_pass(weights, inputs, key, attempt)
-            self._checksums.discard_checksum(attempt, key)
         parts = activation_gradients if isinstance(activation_gradients, list) else [activation_gradients]
         output_gradients = decode_row_parts(parts, layout.activation_gradient, outputs)
         return compute_gradient(outputs, output_gradients, self._parameters)

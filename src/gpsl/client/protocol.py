@@ -5,6 +5,7 @@ Rules:
 - It accepts only links that extend its own chain, and only weights whose digest is in that chain.
 - Work belongs to an attempt. A request of a later attempt cancels all earlier work.
 - A weight gradient leaves the client only as fixed-point words, under the masks of its attempt and window.
+- It sends weight gradients in window order, so a window's sum is never complete before an earlier one's.
 - It answers every request anew, so a lost reply or a restart costs nothing but time.
 - After a failure it tells the leader why, and joins again at the next heartbeat.
 """
@@ -24,7 +25,7 @@ from gpsl.client.sample_list import SampleListChangedError
 from gpsl.client.uploads import UploadQueue
 from gpsl.errors import SAMPLE_LIST_CHANGED, ConfigurationError, DataError, GpslError
 from gpsl.ledger.chain import LINK_BYTES, ChainError, ChainStore, count_valid_links, read_link
-from gpsl.ledger.commands import Allocation
+from gpsl.ledger.commands import Allocation, Withdrawal
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.fixed_point import encode_gradient
 from gpsl.protocol.masking import GradientMasker
@@ -58,8 +59,13 @@ class WindowJob:
 
     @property
     def request_key(self) -> wire.RequestKey:
-        spec = self.request.spec
-        return wire.RequestKey(spec.attempt, spec.window, spec.weights_digest, self.request.positions)
+        return self.request.request_key
+
+
+class GradientWindows(Protocol):
+    window_count: int
+
+    def add_window(self, window: int) -> None: ...
 
 
 class Worker(Protocol):
@@ -69,8 +75,11 @@ class Worker(Protocol):
     def fingerprint(self) -> bytes: ...
     @property
     def chain(self) -> ChainStore: ...
+    @property
+    def gradient_windows(self) -> GradientWindows: ...
     def take_inventory(self, request: wire.InventoryRequest) -> wire.Inventory: ...
     def check_allocation(self, allocation: Allocation) -> None: ...
+    def record_withdrawal(self, withdrawal: Withdrawal) -> None: ...
     def run_forward(self, job: WindowJob) -> Generator[None, None, wire.ClientMessage]: ...
     def run_backward(
         self, job: WindowJob, gradient_parts: deque[memoryview]
@@ -112,7 +121,12 @@ class ClientProtocol:
         self._attempt = 0
         self._work: dict[int, WindowJob] = {}
         self._weights, self._weights_digest = _EMPTY_WEIGHTS
-        """Those of the session's last forward request. The gateway does not repeat them."""
+        """The last ones that the session was sent. The gateway does not repeat them."""
+        self._window_weights: dict[int, tuple[memoryview, bytes]] = {}
+        """Nor those of each uncommitted window."""
+        self._first_link_count = 0
+        self._failed_window = math.inf
+        """Until the leader repeats this window, whose backward pass failed, no later gradient is sent."""
         self._is_leaving = False
         self._has_failed = False
 
@@ -168,7 +182,9 @@ class ClientProtocol:
         self._discard_work()
         self.leader, self._attempt = replica, 0
         self._weights, self._weights_digest = _EMPTY_WEIGHTS
+        self._window_weights = {}
         if self.announcement is None or self.announcement.run_id != announcement.run_id:
+            self._first_link_count = announcement.link_count
             self._worker = None
         self.announcement = announcement
         if self._worker is None:
@@ -194,6 +210,7 @@ class ClientProtocol:
                 self._chain_hash,
                 self._masker.own_key,
                 self._process_id,
+                wire.GradientHistory(self._first_link_count, worker.gradient_windows.window_count),
             )
         )
         if self._is_leaving:
@@ -206,6 +223,8 @@ class ClientProtocol:
             case wire.Departed():
                 logger.warning("client %s has departed: %s", self.name, message.detail)
                 self.has_left = self._is_leaving
+            case wire.RowsWithdrawn():
+                worker.record_withdrawal(message.withdrawal)
             case _ if self._is_leaving:
                 pass
             case wire.ForwardRequest():
@@ -219,6 +238,7 @@ class ClientProtocol:
             case wire.InventoryRequest():
                 self._schedule(_CONTROL_PRIORITY, _defer_call(worker.take_inventory, message), lambda: True)
             case wire.ReturnOffer():
+                self._failed_window = math.inf
                 self._schedule(
                     _CONTROL_PRIORITY, _defer_call(self._accept_return, worker, message), lambda: True
                 )
@@ -248,29 +268,47 @@ class ClientProtocol:
             chain.write_links(self._link_count, links)
             self._link_count += len(links) // LINK_BYTES
             self._chain_hash = links[-32:]
+            for window in range(update.first_index - 1, self._link_count - 1):
+                self._window_weights.pop(window, None)
+                self._work.pop(window, None)
 
     def _check_weights(self, worker: Worker, version: int, digest: bytes) -> None:
         if version >= self._link_count or read_link(worker.chain, version).weights_digest != digest:
             raise ChainError(f"the weights of version {version} are not the committed ones")
 
+    def _resolve_weights(self, worker: Worker, spec: wire.WindowSpec) -> memoryview:
+        weights, digest = self._window_weights.get(spec.window, _EMPTY_WEIGHTS)
+        if digest != spec.weights_digest:
+            weights, digest = self._window_weights[spec.window] = self._weights, self._weights_digest
+        self._check_weights(worker, spec.weights_version, digest)
+        if digest != spec.weights_digest:
+            raise ChainError(f"the weights of window {spec.window} do not match their digest")
+        return weights
+
     def _begin_forward(self, worker: Worker, request: wire.ForwardRequest) -> None:
         spec = request.spec
         if request.weights:
             self._weights, self._weights_digest = request.weights, hashlib.sha256(request.weights).digest()
-        else:
-            request = msgspec.structs.replace(request, weights=self._weights)
-        self._check_weights(worker, spec.weights_version, self._weights_digest)
-        if self._weights_digest != spec.weights_digest:
-            raise ChainError(f"the weights of window {spec.window} do not match their digest")
+        if spec.window < self._link_count - 1:
+            return  # A repetition for a window that has committed meanwhile.
+        request = msgspec.structs.replace(request, weights=self._resolve_weights(worker, spec))
         if spec.attempt != self._attempt:
             self._attempt = spec.attempt
             self._discard_work(keeps_validation=True)
-        self._work[spec.window] = job = WindowJob(request, self._link_count)
+        previous = self._work.get(spec.window)
+        if (previous and previous.is_backward) or spec.window == self._failed_window:
+            # The leader repeats the later backward requests too.
+            self._failed_window = math.inf
+            self._work = {w: job for w, job in self._work.items() if w < spec.window or not job.is_backward}
+        is_recorded = bool(previous and previous.is_recorded and request.first_row)
+        self._work[spec.window] = job = WindowJob(request, self._link_count, is_recorded)
+        has_backward = spec.trains_client and request.row_count
         self._schedule(
             Priority(spec.window, True),
-            worker.run_forward(job) if spec.trains_client else self._finish_job(job, worker.run_forward(job)),
+            worker.run_forward(job) if has_backward else self._finish_job(job, worker.run_forward(job)),
             lambda: self._work.get(spec.window) is job and not job.is_backward,
             request.is_paced,
+            request.first_row,
         )
 
     def _begin_backward(self, worker: Worker, request: wire.BackwardRequest) -> None:
@@ -284,7 +322,11 @@ class ClientProtocol:
         self._schedule(
             Priority(request.window, False),
             self._finish_job(job, self._run_masked_backward(worker, job, request, keys)),
-            lambda: self._work.get(request.window) is job,
+            lambda: (
+                self._work.get(request.window) is job
+                and request.window < self._failed_window
+                and not self._has_failed
+            ),
             job.request.is_paced,
         )
 
@@ -297,10 +339,11 @@ class ClientProtocol:
             assert self.announcement
             words = encode_gradient(reply.gradient, request.gradient_format)
             context = msgspec.msgpack.encode(
-                (self.announcement.run_id, job.request.spec, request.gradient_format)
+                (self.announcement.run_id, job.request.spec, request.gradient_format, request.training_pass)
             )
             self._masker.add_masks(words, keys, context)
             reply.gradient = words.data.cast("B")
+            worker.gradient_windows.add_window(request.window)
         return reply
 
     def _finish_job(
@@ -308,6 +351,8 @@ class ClientProtocol:
     ) -> Generator[None, None, wire.ClientMessage]:
         reply = yield from computation
         del self._work[job.request.spec.window]
+        if job.is_backward and not isinstance(reply, wire.BackwardReply):
+            self._failed_window = job.request.spec.window
         return reply
 
     def _run_validation(
@@ -337,6 +382,7 @@ class ClientProtocol:
         computation: Generator[None, None, wire.ClientMessage],
         is_current: Callable[[], bool],
         is_paced: bool = False,
+        omitted_rows: int = 0,
     ) -> None:
         announcement = self.announcement
 
@@ -346,7 +392,7 @@ class ClientProtocol:
                     next(computation)
                     yield
             except StopIteration as result:
-                self._send_reply(result.value, is_paced)
+                self._send_reply(result.value, is_paced, omitted_rows)
             except (GpslError, OSError) as error:
                 self._handle_failure(error)
 
@@ -374,12 +420,13 @@ class ClientProtocol:
 
     def _discard_work(self, keeps_validation: bool = False) -> None:
         self._work.clear()
+        self._failed_window = math.inf
         for message in self.uploads.cancel_uploads(keeps_validation):
             self._send(message)
 
-    def _send_reply(self, reply: wire.ClientMessage, is_paced: bool) -> None:
+    def _send_reply(self, reply: wire.ClientMessage, is_paced: bool, omitted_rows: int) -> None:
         messages: Sequence[wire.ClientMessage] = (
-            wire.split_forward_reply(reply) if isinstance(reply, wire.ForwardReply) else [reply]
+            wire.split_forward_reply(reply, omitted_rows) if isinstance(reply, wire.ForwardReply) else [reply]
         )
         for message in self.uploads.add_reply(messages) if is_paced else messages:
             self._send(message)

@@ -177,7 +177,7 @@ class ClientRunner:
     def send(self, replica: int, message: wire.ClientMessage) -> None:
         if link := self._links.get(replica):
             link.connection.send(message)
-            if isinstance(message, wire.ForwardReply):
+            if isinstance(message, wire.ForwardReply) and not message.request_key.revision:
                 row_count = len(message.request_key.positions) // INDEX_DTYPE.itemsize
                 self._last_upload_bytes = (
                     len(message.activations) * row_count // (row_count - message.first_row)

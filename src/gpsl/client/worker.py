@@ -21,7 +21,14 @@ from gpsl.client.inputs import check_finite, measure_magnitude
 from gpsl.client.pass_cache import ChunkKey
 from gpsl.client.protocol import WindowJob
 from gpsl.client.read_ahead import ReadAhead
-from gpsl.client.records import CHAIN_FILE_NAME, MAX_RECORDED_LABEL_BYTES, RecordWriter, SampleRecord
+from gpsl.client.records import (
+    CHAIN_FILE_NAME,
+    MAX_RECORDED_LABEL_BYTES,
+    GradientWindowsFile,
+    RecordWriter,
+    SampleRecord,
+    write_withdrawal,
+)
 from gpsl.client.sample_errors import measure_burst
 from gpsl.client.sample_list import (
     MISSING_ROW,
@@ -33,7 +40,8 @@ from gpsl.client.sample_loader import MIN_ROWS_FOR_OUTAGE, SampleLoader, raise_i
 from gpsl.client.validation_split import CheckedDatasets
 from gpsl.errors import DataError, TaskError
 from gpsl.ledger.chain import ChainFile
-from gpsl.ledger.commands import Allocation
+from gpsl.ledger.commands import Allocation, Withdrawal
+from gpsl.ledger.layout import RowType
 from gpsl.model.loading import convert_task_errors
 from gpsl.model.task import ClientContext
 from gpsl.model.tensors import encode_tensor, get_row_type
@@ -106,11 +114,12 @@ class ClientWorker:
         salt: bytes,
         syncs_records: bool = True,
     ) -> None:
-        run_directory = records_directory / announcement.run_id.hex()
+        self._run_directory = run_directory = records_directory / announcement.run_id.hex()
         run_directory.mkdir(parents=True, exist_ok=True)
         self.fingerprint = engine.fingerprint
         self.chain = ChainFile(run_directory / CHAIN_FILE_NAME, is_writable=True, is_synced=syncs_records)
         self.chain.truncate_invalid_suffix(announcement.run_id)
+        self.gradient_windows = GradientWindowsFile(run_directory)
         self._engine = engine
         self._client_index = announcement.client_index
         source = DatasetSource(engine, context, announcement.client_index)
@@ -123,7 +132,9 @@ class ClientWorker:
         self._epochs: dict[int, _EpochData] = {}
         self._inventory_id: int | None = None
         self._unreadable_heads: dict[tuple[int, bytes], set[int]] = {}
-        self._read_ahead = ReadAhead(lambda request: _prefetch_chunks(self._split_request(request)))
+        self._read_ahead = ReadAhead(
+            lambda request: _prefetch_chunks(self._split_request(request, request.first_row))
+        )
 
     def take_inventory(self, request: wire.InventoryRequest) -> wire.Inventory:
         # A slow load can outlast its connection, and the request is then repeated.
@@ -166,6 +177,9 @@ class ClientWorker:
         self._load_epoch(allocation.epoch)
         self._open_allocation(allocation)
 
+    def record_withdrawal(self, withdrawal: Withdrawal) -> None:
+        write_withdrawal(self._run_directory, withdrawal)
+
     def run_forward(self, job: WindowJob) -> Generator[None, None, _ForwardOutcome]:
         """Decoding may start at once. The rest runs when the generator does."""
         data = self._epochs.get(job.request.allocation.epoch) if job.request.allocation else None
@@ -174,7 +188,10 @@ class ClientWorker:
         return self._compute_activations(job)
 
     def _compute_activations(self, job: WindowJob) -> Generator[None, None, _ForwardOutcome]:
-        request, chunks = job.request, self._split_request(job.request)
+        request, chunks = job.request, self._split_request(job.request, job.request.first_row)
+        self._engine.discard_windows(job.link_count - 1)
+        if request.revision:
+            self._engine.discard_chunks([chunk.key for chunk in chunks])
         backward_attempt = request.spec.attempt if request.spec.trains_client else None
         activation_parts: list[memoryview] = []
         label_parts = []
@@ -197,7 +214,7 @@ class ClientWorker:
         except _UnreadableChunkError as error:
             return self._report_unreadable(job, chunks[len(activation_parts) :], error)
         label_bytes = _join_parts(label_parts)
-        self._record_samples(job, chunks, label_bytes)
+        self._record_samples(job, chunks, label_bytes, request.first_row)
         return wire.ForwardReply(job.request_key, _join_parts(activation_parts), label_bytes)
 
     def run_backward(
@@ -301,12 +318,13 @@ class ClientWorker:
                 raise SampleListChangedError("the samples are not those that were committed for this epoch")
         return samples
 
-    def _split_request(self, request: wire.ForwardRequest) -> list[_Chunk]:
+    def _split_request(self, request: wire.ForwardRequest, first_row: int = 0) -> list[_Chunk]:
         positions = np.frombuffer(request.positions, INDEX_DTYPE)
         head_start = len(positions) - (request.head_allocation.head_count if request.head_allocation else 0)
         chunks: list[_Chunk] = []
         for allocation, start, stop in (
-            (request.allocation, 0, head_start),
+            (request.allocation, 0, head_start - request.substitute_count),
+            (request.allocation, head_start - request.substitute_count, head_start),
             (request.head_allocation, head_start, len(positions)),
         ):
             if allocation and start < stop:
@@ -315,7 +333,7 @@ class ClientWorker:
                     key = (request.spec.window, self._client_index, len(chunks))
                     indices = data.order[positions[row : min(row + data.loader.chunk_size, stop)]]
                     chunks.append(_Chunk(data, key, row, indices))
-        return chunks
+        return [chunk for chunk in chunks if chunk.first_row >= first_row]
 
     def _run_chunk_backward(
         self, request: wire.ForwardRequest, chunk: _Chunk, inputs: Any, gradient_parts: deque[memoryview]
@@ -386,14 +404,33 @@ class ClientWorker:
             self._epochs.pop(data.allocation.epoch, None)  # The next request lists the samples again.
         return burst_size
 
-    def _record_samples(self, job: WindowJob, chunks: list[_Chunk], labels: memoryview) -> None:
-        spec, layout = job.request.spec, chunks[0].data.loader.layout
-        assert layout
+    def _record_samples(
+        self, job: WindowJob, chunks: list[_Chunk], labels: memoryview, first_row: int = 0
+    ) -> None:
+        """`chunks` and `labels` cover the request's rows from `first_row` on."""
+        request = job.request
+        own_count = request.row_count - request.substitute_count
+        own_chunks = [chunk for chunk in chunks if chunk.first_row < own_count]
+        own_bytes = len(labels) // request.row_count * own_count if own_chunks else 0
+        if first_row == 0:
+            self._append_record(job, own_chunks, labels[:own_bytes], is_substitution=False)
+        if first_row <= own_count and (request.revision or request.substitute_count or request.moved_offsets):
+            self._append_record(job, chunks[len(own_chunks) :], labels[own_bytes:], is_substitution=True)
+        job.is_recorded |= first_row == 0
+
+    def _append_record(
+        self, job: WindowJob, chunks: list[_Chunk], labels: memoryview, is_substitution: bool
+    ) -> None:
+        request, spec = job.request, job.request.spec
+        layout = chunks[0].data.loader.layout if chunks else None
+        label_type = layout.label if layout else RowType("uint8", ())
         segments = [
             (allocation.epoch, allocation.digest, sum(len(chunk.indices) for chunk in group))
             for allocation, group in itertools.groupby(chunks, lambda chunk: chunk.data.allocation)
             if allocation
         ]
+        indices = b"".join(chunk.indices.tobytes() for chunk in chunks)
+        start = chunks[0].first_row * INDEX_DTYPE.itemsize if chunks else 0
         record = SampleRecord(
             spec.attempt,
             spec.window,
@@ -402,13 +439,15 @@ class ClientWorker:
             spec.weights_digest,
             job.link_count,
             segments,
-            bytes(job.request.offsets),
-            b"".join(chunk.indices.tobytes() for chunk in chunks),
-            layout.label,
-            bytes(labels) if layout.label.row_bytes <= MAX_RECORDED_LABEL_BYTES else b"",
+            bytes(request.offsets[start : start + len(indices)]),
+            indices,
+            label_type,
+            bytes(labels) if label_type.row_bytes <= MAX_RECORDED_LABEL_BYTES else b"",
+            request.revision,
+            is_substitution,
+            request.moved_offsets if is_substitution else b"",
         )
         self._records.append_record(record)
-        job.is_recorded = True
 
 
 @contextlib.contextmanager

@@ -13,8 +13,13 @@ def propose_blocks(proposer: Proposer, needs_slots: bool) -> None:
     target = run.get_lookahead_steps() * training.batch_size
     needs_block = needs_slots and sequence.block_count == committed.epoch.schedule.sequence.block_count
     while (needs_block or len(sequence.drawn) < target) and not sequence.is_fully_drawn:
-        slots = draw_block(
-            sequence.undrawn_counts, training.get_order_seed(), run.epoch.index, sequence.block_count
-        )
-        proposer.propose(DrawBlock(run.epoch.index, sequence.block_count, slots.tobytes()))
+        propose_block(proposer)
         needs_block = False
+
+
+def propose_block(proposer: Proposer) -> None:
+    run = proposer.proposed.run
+    assert run and run.epoch
+    sequence, seed = run.epoch.schedule.sequence, run.settings.training.get_order_seed()
+    slots = draw_block(sequence.undrawn_counts, seed, run.epoch.index, sequence.block_count)
+    proposer.propose(DrawBlock(run.epoch.index, sequence.block_count, slots.tobytes()))

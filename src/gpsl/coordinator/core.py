@@ -25,6 +25,7 @@ from gpsl.coordinator.run_leader import LeaderPhase, RunLeader
 from gpsl.coordinator.spans import Spans
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
+from gpsl.ledger.run_state import RunState
 from gpsl.ledger.state import ClusterState
 from gpsl.protocol import gateway_messages as local
 from gpsl.protocol import operator_messages as api
@@ -183,7 +184,7 @@ class Coordinator:
             self._record_build(proposer)
             self._run_leader.process_changes()
         pipeline = self._run_leader and self._run_leader.pipeline
-        self.spans.end_other_attempts(pipeline.attempt if pipeline else None)
+        self.spans.end_other_attempts(pipeline.training_pass if pipeline else None)
 
     def get_status(self) -> api.ReplicaStatus:
         state, role = self.state, self.consensus_status
@@ -363,14 +364,27 @@ class Coordinator:
                 self._reply(requester, status.list_runs(self.state))
             else:
                 assert not isinstance(request, api.ReadBlob), "the gateway answers it"
-                previous_run = proposer.proposed.run
-                propose_change(request, operator, proposer, self._run_leader)
-                if proposer.proposed.run is not previous_run:
-                    self._end_run_leadership()
                 self._awaiting_commit.add(requester)
-                proposer.call_when_committed(lambda: self._confirm_change(requester))
+                on_proposed = functools.partial(
+                    self._await_change, requester, proposer, proposer.proposed.run
+                )
+                propose_change(request, operator, proposer, self._run_leader, on_proposed)
         except GpslError as error:
             self._reply(requester, api.Failed(str(error)))
+
+    def _await_change(
+        self,
+        requester: _Requester,
+        proposer: Proposer,
+        previous_run: RunState | None,
+        error: GpslError | None,
+    ) -> None:
+        if error:
+            self._reply(requester, api.Failed(str(error)))
+            return
+        if proposer.proposed.run is not previous_run:
+            self._end_run_leadership()
+        proposer.call_when_committed(lambda: self._confirm_change(requester))
 
     def _confirm_change(self, requester: _Requester) -> None:
         if requester in self._awaiting_commit:

@@ -1,12 +1,16 @@
 """The leader's decisions on departures and returns."""
 
+import functools
 import logging
 from collections.abc import Callable, Mapping
 
 import numpy as np
 
+from gpsl.coordinator.blocks import propose_block
 from gpsl.coordinator.drop_guard import GuardedLoss, check_departures
 from gpsl.coordinator.proposer import Proposer
+from gpsl.coordinator.readmission import can_keep_planned_windows, plan_readmission
+from gpsl.coordinator.row_changes import RowChanges
 from gpsl.coordinator.sessions import Sessions
 from gpsl.coordinator.timeouts import ClientTimers
 from gpsl.errors import SAMPLE_LIST_CHANGED
@@ -14,8 +18,6 @@ from gpsl.ledger import commands
 from gpsl.ledger.commands import Allocation
 from gpsl.ledger.run_state import RunState
 from gpsl.protocol import client_messages as wire
-from gpsl.sampling.draws import draw_return_offsets
-from gpsl.sampling.permutation import INDEX_DTYPE
 
 logger = logging.getLogger(__name__)
 
@@ -25,9 +27,9 @@ SUSPECT_FRACTION = 0.5
 
 class Membership:
     def __init__(
-        self, run: RunState, proposer: Proposer, sessions: Sessions, on_change: Callable[[], None], now: float
+        self, run: RunState, proposer: Proposer, sessions: Sessions, changes: RowChanges, now: float
     ) -> None:
-        """`run` is the proposed state. `on_change` must discard all speculative work."""
+        """`run` is the proposed state."""
         self.timers = ClientTimers(now)
         self.problems: dict[int, str] = {}
         """The last problem of each client that has not completed a window since."""
@@ -41,7 +43,8 @@ class Membership:
         self._run = run
         self._proposer = proposer
         self._sessions = sessions
-        self._on_change = on_change
+        self._changes = changes
+        self._returning_clients: set[int] = set()
 
     def get_candidates(self) -> list[int]:
         """Return the clients that may enter the next epoch."""
@@ -66,7 +69,7 @@ class Membership:
         sample_counts: Mapping[int, int] = {},
         operator: str = "",
     ) -> None:
-        """`sample_counts` has the answers to the current inventory round."""
+        """Call it as a `RowChanges` action. `sample_counts` has the current inventory round's answers."""
         run, departures = self._run, []
         for client, reason in sorted(reasons.items()):
             if run.opening and reason in (*commands.TIMEOUT_REASONS, "accepted"):
@@ -75,8 +78,9 @@ class Membership:
             departures.append(
                 build_departure(run, client, reason, may_return, detail, sample_counts.get(client))
             )
-        self._proposer.propose(commands.DepartClients(departures), operator=operator)
-        self._on_change()
+        self._changes.propose_change(
+            commands.DepartClients(departures, self._changes.build_withdrawal()), operator
+        )
         for client in reasons:
             self._notify_departed(client)
 
@@ -93,57 +97,53 @@ class Membership:
             self.timers.restart_timers()
             self.depart_clients(reasons, sample_counts, operator)
 
-    def handle_leave(self, client: int, leave: wire.Leave, has_inventory: bool) -> None:
-        """`has_inventory` says whether the current inventory round holds an answer of `client`."""
-        if self._run.is_present(client) and not self._run.is_finished:
-            if leave.reason in commands.GUARDED_REASONS and check_departures(self._run, [client]):
+    def handle_leave(self, client: int, leave: wire.Leave) -> None:
+        def needs_departure() -> bool:
+            if self._run.is_present(client) and not self._run.is_finished:
+                if leave.reason not in commands.GUARDED_REASONS or not check_departures(self._run, [client]):
+                    return True
                 # It tries again, and unless its data is restored it times out.
                 self.report_problem(client, SAMPLE_LIST_CHANGED, is_outage=True)
-            else:
+            elif leave.reason == "announced":
+                self._proposer.call_when_committed(
+                    lambda: self._sessions.send_request(client, wire.Departed("announced"))
+                )
+            return False
+
+        def depart_client() -> None:
+            if needs_departure():
                 self.depart_clients({client: leave.reason})
-        elif leave.reason == "announced":
-            if has_inventory:
-                self._on_change()
-            self._proposer.call_when_committed(
-                lambda: self._sessions.send_request(client, wire.Departed("announced"))
-            )
+
+        self._returning_clients.discard(client)
+        if leave.reason == "announced":
+            self._changes.leaving_clients.add(client)
+        if needs_departure():
+            self._changes.submit_change([client], depart_client)
 
     def offer_return(self, client: int) -> None:
         """A client that the pending epoch counts on gets no offer, whose failure would discard its work."""
-        if not self._run.is_present(client) and (allocation := self._get_returnable_allocation(client)):
+        is_absent = client in self._run.deferrals or not self._run.is_present(client)
+        if is_absent and (allocation := self._get_returnable_allocation(client)):
             self._sessions.send_request(client, wire.ReturnOffer(allocation))
 
-    def readmit_client(self, client: int) -> None:
-        run = self._run
-        if run.epoch is None or self._get_returnable_allocation(client) is None:
-            return
-        schedule = run.epoch.schedule
-        offsets = draw_return_offsets(
-            len(schedule.sequence),
-            int(schedule.skipped_counts[client]),
-            run.settings.training.get_order_seed(),
-            run.step_count,
-            client,
-        )
-        self._proposer.propose(
-            commands.ReadmitClient(client, run.step_count, offsets.astype(INDEX_DTYPE).tobytes())
-        )
-        self.timers.record_progress(client)
-        self._on_change()
+    def request_return(self, client: int) -> None:
+        self._returning_clients.add(client)
 
-    def drop_samples(self, errors: Mapping[tuple[int, int], str]) -> None:
-        """Drop unreadable samples. `errors` has the kind of error for each pair of client and position."""
-        groups: dict[tuple[int, str], list[int]] = {}
-        for (client, position), detail in sorted(errors.items()):
-            groups.setdefault((client, detail), []).append(position)
-        for (client, detail), positions in groups.items():
-            self._proposer.propose(commands.DropSamples(client, self._run.step_count, positions, detail))
-        self._on_change()
-
-    def void_opening(self, client: int, detail: str) -> None:
-        """Redraw the pending epoch's head, in which `client` has an unreadable sample."""
-        self._proposer.propose(commands.VoidOpening(client, detail))
-        self._on_change()
+    def process_returns(self, on_return: Callable[[int], None]) -> None:
+        """A departed client that would change a window with a complete sum waits for that window's commit."""
+        run, changes = self._run, self._changes
+        for client in sorted(self._returning_clients):
+            readmit_client = functools.partial(self._readmit_client, client, on_return)
+            if client not in self._sessions or self._get_returnable_allocation(client) is None:
+                self._returning_clients.remove(client)
+            elif not changes.is_idle:
+                return
+            elif can_keep_planned_windows(run, client):
+                self._returning_clients.remove(client)
+                readmit_client()
+            elif client in run.deferrals or not changes.sum_history.find_summed_windows():
+                self._returning_clients.remove(client)
+                changes.submit_change((), readmit_client)
 
     def check_timeouts(self, now: float, awaited_clients: set[int] | None) -> list[int]:
         """Depart the clients that timed out, if the guard allows. Return those that had departed before."""
@@ -151,7 +151,9 @@ class Membership:
         self.timers.advance_time(now, awaited_clients, timeout_s)
         needed_clients = set(awaited_clients or ())
         if run.epoch:
-            needed_clients.update(np.flatnonzero(run.epoch.schedule.get_remaining_counts()).tolist())
+            needed_clients.update(
+                np.flatnonzero(run.epoch.schedule.get_remaining_counts()).tolist(), run.deferrals
+            )
         timeouts = self.timers.find_timeouts(needed_clients, SUSPECT_FRACTION * timeout_s)
         suspects = set(filter(run.is_present, timeouts))
         # Contact is known only to a heartbeat interval at each end of an outage.
@@ -170,9 +172,23 @@ class Membership:
         self.guarded_loss = loss and loss._replace(
             absent_clients=set(loss.absent_clients) - suspects | expired
         )
-        if expired and not loss:
-            self.depart_clients({client: timeouts[client].reason for client in expired})
+        if expired and not loss and self._changes.is_idle:
+            self._changes.submit_change(expired, functools.partial(self._depart_expired, expired, limit_s))
         return departed_before
+
+    def _depart_expired(self, clients: set[int], limit_s: float) -> None:
+        timeouts = self.timers.find_timeouts(filter(self._run.is_present, clients), limit_s)
+        if timeouts and not (self._run.is_finished or check_departures(self._run, timeouts)):
+            self.depart_clients({client: timeout.reason for client, timeout in timeouts.items()})
+
+    def _readmit_client(self, client: int, on_return: Callable[[int], None]) -> None:
+        if self._get_returnable_allocation(client) is None:
+            return
+        while (command := plan_readmission(self._run, client)) is None:
+            propose_block(self._proposer)
+        self._changes.propose_return(command, can_keep_planned_windows(self._run, client))
+        self.timers.record_progress(client)
+        on_return(client)
 
     def _may_return(self, client: int, reason: commands.DepartureReason) -> bool:
         """A client that keeps failing while it is connected must not cost one timeout after another."""
@@ -188,7 +204,8 @@ class Membership:
         run = self._run
         departure = run.departures.get(client)
         allocation = run.epoch.get_allocation(client) if run.epoch else None
-        if departure and departure.may_return and allocation and run.epoch and not run.is_finished:
+        may_return = departure.may_return if departure else client in run.deferrals
+        if may_return and allocation and run.epoch and not run.is_finished:
             return allocation if run.epoch.schedule.can_readmit(client) else None
         return None
 
@@ -214,7 +231,8 @@ def build_departure(
     sample_count: int | None = None,
 ) -> commands.Departure:
     is_member = run.epoch is not None and run.epoch.get_allocation(client) is not None
-    dropped_samples = int(run.epoch.schedule.get_remaining_counts()[client]) if run.epoch and is_member else 0
+    has_samples = is_member and client not in run.departures
+    dropped_samples = int(run.epoch.schedule.get_unused_counts()[client]) if run.epoch and has_samples else 0
     if sample_count is None and client not in run.holdings and not detail:
         detail = "its sample count is unknown"
     return commands.Departure(

@@ -2,13 +2,16 @@
 
 import contextlib
 from collections import Counter
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from gpsl.coordinator.continuation import plan_continuation
 from gpsl.coordinator.membership import build_departure, is_excluded_by_operator
 from gpsl.coordinator.proposer import Proposer
+from gpsl.coordinator.row_changes import build_withdrawal, prevent_second_sums
 from gpsl.coordinator.run_leader import RunLeader
+from gpsl.coordinator.sum_history import SumHistory
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
 from gpsl.ledger.metric_goal import MetricGoal
@@ -20,11 +23,64 @@ from gpsl.training_hours import TrainingHours
 
 
 def propose_change(
-    request: api.ChangeRequest, operator: str, proposer: Proposer, run_leader: RunLeader | None
+    request: api.ChangeRequest,
+    operator: str,
+    proposer: Proposer,
+    run_leader: RunLeader | None,
+    on_proposed: Callable[[GpslError | None], None],
 ) -> None:
-    """Propose what `request` asks for, or raise `GpslError` with the reason for refusing it."""
-    with run_leader.track_operator_commands() if run_leader else contextlib.nullcontext():
-        _propose_commands(request, operator, proposer, run_leader)
+    """Propose what `request` asks for. `on_proposed` gets the reason for refusing it, if any."""
+
+    def propose_commands() -> None:
+        try:
+            with run_leader.track_operator_commands() if run_leader else contextlib.nullcontext():
+                _propose_commands(request, operator, proposer, run_leader)
+        except GpslError as error:
+            on_proposed(error)
+        else:
+            on_proposed(None)
+
+    if run_leader and (names := _list_removed_clients(request)) is not None:
+        run_leader.changes.submit_change(_find_clients(proposer, names), propose_commands)
+    else:
+        propose_commands()
+
+
+def _list_removed_clients(request: api.ChangeRequest) -> list[str] | None:
+    """Return None if `request` leaves the trained windows valid."""
+    match request:
+        case api.DropClients():
+            return request.names
+        case api.RevokeClient():
+            return [request.name]
+        case api.AcceptLoss():
+            return request.loss.absent_clients or None
+    return [] if request == api.PauseRun(None) else None
+
+
+def _exclude_clients(
+    clients: list[int],
+    reason: commands.DepartureReason,
+    operator: str,
+    proposer: Proposer,
+    run_leader: RunLeader | None,
+) -> None:
+    run = proposer.proposed.run
+    assert run
+    clients = [client for client in clients if not is_excluded_by_operator(run.departures.get(client))]
+    if departures := [build_departure(run, client, reason, False) for client in clients]:
+        withdrawal = run_leader.changes.build_withdrawal() if run_leader else build_withdrawal(run)
+        _propose_row_change(commands.DepartClients(departures, withdrawal), operator, proposer, run_leader)
+
+
+def _propose_row_change(
+    command: commands.Command, operator: str, proposer: Proposer, run_leader: RunLeader | None
+) -> None:
+    if run_leader:
+        run_leader.changes.propose_change(command, operator)
+    elif run := proposer.proposed.run:
+        prevent_second_sums(proposer, SumHistory(run), command)
+        proposer.propose(command, operator=operator)
 
 
 def _propose_commands(
@@ -49,7 +105,7 @@ def _propose_commands(
             proposer.propose(command, blobs, operator)
         case api.ContinueRun():
             if continuation := plan_continuation(state.run, request):
-                proposer.propose(continuation, operator=operator)
+                _propose_row_change(continuation, operator, proposer, run_leader)
         case api.RegisterClients():
             names = {name for name, _ in request.certificates} | state.get_client_indices().keys()
             if len(names) > MAX_CLIENTS:
@@ -63,23 +119,15 @@ def _propose_commands(
         case api.RevokeClient():
             (client,) = _find_clients(proposer, [request.name])
             proposer.propose(commands.RevokeClient(client), operator=operator)
-            if run and not is_excluded_by_operator(run.departures.get(client)):
-                proposer.propose(
-                    commands.DepartClients([build_departure(run, client, "revoked", False)]),
-                    operator=operator,
-                )
+            if run:
+                _exclude_clients([client], "revoked", operator, proposer, run_leader)
         case _ if run is None:
             if not (isinstance(request, api.StopRun) and state.run):
                 raise GpslError("no run is in progress")
         case api.DropClients():
-            clients = [
-                c
-                for c in _find_clients(proposer, request.names)
-                if not is_excluded_by_operator(run.departures.get(c))
-            ]
-            if clients:
-                departures = [build_departure(run, client, "operator", False) for client in clients]
-                proposer.propose(commands.DepartClients(departures), operator=operator)
+            _exclude_clients(
+                _find_clients(proposer, request.names), "operator", operator, proposer, run_leader
+            )
         case api.AcceptLoss():
             if run_leader is None:
                 raise GpslError("the leader has just changed; see `gpsl status`, and repeat this command")

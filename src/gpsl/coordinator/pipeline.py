@@ -1,32 +1,36 @@
-"""One attempt: the speculative windows between two changes of the committed membership or epoch.
+"""One attempt: the speculative windows of one leader, up to a pause, a failure or the end of an epoch.
 
 Rules:
 - A window opens when the committed state has planned it and holds its slots.
 - Windows train in order, once all their activations are in, and update in order, once all their weight
   gradients are in. Who answers first never matters. A window without a backward phase needs no gradients.
 - A window waits for its span of the arena, if the spans of earlier ones leave no room.
-- Only one gateway at a time may store a client's reply: requests are repeated after the previous one is done.
+- A window beyond the limits of a deferral does not train.
 - A reply counts only for the attempt that requested it.
 - A boundary step is an attempt of its own.
-- An unreadable sample invalidates its window and the later ones. The earlier windows still commit.
-  Invalid windows keep opening, so that one attempt finds the unreadable samples of `depth` windows.
+- When the committed state changes the rows of a trained window, a new training pass starts from the committed
+  weights and the rows in the arena. The attempt ends before a window whose length or kind changes.
 """
 
+import mmap
 import sys
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 from gpsl.coordinator.environment import Environment, broadcast_command
 from gpsl.coordinator.sessions import Sessions
 from gpsl.coordinator.spans import Spans
-from gpsl.coordinator.window import Phase, Window
+from gpsl.coordinator.window import Phase, Window, has_same_rows
+from gpsl.coordinator.window_requests import WindowRequests
 from gpsl.ledger.commands import CommitWindow
-from gpsl.ledger.run_state import RunState
+from gpsl.ledger.run_state import RunState, digest_samples
 from gpsl.protocol import gateway_messages as local
 from gpsl.protocol import trainer_messages as trainer
 from gpsl.protocol.client_messages import WindowSpec
 from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.protocol.window_buffer import WindowShape, WindowSpan
-from gpsl.sampling.schedule import Selection
+from gpsl.sampling.deferral import is_within_deferral_limits
+from gpsl.sampling.schedule import Cursor, Selection
+from gpsl.schedule.windows import PlannedWindow
 
 MAX_UNANSWERED_WEIGHTS_BYTES = 16 * 2**20
 MIN_REQUEST_BYTES = 2**12
@@ -35,15 +39,12 @@ MAX_PACING_DELAY_S = 0.25
 """After a failover or a long stall, every window is due at once. Sent together, their weights overflow the
 leader's link and delay the first commit and the heartbeats. So the next window waits, for this long at most,
 while the unanswered requests carry more than the bytes above. See journal/failover.md."""
-MAX_UNCHECKED_FRACTION = 0.05
-"""An invalid window does not wait for its slowest clients, which may be stalled.
-See journal/unreadable-samples.md."""
 
 
 class Pipeline:
     def __init__(
         self,
-        attempt: int,
+        ids: Iterator[int],
         run: RunState,
         environment: Environment,
         sessions: Sessions,
@@ -52,73 +53,136 @@ class Pipeline:
     ) -> None:
         """Start from `run`, the committed state, which the caller keeps up to date."""
         assert run.epoch and run.initialization
-        self.attempt = attempt
+        self.attempt = next(ids)
         self.windows: dict[int, Window] = {}
         self.cursor = run.epoch.schedule.cursor
         self.remaining_samples = run.get_remaining_samples()
         """The epoch's usable samples after `cursor`, which is the end of the last opened window."""
         self.is_boundary = run.opening is not None
-        self.needs_slots = False
+        self.needs_slots = self.awaits_silent_client = False
+        self.requests = WindowRequests(self.windows, self.attempt, environment, sessions, spans)
+        self._ids = ids
         self._run = run
         self._schedule = run.epoch.schedule
         self._settings = run.initialization.pipeline
         self._environment = environment
-        self._sessions = sessions
         self._spans = spans
         self._layout = run.initialization.layout
         self._snapshot_bytes = prepared.state_bytes + prepared.weights_bytes
         self._opened_steps = self._first_step = run.step_count
         self._next_to_open = self._next_to_train = self._next_to_update = run.window_count
-        self._first_invalid_window = sys.maxsize
+        self._first_suspended_window = sys.maxsize
+        self._is_truncated = False
         self._weights = {
             digest: memoryview(environment.read_blob(digest)) for digest in set(run.weights_digests)
         }
         self._last_weights_digest = b""
-        self._new_sessions: set[int] = set()
 
         initialization = run.initialization
         self._gradient_format = GradientFormat.from_layout(
             initialization.layout, prepared.gradient_sizes, run.gradient_exponents
         )
-        environment.send_to_trainer(
-            trainer.Restore(
-                attempt,
-                self._settings,
-                run.total_steps,
-                initialization.layout,
-                run.state_digest,
-                run.learning_rate_factor,
-                run.rate_change,
-            )
-        )
+        self._restore_trainer()
         head_allocations = run.opening.allocations if run.opening else None
         broadcast_command(environment, local.BeginAttempt(run.epoch.allocations, head_allocations))
 
     @property
     def is_complete(self) -> bool:
-        return not self.windows and self._get_max_step_count() == 0
+        return not self.windows and not self._has_next_window()
 
     @property
-    def is_invalidated(self) -> bool:
-        """Whether only invalid windows remain, and nearly all clients have answered for the first."""
-        window = next(iter(self.windows.values()), None)
-        if window is None or window.spec.window != self._first_invalid_window:
-            return False
-        max_missing_count = MAX_UNCHECKED_FRACTION * window.client_count
-        return window.phase is not Phase.FORWARD or len(window.missing_clients) <= max_missing_count
+    def training_pass(self) -> int:
+        """The trainer's attempt. The first one has the number of this attempt."""
+        return self.requests.training_pass
+
+    @property
+    def is_updating(self) -> bool:
+        return self._next_to_update - 1 in self.windows
+
+    def list_summable_windows(self) -> list[Window]:
+        """Return the windows whose gradient sum is complete, or needs no further request."""
+        return [
+            window
+            for index, window in self.windows.items()
+            if window.spec.trains_client
+            and window.phase in (Phase.BACKWARD, Phase.UPDATING)
+            and index not in self.requests.withheld_clients
+        ]
 
     def get_blocking_window(self) -> Window | None:
         """Return the oldest window that lacks a reply."""
-        return next((window for window in self._list_awaited_windows() if window.missing_clients), None)
+        return next((window for window in self.windows.values() if window.missing_clients), None)
 
     def get_awaited_clients(self) -> set[int]:
-        return set().union(*(window.missing_clients for window in self._list_awaited_windows()))
+        withheld = self.requests.withheld_clients
+        client_sets = (
+            window.missing_clients - {withheld[index]} if index in withheld else window.missing_clients
+            for index, window in self.windows.items()
+        )
+        return self.find_overdue_clients().union(*client_sets)
 
-    def invalidate_window(self, window: Window, client: int) -> None:
-        """`client` has answered with unreadable samples."""
-        assert window.phase is not Phase.UPDATING
-        window.missing_clients.discard(client)
-        self._first_invalid_window = min(self._first_invalid_window, window.spec.window)
+    def find_overdue_clients(self, window: Window | None = None) -> set[int]:
+        """Return the deferred clients without which `window`, or the next one to train, may not commit."""
+        if (window := window or self.windows.get(self._next_to_train)) is None:
+            return set()
+        last_step, batch_size = (
+            window.spec.completed_steps + window.step_count,
+            self._run.settings.training.batch_size,
+        )
+        return {
+            client
+            for client, step in self._run.deferrals.items()
+            if not is_within_deferral_limits(
+                self._schedule, client, (last_step - step) * batch_size, window.selection.end
+            )
+        }
+
+    def add_rows(self, result: local.ForwardResult) -> Window | None:
+        """Return the window, if it was waiting for `result`."""
+        window = self.get_window(result.attempt, result.window)
+        if window is None or not window.add_rows(result.client, result.revision):
+            return None
+        if window.revised_clients:
+            self.requests.queue_revisions(window)
+        return window
+
+    def add_gradient(self, result: local.BackwardResult, gateway: int) -> Window | None:
+        window = self.windows.get(result.window) if result.training_pass == self.training_pass else None
+        return window if window and window.add_gradient(result.client, gateway) else None
+
+    def suspend_windows(self, first_window: int) -> None:
+        """Until `revise_windows`, no window from `first_window` on trains or updates."""
+        self._first_suspended_window = min(self._first_suspended_window, first_window)
+
+    def revise_windows(self) -> None:
+        """Select the rows again, after the committed state has changed them."""
+        selections = self._select_open_windows()
+        trained_windows = [window for window in self.windows.values() if window.phase is not Phase.FORWARD]
+        if any(
+            index not in selections or not has_same_rows(window.selection, selections[index][1])
+            for index, window in enumerate(trained_windows, self._next_to_open - len(self.windows))
+        ):
+            self.repeat_training()
+        for index, window in list(self.windows.items()):
+            if index not in selections:
+                self._close_window(window)
+            elif (clients := window.revise_rows(*selections[index], self._schedule.is_active)) is not None:
+                self.requests.cancel_requests(window, clients)
+        if trained_windows and self.requests.is_held and self.find_overdue_clients(trained_windows[-1]):
+            self.repeat_training()
+        self.remaining_samples = int(self._schedule.get_remaining_counts(self.cursor).sum())
+        self._first_suspended_window = sys.maxsize
+
+    def repeat_training(self) -> None:
+        """Train the uncommitted windows again, with new masks. No commit may be pending."""
+        if windows := [window for window in self.windows.values() if window.phase is not Phase.FORWARD]:
+            assert windows[0].spec.window == self._next_to_update == self._run.window_count
+            self.requests.begin_training_pass(next(self._ids))
+            self._restore_trainer()
+            self._next_to_train = self._next_to_update
+        for window in windows:
+            window.restart_training(self._environment.get_time())
+            self.requests.cancel_requests(window, window.revised_clients)
 
     def get_window(self, attempt: int, index: int) -> Window | None:
         return self.windows.get(index) if attempt == self.attempt else None
@@ -132,30 +196,29 @@ class Pipeline:
         )
         broadcast_command(self._environment, command)
 
-    def handle_session_opened(self, client: int) -> None:
-        self._new_sessions.add(client)
-
     def handle_window_trained(self, reply: trainer.WindowTrained) -> None:
         window = self.windows[reply.window]
         window.begin_backward(self._environment.get_time())
-        self._send_backward(window, window.missing_clients - self._new_sessions)
+        if window.spec.trains_client:
+            self.requests.request_gradients(window)
 
-    def finish_window(self, reply: trainer.WindowFinished) -> CommitWindow:
+    def finish_window(self, reply: trainer.WindowFinished, planned_steps: int) -> CommitWindow:
         """Return the window's commit. Its weights stay here until the committed state names them."""
         window = self.windows.pop(reply.window)
         assert window.phase is Phase.UPDATING
-        self._spans.release_span(self.attempt, window.span.offset)
+        self._spans.release_span(self.training_pass, window.span.offset, window.span.gradient_offset)
         self._weights[reply.weights.digest] = memoryview(reply.weights.content)
         return CommitWindow(
             reply.window,
             self.attempt,
             window.step_count,
-            window.samples_digest,
+            digest_samples(window.selection),
             reply.weights.digest,
             reply.state.digest,
             reply.mean_loss,
             window.requested_at,
             reply.schedule,
+            planned_steps,
         )
 
     def retain_weights(self, digests: Iterable[bytes]) -> None:
@@ -163,20 +226,26 @@ class Pipeline:
 
     def send_ready_requests(self) -> None:
         """Send every request whose inputs are ready."""
-        while window := self._begin_phase(self._next_to_update, Phase.BACKWARD, Phase.UPDATING):
+        while window := self._find_complete_window(self._next_to_update, Phase.BACKWARD):
+            window.phase = Phase.UPDATING
             self._environment.send_to_trainer(
                 trainer.ApplyGradient(
-                    self.attempt,
+                    self.training_pass,
                     self._next_to_update,
                     sorted(window.summing_gateways),
                     window.gradient_format,
                 )
             )
             self._next_to_update += 1
-        while window := self._begin_phase(self._next_to_train, Phase.FORWARD, Phase.TRAINING):
+        self.requests.send_due_requests()
+        while (window := self._find_complete_window(self._next_to_train, Phase.FORWARD)) and self._may_train(
+            window
+        ):
+            window.phase = Phase.TRAINING
+            self._allocate_gradient_span(window)
             self._environment.send_to_trainer(
                 trainer.TrainWindow(
-                    self.attempt,
+                    self.training_pass,
                     self._next_to_train,
                     window.spec.completed_steps,
                     window.span,
@@ -186,50 +255,101 @@ class Pipeline:
                 )
             )
             self._next_to_train += 1
-        if self._new_sessions and (clients := self._new_sessions - self._sessions.moving_clients.keys()):
-            self._repeat_requests(clients)
-            self._new_sessions -= clients
         while self._open_window():
             pass
 
-    def _list_awaited_windows(self) -> list[Window]:
-        return [
-            window
-            for index, window in self.windows.items()
-            if index < self._first_invalid_window
-            or (index == self._first_invalid_window and window.phase is Phase.FORWARD)
-        ]
+    def _restore_trainer(self) -> None:
+        run = self._run
+        self._environment.send_to_trainer(
+            trainer.Restore(
+                self.training_pass,
+                self._settings,
+                run.total_steps,
+                self._layout,
+                run.state_digest,
+                run.learning_rate_factor,
+                run.rate_change,
+            )
+        )
 
-    def _begin_phase(self, index: int, previous_phase: Phase, phase: Phase) -> Window | None:
-        """Return the window if it had every reply of `previous_phase`: partial steps are never applied."""
-        window = self.windows.get(index) if index < self._first_invalid_window else None
-        if window is None or window.phase is not previous_phase or window.missing_clients:
-            return None
-        window.phase = phase
-        return window
+    def _find_complete_window(self, index: int, phase: Phase) -> Window | None:
+        """Return the window if it has every reply of `phase`: partial steps are never applied."""
+        window = self.windows.get(index) if index < self._first_suspended_window else None
+        return window if window and window.phase is phase and not window.missing_clients else None
 
-    def _get_max_step_count(self) -> int:
-        """Return the most steps that the next window can have, or 0 if this attempt has none."""
-        run, training = self._run, self._run.settings.training
-        if not run.may_open_window(self._opened_steps):
-            return 0
+    def _may_train(self, window: Window) -> bool:
+        """A large window waits for a silent client, whose deferral would void all its weight gradients."""
+        if self.requests.has_pending_barrier or self.requests.is_held or self.find_overdue_clients(window):
+            return False
+        return not (self.awaits_silent_client and window.is_paced and window.spec.trains_client)
+
+    def _get_max_step_count(self, completed_steps: int, remaining_samples: int) -> int:
+        """Return the most steps that the window after `completed_steps` can have in this attempt."""
+        training = self._run.settings.training
         if self.is_boundary:
-            return int(self._opened_steps == self._first_step)
-        step_count = self.remaining_samples // training.batch_size
-        return min(step_count, training.max_steps - self._opened_steps) if training.max_steps else step_count
+            return int(completed_steps == self._first_step)
+        step_count = remaining_samples // training.batch_size
+        return min(step_count, training.max_steps - completed_steps) if training.max_steps else step_count
+
+    def _get_step_count(self, plan: PlannedWindow, completed_steps: int, remaining_samples: int) -> int:
+        max_step_count = self._get_max_step_count(completed_steps, remaining_samples)
+        return min(max_step_count, self._settings.get_window_steps(completed_steps, plan.window_steps))
+
+    def _has_next_window(self) -> bool:
+        may_open = not self._is_truncated and self._run.may_open_window(self._opened_steps)
+        return may_open and self._get_max_step_count(self._opened_steps, self.remaining_samples) > 0
+
+    def _select_open_windows(self) -> dict[int, tuple[Cursor, Selection]]:
+        """Return the start and the rows of each window that stays open, and move `cursor` after them."""
+        run, selections = self._run, {}
+        self.cursor, completed_steps, first_window = self._schedule.cursor, run.step_count, run.window_count
+        if suspended := self.windows.get(self._first_suspended_window):
+            self.cursor, completed_steps, first_window = (
+                suspended.start,
+                suspended.spec.completed_steps,
+                suspended.spec.window,
+            )
+            selections = {i: (w.start, w.selection) for i, w in self.windows.items() if i < first_window}
+        for index in range(first_window, self._next_to_open):
+            plan, window = run.planned_windows[index - run.window_count], self.windows.get(index)
+            remaining_samples = int(self._schedule.get_remaining_counts(self.cursor).sum())
+            step_count = self._get_step_count(plan, completed_steps, remaining_samples)
+            if window and (step_count, plan.trains_client) != (window.step_count, window.spec.trains_client):
+                break
+            selection = self._select_samples(step_count)
+            if selection is None or self._has_withdrawn_client(selection, completed_steps):
+                break
+            selections[index] = self.cursor, selection
+            self.cursor, completed_steps = selection.end, completed_steps + step_count
+        return selections
+
+    def _has_withdrawn_client(self, selection: Selection, completed_steps: int) -> bool:
+        """The records of such a substitute would not count in this attempt."""
+        withdrawals = self._run.withdrawals
+        clients = withdrawals.keys() & selection.clients[selection.hole_offsets].tolist()
+        return any(withdrawals[client].contains_window(self.attempt, completed_steps) for client in clients)
+
+    def _close_window(self, window: Window) -> None:
+        """Its spans are released with the attempt."""
+        del self.windows[window.spec.window]
+        window.assignments.clear()
+        self._is_truncated = True
+        self._next_to_open = min(self._next_to_open, window.spec.window)
 
     def _open_window(self) -> bool:
         plan = self._run.get_planned_window(self._next_to_open)
-        if plan is None or (max_step_count := self._get_max_step_count()) == 0 or self._is_paced():
+        if plan is None or not self._has_next_window() or self._is_paced():
             return False
-        step_count = min(
-            max_step_count, self._settings.get_window_steps(self._opened_steps, plan.window_steps)
-        )
-        selection = self._select_samples(step_count)
+        step_count = self._get_step_count(plan, self._opened_steps, self.remaining_samples)
+        start, selection = self.cursor, self._select_samples(step_count)
         self.needs_slots = selection is None
         if selection is None:
             return False
-        if (span := self._allocate_span(len(selection.clients), plan.trains_client)) is None:
+        self._is_truncated = self._has_withdrawn_client(selection, self._opened_steps)
+        if (
+            self._is_truncated
+            or (span := self._allocate_span(len(selection.clients), plan.trains_client)) is None
+        ):
             return False
         if not self.is_boundary:
             self.cursor = selection.end
@@ -247,6 +367,7 @@ class Pipeline:
             spec,
             span,
             self._weights[digest],
+            start,
             selection,
             step_count,
             self._gradient_format,
@@ -256,8 +377,21 @@ class Pipeline:
         self.windows[spec.window] = window
         self._next_to_open += 1
         self._opened_steps += step_count
-        self._send_forward(window, window.missing_clients)
+        self.requests.request_rows(window)
         return True
+
+    def _allocate_gradient_span(self, window: Window) -> None:
+        """Keep the window's activations, if that takes no room from the planned windows."""
+        if window.spec.trains_client and window.span.gradient_offset is None:
+            run, shape = self._run, window.span.shape
+            page_count = -(-shape.row_count * self._layout.activation_gradient.row_bytes // mmap.PAGESIZE)
+            offset = self._spans.allocate_spare_span(
+                self.training_pass,
+                page_count * mmap.PAGESIZE,
+                len(run.planned_windows) * sum(shape.region_bytes),
+                run.settings.training.max_in_flight_bytes - len(run.planned_windows) * self._snapshot_bytes,
+            )
+            window.span = WindowSpan(window.span.offset, shape, offset)
 
     def _allocate_span(self, row_count: int, trains_client: bool) -> WindowSpan | None:
         sum_count = self._environment.gateway_count if trains_client else 0
@@ -266,7 +400,7 @@ class Pipeline:
         limit_bytes = (
             self._run.settings.training.max_in_flight_bytes - uncommitted_count * self._snapshot_bytes
         )
-        offset = self._spans.allocate_span(self.attempt, sum(shape.region_bytes), limit_bytes)
+        offset = self._spans.allocate_span(self.training_pass, sum(shape.region_bytes), limit_bytes)
         return None if offset is None else WindowSpan(offset, shape)
 
     def _is_paced(self) -> bool:
@@ -284,37 +418,3 @@ class Pipeline:
         if self.is_boundary:
             return self._run.select_boundary_samples()
         return self._schedule.select_samples(step_count * self._run.settings.training.batch_size, self.cursor)
-
-    def _repeat_requests(self, clients: set[int]) -> None:
-        """A new session may be a restarted client, so it gets each unfinished window's forward request."""
-        for window in self.windows.values():
-            if not window.spec.trains_client:
-                self._send_forward(window, clients & window.missing_clients)
-            elif window.phase in (Phase.FORWARD, Phase.TRAINING):
-                self._send_forward(window, clients & window.missing_clients)
-                answered = [client for client in clients - window.missing_clients if client in window]
-                self._send_forward(window, answered, needs_rows=False)
-            elif missing_clients := clients & window.missing_clients:
-                self._send_forward(window, missing_clients, needs_rows=False)
-                self._send_backward(window, missing_clients)
-
-    def _send_forward(self, window: Window, clients: Iterable[int], needs_rows: bool = True) -> None:
-        for gateway, group in self._sessions.group_by_gateway(clients).items():
-            assignments = list(map(window.get_assignment, group))
-            batch = local.ForwardBatch(
-                window.spec, window.weights, assignments, window.span, needs_rows, window.is_paced
-            )
-            self._environment.send_to_gateway(gateway, batch)
-
-    def _send_backward(self, window: Window, clients: Iterable[int]) -> None:
-        self._sessions.publish_certificates()
-        for gateway, group in self._sessions.group_by_gateway(clients).items():
-            batch = local.BackwardBatch(
-                self.attempt,
-                window.spec.window,
-                group,
-                gateway,
-                window.gradient_format,
-                window.participants,
-            )
-            self._environment.send_to_gateway(gateway, batch)

@@ -2,7 +2,7 @@
 
 The run alternates between an inventory round, which opens an epoch, and attempts, which commit its windows.
 A new attempt starts only when every proposal has committed, so it starts from the committed state alone. A
-command discards the attempt and the round only if it changes a batch, or pauses or ends the run.
+pause or a failure discards the attempt and the round. A change of rows revises the attempt (`RowChanges`).
 """
 
 import contextlib
@@ -12,6 +12,7 @@ from collections.abc import Iterator
 from gpsl.coordinator.abandonment import plan_successor
 from gpsl.coordinator.activity import ActivityRecorder
 from gpsl.coordinator.blocks import propose_blocks
+from gpsl.coordinator.deferrals import defer_silent_clients
 from gpsl.coordinator.drop_guard import check_unstarted_epoch
 from gpsl.coordinator.environment import Environment, broadcast_command
 from gpsl.coordinator.epoch_opener import EpochOpener
@@ -19,6 +20,7 @@ from gpsl.coordinator.evaluation import Evaluation, find_unevaluated_checkpoint
 from gpsl.coordinator.membership import Membership
 from gpsl.coordinator.pipeline import Pipeline
 from gpsl.coordinator.proposer import Proposer
+from gpsl.coordinator.row_changes import RowChanges
 from gpsl.coordinator.sample_reports import SampleReports
 from gpsl.coordinator.session_arbiter import SessionArbiter
 from gpsl.coordinator.sessions import Sessions
@@ -26,7 +28,6 @@ from gpsl.coordinator.spans import Spans
 from gpsl.coordinator.timeouts import ClientTimers
 from gpsl.coordinator.window import Phase, Window
 from gpsl.ledger import commands
-from gpsl.ledger.run_state import RunState
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import gateway_messages as local
 from gpsl.protocol import trainer_messages as trainer
@@ -45,6 +46,8 @@ class LeaderPhase(enum.Enum):
     """The run is paused, has ended, is outside its training hours, or waits for an evaluation."""
     COMMITTING = enum.auto()
     """Between two attempts, while proposals are uncommitted."""
+    DEFERRAL = enum.auto()
+    """No step is left without the deferred clients."""
     INVENTORY = enum.auto()
     """No step is left before the next epoch opens."""
     INITIALIZING = enum.auto()
@@ -76,10 +79,9 @@ class RunLeader:
         """Set outside the training hours."""
         self.speed_meter = SpeedMeter()
         self.activity = ActivityRecorder(proposer, environment)
-        self.membership = Membership(
-            run, proposer, self.sessions, self.discard_speculation, environment.get_time()
-        )
-        self.reports = SampleReports(run, self.membership)
+        self.changes = RowChanges(run, proposer, self, environment.get_time)
+        self.membership = Membership(run, proposer, self.sessions, self.changes, environment.get_time())
+        self.reports = SampleReports(run, self.membership, self.changes)
         self.arbiter = SessionArbiter(
             self.sessions, environment.get_time, run.settings.cluster.departure_timeout_s
         )
@@ -106,7 +108,7 @@ class RunLeader:
             return LeaderPhase.INITIALIZING
         if run.opening or run.get_remaining_samples() >= run.settings.training.batch_size:
             return LeaderPhase.READY
-        return LeaderPhase.INVENTORY
+        return LeaderPhase.DEFERRAL if run.deferrals else LeaderPhase.INVENTORY
 
     def find_awaited_clients(self) -> tuple[set[int], float]:
         """Return the clients that the next commit waits for, and for how long it has."""
@@ -117,20 +119,27 @@ class RunLeader:
             return evaluation.get_awaited_clients(), now - evaluation.started_at
         if (inventory := self.opener.inventory) and not self.pipeline:
             return inventory.get_awaited_clients(), now - inventory.started_at
-        return set(), 0.0
+        clients = self.pipeline.find_overdue_clients() if self.pipeline else self._get_last_deferred_clients()
+        timeouts = self.membership.timers.find_timeouts(clients, 0.0).values()
+        return clients, max((timeout.elapsed_s for timeout in timeouts), default=0.0)
 
     def discard_speculation(self) -> None:
+        if self.pipeline:
+            self.changes.handle_discarded_attempt(self.pipeline)
         self.pipeline = None
         self.reports.discard_attempt()
+        self.discard_round()
+
+    def discard_round(self) -> None:
         self.opener.discard_round()
 
     @contextlib.contextmanager
     def track_operator_commands(self) -> Iterator[None]:
         """Discard only the work that the commands proposed in this context invalidate."""
-        run, inventory = self._run, self.opener.inventory
-        previous_inputs, accepted_count = _get_attempt_inputs(run), len(run.accepted_input_clients)
+        run, pipeline, accepted_count = self._run, self.pipeline, len(self._run.accepted_input_clients)
         yield
-        if run.is_paused or run.is_finished or _get_attempt_inputs(run) != previous_inputs:
+        inventory = self.opener.inventory
+        if run.is_paused or run.is_finished or self.pipeline is not pipeline:
             self.discard_speculation()
             self.membership.timers.restart_progress_timers()  # No client can answer a discarded request.
         elif inventory and inventory.set_candidates(self.membership.get_candidates()):
@@ -148,17 +157,17 @@ class RunLeader:
         timers = self.membership.timers
         match event:
             case local.ForwardResult():
-                window = self.pipeline and self.pipeline.get_window(event.attempt, event.window)
-                if window and window.add_reply(Phase.FORWARD, event.client, gateway):
+                if self.pipeline and (window := self.pipeline.add_rows(event)):
                     self._record_reply(window, event.client)
                     if not window.spec.trains_client:
                         self.membership.problems.pop(event.client, None)
             case local.BackwardResult():
-                window = self.pipeline and self.pipeline.get_window(event.attempt, event.window)
-                if window and window.add_reply(Phase.BACKWARD, event.client, gateway):
+                if self.pipeline and (window := self.pipeline.add_gradient(event, gateway)):
                     self._record_reply(window, event.client)
                     self.membership.problems.pop(event.client, None)
-            case local.NonFiniteGradients() if self.pipeline and event.attempt == self.pipeline.attempt:
+            case local.NonFiniteGradients() if (
+                self.pipeline and event.training_pass == self.pipeline.training_pass
+            ):
                 self.fail_run(f"the activation gradients of window {event.window} are not finite")
             case local.Contact():
                 for client in event.clients:
@@ -179,18 +188,21 @@ class RunLeader:
                 self._handle_client_event(event.client, event.event)
 
     def handle_trainer_reply(self, reply: trainer.TrainerReply) -> None:
-        pipeline = self.pipeline
+        pipeline, initialization = self.pipeline, self.opener.initialization
+        attempt = pipeline.training_pass if pipeline else initialization.attempt if initialization else None
         match reply:
-            case trainer.WindowTrained() if pipeline and reply.attempt == pipeline.attempt:
+            case trainer.WindowTrained() if pipeline and reply.attempt == attempt:
                 pipeline.handle_window_trained(reply)
-            case trainer.StatePrefix() if pipeline and reply.attempt == pipeline.attempt:
+            case trainer.StatePrefix() if pipeline and reply.attempt == attempt:
                 self._proposer.replicate_prefix(_build_prefix_id(reply), reply.content, reply.byte_count)
-            case trainer.WindowFinished() if pipeline and reply.attempt == pipeline.attempt:
+            case trainer.WindowFinished() if pipeline and reply.attempt == attempt:
                 if reply.schedule and reply.schedule.abandons_run:
                     self._proposer.propose(plan_successor(self._run, reply.schedule.reason))
                     return
-                commit, blobs = pipeline.finish_window(reply), [reply.weights, reply.state]
-                self._proposer.propose(commit, blobs, prefix_id=_build_prefix_id(reply))
+                commit = pipeline.finish_window(reply, self._run.list_planned_steps()[-1])
+                self._proposer.propose(
+                    commit, [reply.weights, reply.state], prefix_id=_build_prefix_id(reply)
+                )
                 pipeline.retain_weights(self._run.weights_digests)  # No later window needs others.
                 now = self._environment.get_time()
                 self.speed_meter.add_window(
@@ -198,7 +210,7 @@ class RunLeader:
                 )
                 if self._run.is_paused:  # The later windows opened before the operator set `pause_step`.
                     self.discard_speculation()
-            case trainer.GradientOutOfRange() if pipeline and reply.attempt == pipeline.attempt:
+            case trainer.GradientOutOfRange() if pipeline and reply.attempt == attempt:
                 self.discard_speculation()
                 if not self._run.is_finished:
                     self._proposer.propose(commands.RescaleGradients(reply.exponents))
@@ -208,15 +220,10 @@ class RunLeader:
                 kept_checkpoints = (*self._committed.checkpoints, self._committed.latest_checkpoint)
                 if self.evaluation and self.evaluation.checkpoint not in kept_checkpoints:
                     self.evaluation = None  # `keep_checkpoints` has released its state.
-                work = pipeline or self.opener.initialization
-                if reply.request_id in (
-                    work and work.attempt,
-                    self.evaluation and self.evaluation.evaluation_id,
-                ):
+                if reply.request_id in (attempt, self.evaluation and self.evaluation.evaluation_id):
                     raise BlobError(reply.detail)  # The replica's restart repairs the blob.
             case trainer.TrainerFailed():
-                work = pipeline or self.opener.initialization
-                if work and reply.attempt == work.attempt:
+                if attempt is not None and reply.attempt == attempt:
                     self.fail_run(reply.detail)
             case _ if isinstance(reply, trainer.EvaluationReply) and self.evaluation:
                 if result := self.evaluation.handle_trainer_reply(reply):
@@ -242,18 +249,22 @@ class RunLeader:
             self.reports.handle_tick(self.pipeline, now)
         operations = (self.pipeline, self.opener.inventory, self._get_blocking_evaluation())
         client_sets = [work.get_awaited_clients() for work in operations if work]
-        awaited_clients = set[int]().union(*client_sets) if client_sets else None
+        deferred_clients = self._get_last_deferred_clients()
+        awaited_clients = deferred_clients.union(*client_sets) if client_sets or deferred_clients else None
         self.opener.handle_tick(now, self.membership.check_timeouts(now, awaited_clients))
+        if self.pipeline:
+            defer_silent_clients(self._run, self.pipeline, self.membership.timers, self.changes)
 
     def process_changes(self) -> None:
         """Act on everything that has happened since the last call."""
         if self.pipeline:
             self.pipeline.send_ready_requests()
-            if self.pipeline.is_invalidated:
-                self.membership.drop_samples(self.reports.errors)
-            elif self.pipeline.is_complete:
-                self.pipeline = None
-                self.reports.discard_attempt()
+        self.changes.process_queue()
+        self.membership.process_returns(self._handle_return)
+        self.reports.process_errors()
+        if self.pipeline and self.pipeline.is_complete:
+            self.pipeline = None
+            self.reports.discard_attempt()
         phase, initialization = self.phase, self._run.initialization
         if phase in (LeaderPhase.READY, LeaderPhase.INVENTORY):
             if initialization and initialization.fingerprint != self._prepared.fingerprint:
@@ -267,7 +278,7 @@ class RunLeader:
             elif phase is LeaderPhase.READY:
                 self.opener.guarded_loss = None
                 self.pipeline = Pipeline(
-                    next(self._ids),
+                    self._ids,
                     self._committed,
                     self._environment,
                     self.sessions,
@@ -280,11 +291,21 @@ class RunLeader:
                 self.opener.complete_round()
         if self.pipeline and not self.pipeline.is_boundary:
             propose_blocks(self._proposer, self.pipeline.needs_slots)
-            if self.pipeline.remaining_samples < self._run.settings.training.batch_size:
+            if (
+                self.pipeline.remaining_samples < self._run.settings.training.batch_size
+                and not self._run.deferrals
+            ):
                 self.opener.begin_round(self.pipeline)
         self.activity.set_training(phase is not LeaderPhase.IDLE)
         if not self.resumes_at:
             self._advance_evaluation()
+
+    def _get_last_deferred_clients(self) -> set[int]:
+        return set(self._run.deferrals if self.phase is LeaderPhase.DEFERRAL else ())
+
+    def _handle_return(self, client: int) -> None:
+        if self.evaluation and self.evaluation.is_required:
+            self.evaluation.request_rows(client)
 
     def _publish_allocations(self) -> None:
         if self.pipeline:
@@ -321,9 +342,12 @@ class RunLeader:
         if has_new_key and self._has_masks_in_flight(client):
             self.discard_speculation()
         self.membership.timers.record_contact(client)
+        self.changes.sum_history.record_client(client, event.gradient_history)
+        self.changes.leaving_clients.discard(client)
+        self.changes.send_withdrawal(client)
         self.membership.offer_return(client)
         if self.pipeline:
-            self.pipeline.handle_session_opened(client)
+            self.pipeline.requests.repeat_requests(client)
         if self.opener.inventory:
             if is_new_process:
                 self.opener.inventory.discard_inventory(client)
@@ -334,7 +358,9 @@ class RunLeader:
     def _has_masks_in_flight(self, client: int) -> bool:
         """Return whether an incomplete gradient sum depends on the masking key of `client`."""
         windows = self.pipeline.windows.values() if self.pipeline else ()
-        return any(w.phase is Phase.BACKWARD and w.missing_clients and client in w for w in windows)
+        return any(
+            w.phase is Phase.BACKWARD and w.missing_clients and client in w.assignments for w in windows
+        )
 
     def _handle_client_event(self, client: int, event: wire.ClientEvent) -> None:
         match event:
@@ -347,12 +373,11 @@ class RunLeader:
                 if event.reason == "sample_list_changed" and self.arbiter.exclude_process(client):
                     return
                 inventory = self.opener.inventory
-                has_inventory = inventory is not None and client in inventory.inventories
-                self.membership.handle_leave(client, event, has_inventory)
+                if event.reason == "announced" and inventory and client in inventory.inventories:
+                    self.discard_round()
+                self.membership.handle_leave(client, event)
             case wire.ReturnRequest():
-                self.membership.readmit_client(client)
-                if self.evaluation and self.evaluation.is_required:
-                    self.evaluation.request_rows(client)
+                self.membership.request_return(client)
             case wire.Problem():
                 self.membership.report_problem(client, event.detail, event.is_outage)
             case wire.ValidationReply() if self.evaluation and self.evaluation.expects_reply(client, event):
@@ -360,11 +385,6 @@ class RunLeader:
                     self.membership.report_problem(client, problem.detail, problem.is_outage)
                 if self.evaluation.is_required and (problem is None or problem.is_outage):
                     self.membership.timers.record_progress(client)
-
-
-def _get_attempt_inputs(run: RunState) -> tuple[object, ...]:
-    """Return the values that an attempt depends on, and that an operator's command can change."""
-    return run.get_remaining_samples(), run.opening is None, run.gradient_exponents
 
 
 def _build_prefix_id(reply: trainer.StatePrefix | trainer.WindowFinished) -> bytes:

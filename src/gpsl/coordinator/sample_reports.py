@@ -1,7 +1,7 @@
 """The leader's decisions on samples that a client cannot or will not load for a window.
 
-Unreadable samples are collected, and dropped together once the windows before them are done. A report is held
-instead, so that its window waits and its request is repeated:
+Unreadable samples are dropped as soon as no other change of rows is pending. A report is held instead, so
+that its window waits and its request is repeated:
 - for a burst of unreadable samples, until `departure_timeout_s` has passed, because it may be an outage;
 - while the drop guard refuses the loss;
 - for inputs above the epoch's limit, until an operator accepts them or drops the client.
@@ -14,7 +14,9 @@ from collections import Counter
 from gpsl.coordinator.drop_guard import ALLOWED_UNREADABLE_SAMPLES, GuardedLoss, check_unreadable_samples
 from gpsl.coordinator.membership import Membership
 from gpsl.coordinator.pipeline import Pipeline
+from gpsl.coordinator.row_changes import RowChanges
 from gpsl.coordinator.window import Phase, Window
+from gpsl.ledger.commands import DropSamples, VoidOpening
 from gpsl.ledger.run_state import RunState
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import gateway_messages as local
@@ -34,14 +36,15 @@ class _HeldReport:
 
 
 class SampleReports:
-    def __init__(self, run: RunState, membership: Membership) -> None:
-        self.errors: dict[tuple[int, int], str] = {}
-        """The unreadable samples that this attempt has collected, by client and position."""
+    def __init__(self, run: RunState, membership: Membership, changes: RowChanges) -> None:
+        self.errors: dict[tuple[Window, int, int], str] = {}
+        """The kind of error of each sample to drop, by window, client and position."""
+        self._head_error: VoidOpening | None = None
+        self._changes = changes
         self._run = run
         self._membership = membership
         self._timeout_s = run.settings.cluster.departure_timeout_s
         self._retry_interval_s = wire.get_heartbeat_interval_s(self._timeout_s)
-        self._error_counts: Counter[int] = Counter()
         self._held: dict[tuple[int, int], _HeldReport] = {}
         """By client and window."""
         self._retry_times: dict[int, float] = {}
@@ -49,7 +52,7 @@ class SampleReports:
         """For each client, the largest burst size that a burst which outlasted the timeout explains."""
 
     def discard_attempt(self) -> None:
-        self.errors, self._error_counts, self._held, self._retry_times = {}, Counter(), {}, {}
+        self.errors, self._head_error, self._held, self._retry_times = {}, None, {}, {}
 
     def get_guarded_losses(self) -> list[GuardedLoss]:
         return [held.guarded_loss for held in self._held.values() if held.guarded_loss]
@@ -61,19 +64,21 @@ class SampleReports:
         self._held = {
             (client, index): held
             for (client, index), held in self._held.items()
-            if held.window.phase is held.phase and client in held.window.missing_clients
+            if index in pipeline.windows
+            and held.window.phase is held.phase
+            and client in held.window.missing_clients
         }
         for client in [client for client, time in self._retry_times.items() if time <= now]:
             del self._retry_times[client]
-            pipeline.handle_session_opened(client)
+            pipeline.requests.repeat_requests(client)
 
     def handle_unreadable_samples(
         self, pipeline: Pipeline, event: local.UnreadableResult, now: float
     ) -> None:
         client, window = event.client, pipeline.get_window(event.attempt, event.window)
-        if window is None or client not in window or window.phase is Phase.UPDATING:
+        if window is None or not (positions := window.get_requested_positions(client, event.revision)):
             return
-        run, positions = self._run, window.get_positions(client)
+        run = self._run
         if self._is_outage(window, client, event.burst_size):
             detail = f"at least {event.burst_size} of its samples are unreadable ({event.detail}); retrying"
             self._report_problem(client, detail, is_outage=True)
@@ -81,21 +86,29 @@ class SampleReports:
             return
         head_allocation = run.opening.allocations[client] if run.opening else None
         tail_count = len(positions) - (head_allocation.head_count if head_allocation else 0)
-        samples = {(client, positions[row]) for row in event.rows if row < tail_count}
-        counts = self._error_counts + Counter({client: sum(sample not in self.errors for sample in samples)})
+        samples = {(window, client, positions[row]): event.detail for row in event.rows if row < tail_count}
+        counts = Counter(other for other, _ in {key[1:] for key in self.errors | samples})
         predicted_count = event.burst_size - run.get_unreadable_counts().get(client, 0) if samples else 0
         if loss := check_unreadable_samples(run, client, counts | Counter({client: predicted_count})):
             if not self.get_guarded_losses():
                 logger.error("%s", loss.reason)
             self._hold_report(window, client, now).guarded_loss = loss
         elif not samples:
-            self._membership.void_opening(client, event.detail)
+            self._head_error = VoidOpening(client, event.detail)
         else:
-            if client in window.missing_clients:
-                self._membership.timers.record_progress(client)
-            self.errors |= dict.fromkeys(samples, event.detail)
-            self._error_counts = counts
-            pipeline.invalidate_window(window, client)
+            self._membership.timers.record_progress(client)
+            self.errors |= samples
+
+    def process_errors(self) -> None:
+        """A drop affects no trained window, unless the sample was readable before."""
+        if not (self.errors or self._head_error) or not self._changes.is_idle:
+            return
+        if self._head_error:
+            self._changes.submit_change([self._head_error.client], self._drop_samples)
+        elif all(w.phase is Phase.FORWARD and w.uses_sample(*sample) for w, *sample in self.errors):
+            self._drop_samples(min(window.spec.window for window, _, _ in self.errors))
+        else:
+            self._changes.submit_change({client for _, client, _ in self.errors}, self._drop_samples)
 
     def handle_input_outlier(
         self, pipeline: Pipeline, client: int, report: wire.InputOutlier, now: float
@@ -108,6 +121,23 @@ class SampleReports:
             )
             self._report_problem(client, detail, is_outage=False)
             self._hold_report(window, client, now).has_outlier = True
+
+    def _drop_samples(self, first_window: int = -1) -> None:
+        run, head_error = self._run, self._head_error
+        groups: dict[tuple[int, str], set[int]] = {}
+        for (window, client, position), detail in self.errors.items():
+            if (
+                run.epoch
+                and run.epoch.schedule.is_active[client]
+                and window.computes_sample(client, position)
+            ):
+                groups.setdefault((client, detail), set()).add(position)
+        self.errors, self._head_error = {}, None
+        for (client, detail), positions in sorted(groups.items()):
+            command = DropSamples(client, run.step_count, sorted(positions), detail, is_substituted=True)
+            self._changes.propose_change(command, first_window=first_window)
+        if head_error and run.opening:
+            self._changes.propose_change(head_error)
 
     def _is_outage(self, window: Window, client: int, burst_size: int) -> bool:
         accepted_count = self._run.accepted_unreadable_counts.get(client, 0)

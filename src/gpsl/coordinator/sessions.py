@@ -1,7 +1,7 @@
 """The leader's table of client sessions."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from gpsl.coordinator.environment import Environment, broadcast_command
 from gpsl.coordinator.spans import Spans
@@ -44,7 +44,7 @@ class Sessions:
             self._keys[client] = self._unpublished_keys[client] = key
         return previous is not None and previous.public_key != key.public_key
 
-    def publish_certificates(self) -> None:
+    def publish_masking_keys(self) -> None:
         if keys := self._unpublished_keys:
             self._unpublished_keys = {}
             broadcast_command(self._environment, MaskingKeys(keys))
@@ -55,6 +55,11 @@ class Sessions:
     def refuse_session(self, client: int, gateway: int) -> None:
         self._environment.send_to_gateway(gateway, CloseSession(client, is_refused=True))
         self.close_session(client, gateway)
+
+    def abort_session(self, client: int, on_aborted: Callable[[], None]) -> None:
+        """Call `on_aborted` when no gateway can receive a reply to any earlier request of `client`."""
+        broadcast_command(self._environment, CloseSession(client))
+        self._spans.call_after_barrier(on_aborted)
 
     def close_session(self, client: int, gateway: int) -> None:
         if self._gateways.get(client) == gateway:

@@ -1,7 +1,7 @@
 """Which spans of the arena are in use.
 
 Rules:
-- A span belongs to one window of one attempt.
+- A span belongs to one window. The trainer's attempts here are the pipeline's training passes.
 - It is reused only after every gateway has passed a barrier that names it, and the trainer has finished its
   window or confirmed the end of its attempt. Each process handles its messages in order, so none can touch
   the span afterwards, however slow it is.
@@ -37,43 +37,49 @@ class Spans:
         """By offset, of every span that a process may still touch."""
         self._finished_offsets: set[int] = set()
         self._offsets_by_attempt: dict[int, list[int]] = {}
-        self._ended_attempts: dict[int, list[int]] = {}
+        self._ended_attempts: dict[int, Callable[[], None]] = {}
+        """What follows when the trainer has confirmed the end of each."""
         self._barriers: dict[int, _PendingBarrier] = {}
         self._barrier_ids = itertools.count()
 
     def allocate_span(self, attempt: int, byte_count: int, limit_bytes: int) -> int | None:
         """Return the lowest free offset, or None to wait. A span that is alone may exceed `limit_bytes`."""
-        offset = 0
-        for start, used_bytes in sorted(self._byte_counts.items()):
-            if offset + byte_count <= start:
-                break
-            offset = start + used_bytes
+        offset = self._find_free_offset(byte_count, 0)
         end = offset + byte_count
         if self._byte_counts and add_page_tables(end, self._environment.gateway_count) > limit_bytes:
             return None
         if self._finished_offsets and end > self.touched_bytes:
             return None
-        self._byte_counts[offset] = byte_count
-        self._offsets_by_attempt.setdefault(attempt, []).append(offset)
-        self.touched_bytes, self._is_idle = max(self.touched_bytes, end), False
-        return offset
+        return self._add_span(attempt, offset, byte_count)
 
-    def release_span(self, attempt: int, offset: int) -> None:
+    def allocate_spare_span(
+        self, attempt: int, byte_count: int, min_offset: int, limit_bytes: int
+    ) -> int | None:
+        """Return the lowest free offset from `min_offset` on, or None if the span would exceed the limit."""
+        offset = self._find_free_offset(byte_count, min_offset)
+        if add_page_tables(offset + byte_count, self._environment.gateway_count) > limit_bytes:
+            return None
+        return self._add_span(attempt, offset, byte_count)
+
+    def transfer_spans(self, attempt: int, next_attempt: int, on_ended: Callable[[], None]) -> None:
+        self._offsets_by_attempt[next_attempt] = self._offsets_by_attempt.pop(attempt)
+        self._end_attempt(attempt, on_ended)
+
+    def release_span(self, attempt: int, offset: int, spare_offset: int | None = None) -> None:
         """The trainer has finished the window."""
-        offsets = self._offsets_by_attempt[attempt]
-        offsets.remove(offset)
-        if not offsets:
-            del self._offsets_by_attempt[attempt]
+        released = [offset] if spare_offset is None else [offset, spare_offset]
+        if offsets := [other for other in self._offsets_by_attempt.pop(attempt) if other not in released]:
+            self._offsets_by_attempt[attempt] = offsets
         self._finished_offsets.add(offset)
-        self._release_offsets([offset])
+        self._release_offsets(released)
 
     def end_other_attempts(self, current_attempt: int | None) -> None:
         for attempt in [attempt for attempt in self._offsets_by_attempt if attempt != current_attempt]:
-            self._ended_attempts[attempt] = self._offsets_by_attempt.pop(attempt)
-            self._environment.send_to_trainer(EndAttempt(attempt))
+            offsets = self._offsets_by_attempt.pop(attempt)
+            self._end_attempt(attempt, functools.partial(self._release_offsets, offsets))
 
     def handle_attempt_ended(self, attempt: int) -> None:
-        self._release_offsets(self._ended_attempts.pop(attempt))
+        self._ended_attempts.pop(attempt)()
 
     def call_after_barrier(self, callback: Callable[[], None], offsets: Sequence[int] = ()) -> None:
         """Call `callback` after all events that the gateways' commands so far have caused."""
@@ -99,6 +105,23 @@ class Spans:
             self._environment.free_arena_pages(offset, self.touched_bytes - offset)
             self.touched_bytes = offset
         self._is_idle = not self._byte_counts
+
+    def _find_free_offset(self, byte_count: int, offset: int) -> int:
+        for start, used_bytes in sorted(self._byte_counts.items()):
+            if offset + byte_count <= start:
+                break
+            offset = max(offset, start + used_bytes)
+        return offset
+
+    def _add_span(self, attempt: int, offset: int, byte_count: int) -> int:
+        self._byte_counts[offset] = byte_count
+        self._offsets_by_attempt.setdefault(attempt, []).append(offset)
+        self.touched_bytes, self._is_idle = max(self.touched_bytes, offset + byte_count), False
+        return offset
+
+    def _end_attempt(self, attempt: int, on_ended: Callable[[], None]) -> None:
+        self._ended_attempts[attempt] = on_ended
+        self._environment.send_to_trainer(EndAttempt(attempt))
 
     def _release_offsets(self, offsets: list[int]) -> None:
         self.call_after_barrier(functools.partial(self._free_spans, offsets), offsets)

@@ -54,6 +54,16 @@ class ClientTimers:
         else:
             self._waiting_since = {c: self._waiting_since.get(c, self._elapsed_s) for c in awaited_clients}
 
+    def find_silent_clients(self, clients: Iterable[int], timeout_s: float) -> list[int]:
+        """Return those that have been both awaited and without contact for `timeout_s`."""
+        now = self._elapsed_s
+        return sorted(
+            client
+            for client in clients
+            if now - max(self._last_contact.get(client, now), self._waiting_since.get(client, now))
+            >= timeout_s
+        )
+
     def find_timeouts(self, clients: Iterable[int], timeout_s: float) -> dict[int, Timeout]:
         timeouts = {}
         for client in clients:

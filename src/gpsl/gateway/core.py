@@ -5,7 +5,7 @@ Rules:
 - A session exists only while this replica leads, for a client whose chain is a prefix of the leader's.
 - A session belongs to one process of the client until it closes or is silent.
 - A client gets the links up to a weights version before it gets those weights.
-- A session gets the weights of consecutive forward requests once.
+- A session gets the weights of a window once, and equal ones of consecutive windows once.
 - Only a reply that echoes an outstanding request, with the right sizes and finite values, is stored.
   An obsolete reply is ignored. An invalid one is reported, and ends the connection.
 """
@@ -69,7 +69,9 @@ class Peer:
     is_expiry_reported: bool = False
     link_count: int = 0
     weights_digest: bytes = b""
-    """That of the session's last forward request."""
+    """That of the last weights that the session was sent."""
+    window_digests: dict[int, bytes] = dataclasses.field(default_factory=dict)
+    """The weights that the session has had for each uncommitted window."""
     neighbor_keys: dict[int, MaskingKey] = dataclasses.field(default_factory=dict)
     """Those that the session has been sent."""
     outstanding: dict[int, OpenRequest] = dataclasses.field(default_factory=dict)
@@ -204,6 +206,8 @@ class Gateway:
             case local.ForwardBatch():
                 self._batch_count += 1
                 self._send_forward_requests(command)
+            case local.ReviseWindow():
+                self._revise_window(command)
             case local.BackwardBatch():
                 self._batch_count += 1
                 self._send_backward_requests(command)
@@ -350,6 +354,7 @@ class Gateway:
             self._sessions[client] = peer
             self._traffic.begin_session(client, peer.channel)
             peer.process_id = join.process_id
+            peer.window_digests.clear()
             peer.outstanding.clear()
             if peer.flow:
                 peer.flow.cancel_transfers()
@@ -357,7 +362,7 @@ class Gateway:
             peer.link_count = max(join.link_count - 1, 0)  # The client compares its last link too.
             peer.channel.send(*self._take_chain_updates(peer))
             masking_key = msgspec.structs.replace(join.masking_key, certificate=peer.certificate)
-            self._emit(local.SessionOpened(client, masking_key, join.process_id))
+            self._emit(local.SessionOpened(client, masking_key, join.process_id, join.gradient_history))
 
     def _verify_links(self, run_id: bytes, first_index: int) -> None:
         """Raise if this replica's chain is damaged, so that no client is blamed. A restart rebuilds it."""
@@ -404,11 +409,17 @@ class Gateway:
             window.shape.layout.label.row_bytes,
         )
         part_bytes = max(wire.MAX_PART_BYTES, activation_bytes, window.shape.sum_bytes)
-        for client, positions, offsets in batch.assignments:
+        window.set_holes(batch.hole_offsets)
+        for assignment in batch.assignments:
+            client, positions, offsets = assignment.client, assignment.positions, assignment.offsets
             if (peer := self._find_responsive_session(client)) is None:
                 continue
             request_key = wire.RequestKey(
-                spec.attempt, spec.window, spec.weights_digest, memoryview(bytes(positions))
+                spec.attempt,
+                spec.window,
+                spec.weights_digest,
+                memoryview(bytes(positions)),
+                assignment.revision,
             )
             slots = np.frombuffer(offsets, INDEX_DTYPE).astype(np.intp)
             self._allow_reply(peer, part_bytes + len(slots) * label_bytes + 2 * len(positions))
@@ -416,10 +427,27 @@ class Gateway:
             head_allocation = attempt.head_allocations[client] if attempt.head_allocations else None
             is_paced = batch.is_paced and peer.flow is not None
             request = wire.ForwardRequest(
-                spec, batch.weights, allocation, head_allocation, positions, offsets, is_paced
+                spec,
+                batch.weights,
+                allocation,
+                head_allocation,
+                positions,
+                offsets,
+                is_paced,
+                assignment.revision,
+                assignment.first_row,
+                assignment.substitute_count,
+                assignment.moved_offsets,
             )
             peer.outstanding[spec.window] = outstanding = OpenRequest(
-                window, client, request_key, slots, batch.needs_rows, is_paced
+                window,
+                client,
+                request_key,
+                slots,
+                batch.needs_rows,
+                is_paced,
+                assignment.first_row,
+                assignment.substitute_count,
             )
             messages = _build_forward_messages(peer, outstanding, request)
             if flow := peer.get_download_flow(is_paced):
@@ -429,7 +457,15 @@ class Gateway:
                 messages = iter([*self._take_chain_updates(peer), *messages])
                 peer.channel.send_lazily(messages, len(request.weights))
 
+    def _revise_window(self, command: local.ReviseWindow) -> None:
+        if window := self._windows.get(command.span_offset):
+            window.set_holes(command.hole_offsets)
+        for client in self._sessions.keys() & command.clients:
+            self._sessions[client].outstanding.pop(command.window, None)
+
     def _send_backward_requests(self, batch: local.BackwardBatch) -> None:
+        if window := self._windows.get(batch.span.offset):
+            window.begin_backward(batch)
         for client in batch.clients:
             peer = self._find_responsive_session(client)
             # A new session lacks the forward request. The coordinator repeats both after `SessionOpened`.
@@ -468,16 +504,24 @@ class Gateway:
                 peer.neighbor_keys |= keys
                 yield (
                     wire.BackwardRequest(
-                        batch.attempt, batch.window, gradients, batch.gradient_format, neighbors, keys
+                        batch.attempt,
+                        batch.window,
+                        gradients,
+                        batch.gradient_format,
+                        neighbors,
+                        keys,
+                        batch.training_pass,
                     )
                 )
         except NonFiniteGradientError:
-            self._emit(local.NonFiniteGradients(batch.attempt, batch.window))
+            self._emit(local.NonFiniteGradients(batch.training_pass, batch.window))
 
     def _handle_reply(self, peer: Peer, client: int, reply: wire.WindowReply) -> None:
         request_key = reply.request_key
         outstanding = peer.outstanding.get(request_key.window)
         if outstanding is None or outstanding.request_key.attempt != request_key.attempt:
+            return
+        if request_key.revision < outstanding.request_key.revision:
             return
         if outstanding.request_key != request_key:
             raise InvalidReplyError(
@@ -488,9 +532,11 @@ class Gateway:
             window.write_leading_rows(outstanding, reply)
         elif isinstance(reply, wire.ForwardReply):
             if window.write_last_rows(outstanding, reply):
-                if not window.shape.sum_count:
+                if not (window.shape.sum_count and row_count):
                     del peer.outstanding[request_key.window]
-                self._emit(local.ForwardResult(client, request_key.attempt, request_key.window))
+                self._emit(
+                    local.ForwardResult(client, request_key.attempt, request_key.window, request_key.revision)
+                )
         elif isinstance(reply, wire.UnreadableSamples):
             if not reply.rows or max(reply.rows) >= row_count:
                 raise InvalidReplyError(f"it reports unreadable rows outside the {row_count} requested")
@@ -502,12 +548,13 @@ class Gateway:
                     reply.rows,
                     reply.detail,
                     reply.burst_size,
+                    request_key.revision,
                 )
             )
         elif batch := outstanding.backward_batch:
             del peer.outstanding[request_key.window]
             if window.add_gradient(client, reply.gradient, batch):
-                self._emit(local.BackwardResult(client, request_key.attempt, request_key.window))
+                self._emit(local.BackwardResult(client, batch.training_pass, request_key.window))
 
     def _allow_reply(self, peer: Peer, reply_bytes: int) -> None:
         if reply_bytes > peer.max_reply_bytes:
@@ -537,7 +584,13 @@ def _build_forward_messages(
     """Until they are sent, all requests share one copy of the weights."""
     if request.is_paced and peer.outstanding.get(request.spec.window) is not outstanding:
         return
-    if peer.weights_digest == request.spec.weights_digest:
+    spec, digests = request.spec, peer.window_digests
+    if spec.weights_digest in (digests.get(spec.window), peer.weights_digest):
         request.weights = request.weights[:0]
-    peer.weights_digest = request.spec.weights_digest
+    if digests.get(spec.window) != spec.weights_digest:
+        while digests and (oldest_window := next(iter(digests))) < peer.link_count - 1:
+            del digests[oldest_window]
+        digests[spec.window] = spec.weights_digest
+    if request.weights:
+        peer.weights_digest = spec.weights_digest
     yield request

@@ -1,8 +1,9 @@
 """Moves one window's tensors between a gateway's clients and the arena.
 
 Rules:
-- A client's rows are written only if the coordinator lacks them, and never again once they are reported.
-  Its weight gradient is added once.
+- A client's rows are written only if the coordinator lacks them, and once for each revision of its request.
+  Its weight gradient is added once in each training pass.
+- Only a substitute fills a hole. The row of the hole's own slot is ignored, and gets a zero gradient.
 - Nothing is written before it has been checked, and nothing is read or written after the span's release.
 """
 
@@ -17,6 +18,7 @@ from gpsl.protocol.fixed_point import has_zero_sum
 from gpsl.protocol.gateway_messages import BackwardBatch
 from gpsl.protocol.window_buffer import WindowBuffer, WindowSpan
 from gpsl.sampling.draws import Array
+from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.transport.arena import Bytes, SharedMemory
 
 
@@ -38,6 +40,8 @@ class OpenRequest:
     offsets: Array
     needs_rows: bool
     is_paced: bool = False
+    first_row: int = 0
+    substitute_count: int = 0
     received_rows: int = 0
     backward_batch: BackwardBatch | None = None
 
@@ -46,8 +50,22 @@ class GatewayWindow:
     def __init__(self, memory: SharedMemory, span: WindowSpan) -> None:
         self.shape = span.shape
         self._buffer: WindowBuffer | None = WindowBuffer(memory, span)
-        self._written_clients: set[int] = set()
+        self._memory = memory
+        self._is_hole: Array | None = None
+        self._written_revisions: dict[int, int] = {}
+        self._training_pass: int | None = None
         self._added_clients: set[int] = set()
+
+    def set_holes(self, hole_offsets: bytes) -> None:
+        self._is_hole = None
+        if hole_offsets:
+            self._is_hole = np.zeros(self.shape.row_count, bool)
+            self._is_hole[np.frombuffer(hole_offsets, INDEX_DTYPE)] = True
+
+    def begin_backward(self, batch: BackwardBatch) -> None:
+        if self._buffer and batch.training_pass != self._training_pass:
+            self._buffer = WindowBuffer(self._memory, batch.span)
+            self._training_pass, self._added_clients = batch.training_pass, set()
 
     def release_span(self) -> None:
         self._buffer = None
@@ -55,24 +73,25 @@ class GatewayWindow:
     def write_leading_rows(self, request: OpenRequest, part: wire.ActivationRows) -> None:
         if buffer := self._get_row_destination(request, part.first_row):
             row_type = self.shape.layout.activation
-            stop = min(part.first_row + len(part.activations) // row_type.row_bytes, len(request.offsets))
-            offsets = request.offsets[part.first_row : stop]
-            buffer.write_activations(
-                offsets, _check_rows("activations", part.activations, len(offsets), row_type)
-            )
-            request.received_rows = stop
+            start = request.first_row + part.first_row
+            row_count = min(len(part.activations) // row_type.row_bytes, len(request.offsets) - start)
+            activations = _check_rows("activations", part.activations, row_count, row_type)
+            buffer.write_activations(*self._select_used_rows(request, start, activations))
+            request.received_rows = part.first_row + row_count
 
     def write_last_rows(self, request: OpenRequest, reply: wire.ForwardReply) -> bool:
         """Return whether `reply` has completed the client's rows."""
         if (buffer := self._get_row_destination(request, reply.first_row)) is None:
             return False
-        layout, offsets = self.shape.layout, request.offsets[reply.first_row :]
-        activations = _check_rows("activations", reply.activations, len(offsets), layout.activation)
-        buffer.labels[request.offsets] = _check_rows(
-            "labels", reply.labels, len(request.offsets), layout.label
+        layout, start = self.shape.layout, request.first_row + reply.first_row
+        activations = _check_rows(
+            "activations", reply.activations, len(request.offsets) - start, layout.activation
         )
-        buffer.write_activations(offsets, activations)
-        self._written_clients.add(request.client)
+        labels = _check_rows("labels", reply.labels, len(request.offsets) - request.first_row, layout.label)
+        offsets, labels = self._select_used_rows(request, request.first_row, labels)
+        buffer.labels[offsets] = labels
+        buffer.write_activations(*self._select_used_rows(request, start, activations))
+        self._written_revisions[request.client] = request.request_key.revision
         return True
 
     def read_gradient_parts(self, request: OpenRequest) -> Iterator[tuple[memoryview, bool]]:
@@ -83,6 +102,8 @@ class GatewayWindow:
             if self._buffer is None:
                 return
             rows = self._buffer.activation_gradients.take(offsets[start : start + part_rows], axis=0)
+            if self._is_hole is not None:
+                rows[self._find_moved_rows(request, start, len(rows))] = 0
             if not is_finite(part := rows.reshape(-1).data, row_type):
                 raise NonFiniteGradientError
             yield part, start + part_rows >= len(offsets)
@@ -103,9 +124,22 @@ class GatewayWindow:
         self._added_clients.add(client)
         return True
 
+    def _find_moved_rows(self, request: OpenRequest, start: int, row_count: int) -> Array:
+        """Return the indices, counted from `start`, of the request's own slots that are holes."""
+        assert self._is_hole is not None
+        own_offsets = request.offsets[: len(request.offsets) - request.substitute_count]
+        return np.flatnonzero(self._is_hole[own_offsets[start : start + row_count]])
+
+    def _select_used_rows(self, request: OpenRequest, start: int, rows: Bytes) -> tuple[Array, Bytes]:
+        offsets = request.offsets[start : start + len(rows)]
+        if self._is_hole is not None and len(moved_rows := self._find_moved_rows(request, start, len(rows))):
+            return np.delete(offsets, moved_rows), np.delete(rows, moved_rows, axis=0)
+        return offsets, rows
+
     def _get_row_destination(self, request: OpenRequest, first_row: int) -> WindowBuffer | None:
         """A part that continues no other belongs to the answer to an earlier copy of the request."""
-        is_needed = request.needs_rows and request.client not in self._written_clients
+        is_written = self._written_revisions.get(request.client) == request.request_key.revision
+        is_needed = request.needs_rows and not is_written
         return self._buffer if is_needed and first_row in (0, request.received_rows) else None
 
 
@@ -119,9 +153,9 @@ def _check_size(name: str, data: memoryview, expected_bytes: int) -> None:
 def _check_rows(name: str, data: memoryview, row_count: int, row_type: RowType) -> Bytes:
     row_bytes = row_type.row_bytes
     _check_size(name, data, row_count * row_bytes)
-    if not is_finite(data, row_type):
+    if row_count and not is_finite(data, row_type):
         advice = "if training diverges, lower the rate"
         if (name, row_type.dtype) == ("activations", "float16"):
             advice = f'float16 overflows above 65,504, so set activation_dtype = "bfloat16"; {advice}'
         raise InvalidReplyError(f"its {name} contain NaN or infinity ({advice})")
-    return np.ndarray((row_count, row_bytes), np.uint8, data)
+    return np.frombuffer(data, np.uint8).reshape(row_count, row_bytes)

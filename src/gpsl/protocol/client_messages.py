@@ -2,7 +2,7 @@
 
 A client connects to every replica and sends `Hello`. The leader sends `Announcement`, and the client answers
 with `Join`, which opens a session. Requests flow only within a session. Every request may be repeated, and a
-repetition names the same samples.
+repetition names the same samples unless it has a higher revision.
 """
 
 import itertools
@@ -12,7 +12,7 @@ import msgspec
 from msgspec import Meta
 
 from gpsl.consensus.replica_set import ReplicaSet
-from gpsl.ledger.commands import Allocation
+from gpsl.ledger.commands import Allocation, Withdrawal
 from gpsl.ledger.layout import Layout
 from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.release import FIRST_RELEASE, RELEASE
@@ -56,6 +56,16 @@ class RequestKey(msgspec.Struct, array_like=True):
     window: int
     weights_digest: Digest
     positions: memoryview
+    revision: int = 0
+
+
+class GradientHistory(msgspec.Struct, frozen=True, array_like=True):
+    """Which weight gradients of a run one process of a client may have sent."""
+
+    first_link_count: Count = 0
+    """The links when the process first joined. No earlier one has had a later weights version."""
+    window_count: Count = 0
+    """It has sent none from this window on."""
 
 
 class Heartbeat(Message):
@@ -82,6 +92,7 @@ class Join(Message):
     masking_key: MaskingKey
     process_id: int = 0
     """Random for each start of the client. It tells a reconnection from a second host."""
+    gradient_history: GradientHistory = GradientHistory()
 
 
 class Inventory(Message):
@@ -111,7 +122,7 @@ class ForwardReply(Message):
     request_key: RequestKey
     activations: memoryview
     labels: memoryview
-    """Those of all rows."""
+    """Those of all requested rows."""
     first_row: Count = 0
 
 
@@ -245,7 +256,7 @@ class InventoryRequest(Message):
 class ForwardRequest(Message):
     spec: WindowSpec
     weights: memoryview
-    """Empty if they are those of the session's previous forward request."""
+    """Empty if the session has had them for this window, or if they are the last that it was sent."""
     allocation: Allocation | None
     head_allocation: Allocation | None
     """In a boundary step, the next epoch's allocation. The last `head_count` positions refer to it."""
@@ -255,6 +266,23 @@ class ForwardRequest(Message):
     """For each position, the uint32 offset of its slot in the window."""
     is_paced: bool = False
     """Whether large replies for this window begin with an `UploadOffer`."""
+    revision: int = 0
+    """A request replaces those for its window that have a lower one, and their replies."""
+    first_row: int = 0
+    """The leader holds the earlier rows. The reply omits them, and counts its rows from this one."""
+    substitute_count: int = 0
+    """The last rows are substitutes. They have chunks of their own, so they change no other row's values."""
+    moved_offsets: bytes = b""
+    """Own slots whose samples an earlier window has taken. They are computed, but get a zero gradient."""
+
+    @property
+    def request_key(self) -> RequestKey:
+        spec = self.spec
+        return RequestKey(spec.attempt, spec.window, spec.weights_digest, self.positions, self.revision)
+
+    @property
+    def row_count(self) -> int:
+        return len(self.positions) // INDEX_DTYPE.itemsize
 
 
 class GradientRows(Message):
@@ -274,6 +302,8 @@ class BackwardRequest(Message):
     """The clients that share a mask with this one."""
     masking_keys: dict[int, MaskingKey]
     """The neighbors' keys that this session has not been sent yet."""
+    training_pass: int = 0
+    """Changes when the leader trains the attempt's windows again, and with it the masks."""
 
 
 class ValidationRequest(Message):
@@ -289,6 +319,12 @@ class ReturnOffer(Message):
     allocation: Allocation
 
 
+class RowsWithdrawn(Message):
+    """The last time that the client left. Sent before each `ReturnOffer`, and in each new session."""
+
+    withdrawal: Withdrawal
+
+
 class Departed(Message):
     """The client's departure has committed."""
 
@@ -299,7 +335,7 @@ ClientEvent = Inventory | InputOutlier | ValidationReply | Leave | ReturnRequest
 WindowReply = ActivationRows | ForwardReply | BackwardReply | UnreadableSamples
 PacedReply = ActivationRows | ForwardReply | BackwardReply | ValidationReply
 ClientMessage = Hello | Heartbeat | Join | Pong | UploadOffer | CancelUploads | WindowReply | ClientEvent
-ControlRequest = Heartbeat | InventoryRequest | ValidationRequest | ReturnOffer | Departed
+ControlRequest = Heartbeat | InventoryRequest | ValidationRequest | ReturnOffer | RowsWithdrawn | Departed
 GatewayMessage = (
     Heartbeat
     | Admission
@@ -329,11 +365,11 @@ def get_part_rows(row_bytes: int) -> int:
     return max(1, MAX_PART_BYTES // row_bytes)
 
 
-def split_forward_reply(reply: ForwardReply) -> list[ActivationRows | ForwardReply]:
+def split_forward_reply(reply: ForwardReply, omitted_rows: int = 0) -> list[ActivationRows | ForwardReply]:
     activations = reply.activations
     if len(activations) <= MAX_PART_BYTES:
         return [reply]
-    row_count = len(reply.request_key.positions) // INDEX_DTYPE.itemsize
+    row_count = len(reply.request_key.positions) // INDEX_DTYPE.itemsize - omitted_rows
     row_bytes = len(activations) // row_count
     starts = range(0, row_count, get_part_rows(row_bytes))
     return [

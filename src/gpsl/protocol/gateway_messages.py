@@ -54,16 +54,38 @@ class BeginAttempt(SetAllocations):
     """Also discards all outstanding requests."""
 
 
+class Assignment(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One client's part of a window. `ForwardRequest` describes the fields."""
+
+    client: int
+    positions: memoryview
+    offsets: memoryview
+    substitute_count: int = 0
+    moved_offsets: bytes = b""
+    revision: int = 0
+    first_row: int = 0
+
+
 class ForwardBatch(Message):
     spec: wire.WindowSpec
     weights: memoryview
-    assignments: list[tuple[int, memoryview, memoryview]]
-    """Client, positions and offsets."""
+    assignments: list[Assignment]
     span: WindowSpan
     needs_rows: bool
     """If False, the rows are in use, and the request only prepares a new session for the backward phase."""
     is_paced: bool = False
     """Whether the window's transfers go through `gpsl.gateway.pacing`."""
+    hole_offsets: bytes = b""
+    """The uint32 offsets of the rows that only substitutes may fill."""
+
+
+class ReviseWindow(Message):
+    """Cancels the requests of `clients` for a window, and replaces its `hole_offsets`."""
+
+    window: int
+    span_offset: int
+    clients: list[int]
+    hole_offsets: bytes
 
 
 class BackwardBatch(Message):
@@ -74,6 +96,8 @@ class BackwardBatch(Message):
     gradient_format: GradientFormat
     participants: list[int]
     """All clients of the window, in order."""
+    training_pass: int
+    span: WindowSpan
 
 
 class MaskingKeys(Message):
@@ -122,6 +146,7 @@ class SessionOpened(Message):
     client: int
     masking_key: MaskingKey
     process_id: int = 0
+    gradient_history: wire.GradientHistory = msgspec.field(default_factory=wire.GradientHistory)
 
 
 class SessionRefused(Message):
@@ -149,20 +174,21 @@ class ForwardResult(Message, gc=False):
     client: int
     attempt: int
     window: int
+    revision: int
 
 
 class BackwardResult(Message, gc=False):
     """The client's weight gradient is in this gateway's sum."""
 
     client: int
-    attempt: int
+    training_pass: int
     window: int
 
 
 class NonFiniteGradients(Message):
     """The trainer's activation gradients hold NaN or infinity, so they were not sent."""
 
-    attempt: int
+    training_pass: int
     window: int
 
 
@@ -187,6 +213,7 @@ class UnreadableResult(Message):
     rows: list[int]
     detail: str
     burst_size: int = 0
+    revision: int = 0
 
 
 class FromClient(Message):
@@ -223,6 +250,7 @@ GatewayCommand = (
     | SetAllocations
     | BeginAttempt
     | ForwardBatch
+    | ReviseWindow
     | BackwardBatch
     | MaskingKeys
     | Barrier

@@ -1,7 +1,7 @@
 """Where a window's tensors lie in the arena. Rows are in slot order.
 
-The activation gradients overwrite the activations. They start at the beginning of their region and the
-activations end at its end, so a step's gradients never reach the activations of a later step.
+Without a span of their own, the activation gradients overwrite the activations. They start at the beginning
+of their region and the activations end at its end, so a step's gradients never reach a later step's rows.
 """
 
 import mmap
@@ -40,6 +40,8 @@ class WindowShape(msgspec.Struct, frozen=True, array_like=True):
 class WindowSpan(msgspec.Struct, frozen=True, array_like=True):
     offset: int
     shape: WindowShape
+    gradient_offset: int | None = None
+    """That of a second span for the activation gradients, with which the window can be trained again."""
 
 
 class WindowBuffer:
@@ -54,7 +56,8 @@ class WindowBuffer:
         rows_bytes, labels_bytes, _ = shape.region_bytes
         activation_bytes = layout.activation.row_bytes
         gradient_bytes = layout.activation_gradient.row_bytes if shape.sum_count else 0
-        self.activation_gradients = view_rows(0, row_count, gradient_bytes)
+        gradient_start = 0 if span.gradient_offset is None else span.gradient_offset - span.offset
+        self.activation_gradients = view_rows(gradient_start, row_count, gradient_bytes)
         self.activations = view_rows(
             row_count * max(0, gradient_bytes - activation_bytes), row_count, activation_bytes
         )

@@ -1,0 +1,87 @@
+"""Which uncommitted windows may already have given some replica a complete sum of weight gradients.
+
+Repeating such a window gives the same sum. But if its rows or an earlier window's change, the difference of
+the two sums can reveal single inputs, so the window must then commit without a backward phase.
+"""
+
+import itertools
+from collections.abc import Callable, Iterable, Iterator
+
+import numpy as np
+
+from gpsl.ledger.run_state import RunState
+from gpsl.protocol.client_messages import GradientHistory
+from gpsl.sampling.schedule import Selection
+from gpsl.sampling.substitution import decode_sample_keys
+
+
+class SumHistory:
+    def __init__(self, run: RunState) -> None:
+        """`run` is the proposed state of a new leader."""
+        self._run = run
+        self._inherited_window_count = run.window_count + len(run.planned_windows)
+        self._discarded_windows: set[int] = set()
+        self._client_histories: dict[int, GradientHistory] = {}
+
+    def record_client(self, client: int, history: GradientHistory) -> None:
+        """Only its first session with this leader tells of the earlier leaders alone."""
+        self._client_histories.setdefault(client, history)
+
+    def has_client(self, client: int) -> bool:
+        return client in self._client_histories
+
+    def record_discarded_sums(self, windows: Iterable[int]) -> None:
+        self._discarded_windows = {
+            w for w in self._discarded_windows.union(windows) if w >= self._run.window_count
+        }
+
+    def find_summed_windows(self, is_changed: Callable[[Selection], bool] = lambda _: True) -> list[int]:
+        """Return those from the first window that `is_changed` on."""
+        run, summed_windows, has_change = self._run, [], self._run.opening is not None
+        stop = max([self._inherited_window_count, *(window + 1 for window in self._discarded_windows)])
+        windows = zip(
+            range(run.window_count, stop), run.planned_windows, self._select_windows(), strict=False
+        )
+        for window, plan, (completed_steps, selection) in windows:
+            has_change = has_change or is_changed(selection)
+            if not plan.trains_client:
+                continue
+            if window not in self._discarded_windows and not (
+                window < self._inherited_window_count
+                and self._has_inherited_sum(window, plan.weights_version, completed_steps, selection)
+            ):
+                break  # Sums complete in window order.
+            if has_change:
+                summed_windows.append(window)
+        return summed_windows
+
+    def _has_inherited_sum(
+        self, window: int, version: int, completed_steps: int, selection: Selection
+    ) -> bool:
+        """It has if one participant has sent its gradient and none is sure that it has not."""
+        clients = (
+            self._client_histories.keys()
+            & np.union1d(selection.clients, decode_sample_keys(selection.moved_keys)[0]).tolist()
+        )
+        histories = [self._client_histories[client] for client in clients]
+        if not histories:
+            return self._run.may_open_window(completed_steps) and not self._run.is_finished
+        others = [history for history in histories if history.window_count <= window]
+        return len(others) < len(histories) and all(version < history.first_link_count for history in others)
+
+    def _select_windows(self) -> Iterator[tuple[int, Selection]]:
+        """Yield the completed steps and the rows of each planned window that can open."""
+        run, cursor = self._run, None
+        if run.opening:
+            yield run.step_count, run.select_boundary_samples()
+        elif run.epoch:
+            schedule, batch_size = run.epoch.schedule, run.settings.training.batch_size
+            for start, stop in itertools.pairwise(run.list_planned_steps()):
+                step_count = min(stop - start, int(schedule.get_remaining_counts(cursor).sum()) // batch_size)
+                if (
+                    not step_count
+                    or (selection := schedule.select_samples(step_count * batch_size, cursor)) is None
+                ):
+                    return
+                yield start, selection
+                cursor = selection.end

@@ -1,0 +1,153 @@
+"""Sends the requests of an attempt's windows to the gateways.
+
+Rules:
+- Only one gateway at a time may store a row: a request is repeated or revised after a barrier.
+- No window's gradient sum is complete before the previous window's. A client answers in window order, so only
+  a client that the previous window awaits and this one lacks could break that. Until those have answered,
+  one backward request is withheld. A change of rows therefore never affects a window with a complete sum.
+"""
+
+from collections.abc import Iterable
+
+from gpsl.coordinator.environment import Environment, broadcast_command
+from gpsl.coordinator.sessions import Sessions
+from gpsl.coordinator.spans import Spans
+from gpsl.coordinator.window import Phase, Window
+from gpsl.protocol import gateway_messages as local
+
+
+class WindowRequests:
+    def __init__(
+        self,
+        windows: dict[int, Window],
+        training_pass: int,
+        environment: Environment,
+        sessions: Sessions,
+        spans: Spans,
+    ) -> None:
+        self.training_pass = training_pass
+        self.withheld_clients: dict[int, int] = {}
+        """By window, in order."""
+        self.is_held = False
+        """While set, no withheld request is released and none is repeated."""
+        self._windows = windows
+        self._environment = environment
+        self._sessions = sessions
+        self._spans = spans
+        self._new_sessions: set[int] = set()
+        self._predecessors: dict[int, tuple[Window, set[int]]] = {}
+        """For each withheld request, the previous window and the clients that it alone awaits."""
+        self._last_backward_window: Window | None = None
+        self._revised_windows: dict[int, Window] = {}
+        self._barrier_count = 0
+
+    @property
+    def has_pending_barrier(self) -> bool:
+        """Whether a process may still use the spans for a cancelled request."""
+        return self._barrier_count > 0
+
+    def repeat_requests(self, client: int) -> None:
+        self._new_sessions.add(client)
+
+    def cancel_requests(self, window: Window, clients: Iterable[int]) -> None:
+        """The window's revised requests follow after a barrier."""
+        command = local.ReviseWindow(
+            window.spec.window, window.span.offset, sorted(clients), window.hole_offsets
+        )
+        broadcast_command(self._environment, command)
+        self.queue_revisions(window)
+        self._barrier_count += 1
+        self._spans.call_after_barrier(self._handle_barrier_passed)
+
+    def queue_revisions(self, window: Window) -> None:
+        self._revised_windows[window.spec.window] = window
+
+    def begin_training_pass(self, training_pass: int) -> None:
+        self._barrier_count += 1
+        self._spans.transfer_spans(self.training_pass, training_pass, self._handle_barrier_passed)
+        self.training_pass, self._last_backward_window = training_pass, None
+        self.withheld_clients, self._predecessors = {}, {}
+
+    def request_rows(self, window: Window) -> None:
+        self._send_forward(window, window.missing_clients, needs_rows=True)
+
+    def request_gradients(self, window: Window) -> None:
+        index, previous = window.spec.window, self._last_backward_window or window
+        self._last_backward_window = window
+        other_clients = previous.missing_clients - window.assignments.keys()
+        if other_clients or self.withheld_clients or self.is_held:
+            # The largest is the least likely to be absent from the next window, and to delay that too.
+            largest = max(window.assignments.values(), key=lambda assignment: len(assignment.positions))
+            self.withheld_clients[index], self._predecessors[index] = (
+                largest.client,
+                (previous, other_clients),
+            )
+        self._send_backward(window, window.missing_clients)
+
+    def send_due_requests(self) -> None:
+        if self.has_pending_barrier:
+            return
+        for index in sorted(self._revised_windows):
+            window = self._revised_windows.pop(index)
+            clients, window.revised_clients = window.revised_clients, set()
+            if index in self._windows:
+                self._send_window(window, clients)
+        if self.is_held:
+            return
+        if self._new_sessions and (clients := self._new_sessions - self._sessions.moving_clients.keys()):
+            self._new_sessions -= clients
+            for window in self._windows.values():
+                self._send_window(window, clients)
+        while self._predecessors:
+            index, (previous, other_clients) = next(iter(self._predecessors.items()))
+            if not other_clients.isdisjoint(previous.missing_clients):
+                break
+            del self._predecessors[index]
+            self._send_backward(self._windows[index], {self.withheld_clients.pop(index)})
+
+    def _send_window(self, window: Window, clients: set[int]) -> None:
+        """A client may have lost a request whose rows the span holds, and needs it for the backward pass."""
+        clients = clients - self._new_sessions
+        missing_clients = clients & window.missing_clients
+        if window.phase in (Phase.BACKWARD, Phase.UPDATING):
+            self._send_forward(window, missing_clients, needs_rows=False)
+            self._send_backward(window, missing_clients)
+            return
+        self._send_forward(window, missing_clients, needs_rows=True)
+        if window.spec.trains_client:
+            self._send_forward(
+                window, window.assignments.keys() & clients - missing_clients, needs_rows=False
+            )
+
+    def _send_forward(self, window: Window, clients: Iterable[int], needs_rows: bool) -> None:
+        for gateway, group in self._sessions.group_by_gateway(clients).items():
+            assignments = [window.get_request(client, needs_rows) for client in group]
+            batch = local.ForwardBatch(
+                window.spec,
+                window.weights,
+                assignments,
+                window.span,
+                needs_rows,
+                window.is_paced,
+                window.hole_offsets,
+            )
+            self._environment.send_to_gateway(gateway, batch)
+
+    def _send_backward(self, window: Window, clients: set[int]) -> None:
+        clients = clients - self._new_sessions - {self.withheld_clients.get(window.spec.window)}
+        self._sessions.publish_masking_keys()
+        for gateway, group in self._sessions.group_by_gateway(clients).items():
+            batch = local.BackwardBatch(
+                window.spec.attempt,
+                window.spec.window,
+                group,
+                gateway,
+                window.gradient_format,
+                list(window.assignments),
+                self.training_pass,
+                window.span,
+            )
+            self._environment.send_to_gateway(gateway, batch)
+
+    def _handle_barrier_passed(self) -> None:
+        self._barrier_count -= 1
