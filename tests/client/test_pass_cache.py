@@ -102,7 +102,7 @@ def test_interleaved_windows_give_the_same_bits_with_and_without_graphs(start_en
 def cache(monkeypatch):
     monkeypatch.setattr(pass_cache, "GROWTH_BYTES", 100)
     monkeypatch.setattr(pass_cache, "can_grow_cache", lambda byte_count: byte_count <= 300)
-    return PassCache()
+    return PassCache(may_grow=True)
 
 
 def put_chunk(cache, key, attempt=1):

@@ -114,7 +114,6 @@ def test_prefetching_changes_no_augmented_activation(tmp_path, decodings, monkey
 
 @pytest.mark.usefixtures("label_rows")
 def test_full_input_cache_keeps_the_oldest_window_of_the_latest_attempt(tmp_path, decodings, monkeypatch):
-    monkeypatch.setattr(pass_cache, "can_grow_cache", lambda _: False)
     monkeypatch.setattr(pass_cache, "GROWTH_BYTES", 4 * IMAGE_SIZE**2 * torch.float32.itemsize)
     worker = start_worker(tmp_path)
     allocation = commit_allocation(worker)

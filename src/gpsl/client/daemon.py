@@ -110,6 +110,6 @@ def _start_runner(config: ClientConfig, device: torch.device, stack: ExitStack) 
         )
     limiter = BandwidthLimiter(config.max_mbit_per_s) if config.max_mbit_per_s else None
     dialer = Dialer(Connector(uses_proxy=True, limiter=limiter))
-    runner = _LoggingRunner(config, ComputeResources(device), dialer)
+    runner = _LoggingRunner(config, ComputeResources(device, has_own_host=True), dialer)
     stack.callback(runner.stop)
     return runner

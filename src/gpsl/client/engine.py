@@ -87,14 +87,14 @@ class _PassChecksums:
 
 
 class ClientEngine:
-    def __init__(self, settings: RunSettings, device: torch.device) -> None:
+    def __init__(self, settings: RunSettings, device: torch.device, cache: PassCache | None = None) -> None:
         self._settings = settings
         self.training = settings.training
         self.device = device
         torch.set_num_threads(self.training.client_threads)
         self.task = load_task(settings)
         self.task_generators = PrivateGenerators(self.task)
-        self.cache = PassCache()
+        self.cache = cache or PassCache(may_grow=False)
         self._graph_bytes_per_input_byte = 0.0
         """0 if no graph is retained."""
         self._checksums = _PassChecksums()

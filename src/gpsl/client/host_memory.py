@@ -7,7 +7,7 @@ from pathlib import Path, PurePosixPath
 
 MAX_CACHE_FRACTION = 0.25
 MIN_AVAILABLE_FRACTION = 0.5
-"""Other programs, and other clients of a simulation, share the host."""
+"""Other programs may share the host."""
 
 
 def can_grow_cache(cache_bytes: int, root: Path = Path("/")) -> bool:

@@ -59,7 +59,8 @@ class _Entries(Generic[T]):
 
 
 class PassCache:
-    def __init__(self) -> None:
+    def __init__(self, may_grow: bool) -> None:
+        self._may_grow = may_grow
         self._attempt = 0
         self._capacity_bytes = GROWTH_BYTES
         self._inputs, self._graphs = _Entries[Any](), _Entries[RetainedGraph]()
@@ -103,7 +104,7 @@ class PassCache:
 
     def _reserve_bytes(self, byte_count: int) -> bool:
         while self._inputs.total_bytes + self._graphs.total_bytes + byte_count > self._capacity_bytes:
-            if not can_grow_cache(self._capacity_bytes + GROWTH_BYTES):
+            if not (self._may_grow and can_grow_cache(self._capacity_bytes + GROWTH_BYTES)):
                 return False
             self._capacity_bytes += GROWTH_BYTES
         return True

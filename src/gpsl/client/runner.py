@@ -20,6 +20,7 @@ import msgspec
 import torch
 
 from gpsl.client.engine import ClientEngine
+from gpsl.client.pass_cache import PassCache
 from gpsl.client.protocol import ClientProtocol, Priority, Worker
 from gpsl.client.replica_addresses import ReplicaAddresses
 from gpsl.client.sample_list import derive_salt
@@ -55,8 +56,9 @@ _decoder = msgspec.msgpack.Decoder(wire.GatewayMessage)
 class ComputeResources:
     """The job queue and the model that the clients of one process share."""
 
-    def __init__(self, device: torch.device) -> None:
+    def __init__(self, device: torch.device, has_own_host: bool = False) -> None:
         self._device = device
+        self._has_own_host = has_own_host
         self._engine: tuple[bytes, ClientEngine] | None = None
         self._jobs: list[tuple[Priority, int, Iterator[None]]] = []
         self._job_numbers = itertools.count()
@@ -66,7 +68,8 @@ class ComputeResources:
 
     def get_engine(self, announcement: wire.Announcement) -> ClientEngine:
         if self._engine is None or self._engine[0] != announcement.run_id:
-            self._engine = announcement.run_id, ClientEngine(announcement.settings, self._device)
+            engine = ClientEngine(announcement.settings, self._device, PassCache(self._has_own_host))
+            self._engine = announcement.run_id, engine
         return self._engine[1]
 
     def schedule_job(self, priority: Priority, job: Iterator[None]) -> None:
