@@ -2,7 +2,7 @@ import msgspec
 import pytest
 
 from gpsl.schedule.windows import WindowPlan, plan_windows
-from gpsl.settings import PipelineSettings, WindowSchedule
+from gpsl.settings import ClusterSettings, PipelineSettings, WindowSchedule
 from gpsl.simulation.population import build_population
 from gpsl.simulation.stalls import build_link_profiles
 from gpsl.simulation.workload import Workload
@@ -83,6 +83,26 @@ def test_stalls_are_those_of_the_simulation():
         expected_s = link.get_resume_time(expected_s + 0.05) + 0.05
     assert expected_s > 22
     assert estimate(workload, WindowSchedule(1, 1)).train_s == pytest.approx(expected_s)
+
+
+@pytest.mark.parametrize(
+    ("cluster", "window_count", "expected_s"),
+    [
+        ({}, 4, 45),
+        ({}, 6, 300),
+        ({"deferral_timeout_s": 1000}, 4, 300),
+        ({"max_drop_fraction": 0.01}, 4, None),
+    ],
+    ids=["deferral", "beyond_5_percent", "no_deferral", "drop_guard"],
+)
+def test_outage_costs_the_timeout_that_applies_to_it(cluster, window_count, expected_s):
+    outage = {"clients": [1], "fraction": 0.999, "median_ms": 1e9, "max_ms": 1e9}
+    workload = build_workload([98_000, 2000], stalls=[outage])
+    workload = msgspec.structs.replace(workload, cluster=ClusterSettings(**cluster))
+    link = build_link_profiles(workload, build_population(workload.population, workload.training.seed))[1]
+    assert link.get_resume_time(0) > 1000
+    actual_s = estimate_timing(workload, [WindowPlan(100, 0)] * window_count, Costs()).train_s
+    assert actual_s == pytest.approx(expected_s or link.get_resume_time(0))
 
 
 def test_each_direction_of_a_link_has_its_own_bandwidth():

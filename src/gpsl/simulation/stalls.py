@@ -104,11 +104,6 @@ class LinkProfile:
                 self._running_from_s, self._running_until_s = running_from_s, running_until_s
         return time_s
 
-    def find_stall_start(self, time_s: float) -> float:
-        """Return the start of the oldest stall that is in progress at `time_s`."""
-        periods = (process.find_period(time_s) for process in self._processes)
-        return min(start_s for is_stalled, start_s, _ in periods if is_stalled)
-
     def get_running_period(self) -> tuple[float, float]:
         """Return the start and end of the running period that contains the last resume time."""
         return self._running_from_s, self._running_until_s

@@ -1,6 +1,5 @@
 """The clients of the timing model: their links, processors, stalls and outages, as arrays."""
 
-import math
 from typing import Any
 
 import numpy as np
@@ -9,6 +8,7 @@ from numpy.typing import NDArray
 from gpsl.simulation.population import build_population
 from gpsl.simulation.stalls import build_link_profiles
 from gpsl.simulation.workload import Workload
+from gpsl.tuning.outages import Outages
 
 Floats = NDArray[np.floating[Any]]
 Indices = NDArray[np.int64]
@@ -45,7 +45,7 @@ class Clients:
         self._download_s_per_byte = 1 / np.array(
             [link.downlink_bytes_per_s or np.inf for link in self._links]
         )
-        self._cluster = workload.cluster
+        self.outages = Outages(workload)
         count = len(self._links)
         self._running_periods_s = np.zeros((2, count))
         self.downlinks, self.processors, self.uplinks = Resource(count), Resource(count), Resource(count)
@@ -83,12 +83,6 @@ class Clients:
             client, time_s = int(clients[index]), float(times_s[index])
             link = self._links[client]
             if (resume_s := link.get_resume_time(time_s)) > time_s:
-                removed_s = link.find_stall_start(time_s) + self._get_timeout_s(client)
-                times_s[index] = min(resume_s, max(time_s, removed_s))
+                times_s[index] = self.outages.limit_wait(client, self.shares[client], time_s, resume_s)
             self._running_periods_s[:, client] = link.get_running_period()
         return times_s
-
-    def _get_timeout_s(self, client: int) -> float:
-        """Return the silence after which other clients serve the slots of `client`, at its speed."""
-        cluster = self._cluster
-        return math.inf if self.shares[client] > cluster.max_drop_fraction else cluster.departure_timeout_s
