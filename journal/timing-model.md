@@ -70,6 +70,13 @@ The cost of a window was first the difference between two timings of whole windo
 in that difference, and counted for every window. The trainer now times its steps itself, and the rest of the same window is the window's cost.
 Six identical plans of a Task with steps of 0.7 to 1.3 s give 138 to 140 s.
 
+## Outages
+
+The model used to wait out every stall, even one of 30 minutes. It now applies the leader's timeouts, with the limits of a deferral and each
+client's share against the drop guard. It does not add up simultaneous outages, nor charge for training a window again. For a full epoch of
+`xray.toml` with links that are up 99.9% of the time, seeds 1 to 3 take 1.12, 1.12 and 1.15 times as long as without outages, and 2.0, 2.0 and
+1.7 times without deferrals.
+
 ## Reconstruction
 
 Squared correlation after 100 iterations, for 64 x 64 Fashion-MNIST images and the ImageNet ResNet-18:
