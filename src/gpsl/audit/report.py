@@ -156,7 +156,7 @@ def _create_drop_section(result: AuditResult) -> list[Element]:
     elements = [deciles, create_element("ul", *losses)]
     if membership_changes:
         elements.append(
-            create_details("Departures and returns", _create_membership_table(membership_changes))
+            create_details("Departures, deferrals and returns", _create_membership_table(membership_changes))
         )
     if unreadable_drops:
         title = "Unreadable samples, by clinic, epoch and error"

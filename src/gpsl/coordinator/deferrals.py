@@ -1,6 +1,6 @@
 """The leader's decision to defer silent clients. `gpsl.sampling.deferral` limits how long that may last."""
 
-from collections.abc import Collection
+import functools
 
 from gpsl.coordinator.drop_guard import check_departures
 from gpsl.coordinator.pipeline import Pipeline
@@ -12,47 +12,63 @@ from gpsl.ledger.run_state import RunState
 from gpsl.protocol.client_messages import SILENT_HEARTBEAT_LIMIT, get_heartbeat_interval_s
 from gpsl.sampling.deferral import may_defer_client
 
-MIN_SILENT_HEARTBEATS = 1.5
-"""Contact is known only to a heartbeat interval."""
+SUSPECT_HEARTBEATS = 1.5
+"""After this much silence, large windows stop training, and the drop guard counts the client."""
+MIN_TIMEOUT_HEARTBEATS = 2.5
+"""Contact is known only to a heartbeat interval at each end of an outage."""
 FIRST_SESSION_HEARTBEATS = SILENT_HEARTBEAT_LIMIT + 3
 """A healthy client may need this long to replace its dead connection to a restarted replica."""
 
 
-def defer_silent_clients(
-    run: RunState, pipeline: Pipeline, timers: ClientTimers, changes: RowChanges
-) -> None:
-    """`run` is the proposed state. The drop guard counts all silent clients, not only those that are due."""
+class Deferrals:
+    def __init__(self, run: RunState, changes: RowChanges) -> None:
+        """`run` is the proposed state."""
+        self._run = run
+        self._changes = changes
+        self._last_deferrals: dict[int, tuple[int, int]] = {}
+        """Each client's progress then. Without more it times out, and does not leave and return for ever."""
 
-    def find_due_clients(clients: Collection[int]) -> list[int]:
-        assert run.epoch
-        timeout_s = max(cluster.deferral_timeout_s, min_silence_s)
-        row_count = (run.list_planned_steps()[1] - run.step_count) * run.settings.training.batch_size
-        due_clients = [
-            client
-            for client in timers.find_silent_clients(clients, timeout_s)
-            if may_defer_client(run.epoch.schedule, client, row_count)
-            and (
-                changes.sum_history.has_client(client)
-                or timers.find_silent_clients([client], FIRST_SESSION_HEARTBEATS * interval_s)
+    def defer_silent_clients(self, pipeline: Pipeline, timers: ClientTimers) -> None:
+        cluster = self._run.settings.cluster
+        clients = (
+            pipeline.get_awaited_clients() if cluster.deferral_timeout_s < cluster.departure_timeout_s else ()
+        )
+        suspects = timers.find_silent_clients(
+            clients, SUSPECT_HEARTBEATS * get_heartbeat_interval_s(cluster.departure_timeout_s)
+        )
+        pipeline.awaits_silent_client = any(
+            window.phase is Phase.BACKWARD and not window.missing_clients.isdisjoint(suspects)
+            for window in pipeline.windows.values()
+        )
+        if self._changes.is_idle and (due_clients := self._find_due_clients(suspects, timers)):
+            self._changes.submit_change(
+                due_clients, functools.partial(self._propose_deferral, suspects, timers)
             )
-        ]
-        is_allowed = due_clients and not (run.opening or run.is_finished)
-        return due_clients if is_allowed and not check_departures(run, {*clients, *run.deferrals}) else []
 
-    def propose_deferral() -> None:
-        if clients := find_due_clients(silent_clients):
-            changes.propose_change(DeferClients(clients, changes.build_withdrawal()))
+    def _propose_deferral(self, suspects: list[int], timers: ClientTimers) -> None:
+        if clients := self._find_due_clients(suspects, timers):
+            self._last_deferrals |= {client: self._get_progress(client) for client in clients}
+            self._changes.propose_change(DeferClients(clients, self._changes.build_withdrawal()))
 
-    cluster = run.settings.cluster
-    interval_s = get_heartbeat_interval_s(cluster.departure_timeout_s)
-    min_silence_s = MIN_SILENT_HEARTBEATS * interval_s
-    is_enabled = cluster.deferral_timeout_s < cluster.departure_timeout_s
-    silent_clients = timers.find_silent_clients(
-        pipeline.get_awaited_clients() if is_enabled else (), min_silence_s
-    )
-    pipeline.awaits_silent_client = any(
-        window.phase is Phase.BACKWARD and not window.missing_clients.isdisjoint(silent_clients)
-        for window in pipeline.windows.values()
-    )
-    if silent_clients and changes.is_idle and (clients := find_due_clients(silent_clients)):
-        changes.submit_change(clients, propose_deferral)
+    def _find_due_clients(self, suspects: list[int], timers: ClientTimers) -> list[int]:
+        if (run := self._run).opening or run.is_finished:
+            return []
+        clients = [client for client in suspects if self._is_due(client, timers)]
+        return clients if clients and not check_departures(run, {*suspects, *run.deferrals}) else []
+
+    def _is_due(self, client: int, timers: ClientTimers) -> bool:
+        run, cluster = self._run, self._run.settings.cluster
+        assert run.epoch
+        has_joined = self._changes.sum_history.has_client(client)
+        heartbeat_count = MIN_TIMEOUT_HEARTBEATS if has_joined else FIRST_SESSION_HEARTBEATS
+        min_timeout_s = heartbeat_count * get_heartbeat_interval_s(cluster.departure_timeout_s)
+        if not timers.find_silent_clients([client], max(cluster.deferral_timeout_s, min_timeout_s)):
+            return False
+        row_count = (run.list_planned_steps()[1] - run.step_count) * run.settings.training.batch_size
+        has_progressed = self._last_deferrals.get(client) != self._get_progress(client)
+        return has_progressed and may_defer_client(run.epoch.schedule, client, row_count)
+
+    def _get_progress(self, client: int) -> tuple[int, int]:
+        assert self._run.epoch
+        used_counts = self._run.epoch.schedule.used_counts
+        return self._run.epoch.index, int(used_counts[client])

@@ -12,7 +12,7 @@ from collections.abc import Iterator
 from gpsl.coordinator.abandonment import plan_successor
 from gpsl.coordinator.activity import ActivityRecorder
 from gpsl.coordinator.blocks import propose_blocks
-from gpsl.coordinator.deferrals import defer_silent_clients
+from gpsl.coordinator.deferrals import Deferrals
 from gpsl.coordinator.drop_guard import check_unstarted_epoch
 from gpsl.coordinator.environment import Environment, broadcast_command
 from gpsl.coordinator.epoch_opener import EpochOpener
@@ -81,6 +81,7 @@ class RunLeader:
         self.activity = ActivityRecorder(proposer, environment)
         self.changes = RowChanges(run, proposer, self, environment.get_time)
         self.membership = Membership(run, proposer, self.sessions, self.changes, environment.get_time())
+        self._deferrals = Deferrals(run, self.changes)
         self.reports = SampleReports(run, self.membership, self.changes)
         self.arbiter = SessionArbiter(
             self.sessions, environment.get_time, run.settings.cluster.departure_timeout_s
@@ -253,7 +254,7 @@ class RunLeader:
         awaited_clients = deferred_clients.union(*client_sets) if client_sets or deferred_clients else None
         self.opener.handle_tick(now, self.membership.check_timeouts(now, awaited_clients))
         if self.pipeline:
-            defer_silent_clients(self._run, self.pipeline, self.membership.timers, self.changes)
+            self._deferrals.defer_silent_clients(self.pipeline, self.membership.timers)
 
     def process_changes(self) -> None:
         """Act on everything that has happened since the last call."""

@@ -38,6 +38,7 @@ def build_run_status(state: ClusterState, run: RunState, is_off_hours: bool) -> 
             api.DepartureStatus(state.clients[client].name, d.reason, d.step, d.dropped_samples, d.detail)
             for client, d in run.departures.items()
         ],
+        deferrals={state.clients[client].name: step for client, step in run.deferrals.items()},
         unreadable_samples={
             state.clients[client].name: count for client, count in enumerate(unreadable_counts) if count
         },
@@ -127,6 +128,8 @@ def list_clients(
             row.state = "revoked"
         elif state.run and client in state.run.departures:
             row.state = "departed"
+        elif state.run and client in state.run.deferrals:
+            row.state = "deferred"
         rows.append(row)
     return api.ClientList(rows)
 
@@ -150,6 +153,15 @@ def describe_command(state: ClusterState, command: commands.Command) -> Iterator
                     f"({departure.reason}{departure.detail and ': '}{departure.detail}); "
                     f"{departure.dropped_samples} samples dropped"
                 )
+        case commands.DeferClients():
+            for client in command.clients:
+                name = state.clients[client].name
+                yield f"client {name!r} is deferred after step {command.withdrawal.step}"
+        case commands.SkipBackward():
+            yield (
+                f"windows {command.windows[0]} to {command.windows[-1]} do not train the client layers, "
+                "because they have changed after their gradients may have been summed"
+            )
         case commands.ReadmitClient():
             yield f"client {state.clients[command.client].name!r} returned after step {command.step}"
         case commands.DropSamples():

@@ -61,6 +61,8 @@ class RunStatus(msgspec.Struct):
     """The run that this one replaces, because its trial failed."""
     build: Build | None = None
     """Only replicas with its arithmetic train the run."""
+    deferrals: dict[str, int] = {}
+    """For each client that is deferred now, the steps that had committed before."""
 
 
 class GuardedLoss(msgspec.Struct):
@@ -132,7 +134,7 @@ class ReplicaStatus(Message):
 
 class ClientStatus(msgspec.Struct):
     name: str
-    state: Literal["member", "departed", "revoked", "not_member"]
+    state: Literal["member", "deferred", "departed", "revoked", "not_member"]
     is_connected: bool
     sample_count: int
     used_samples: int

@@ -40,6 +40,7 @@ def summarize_ledger(
             case commands.StartRun():
                 epochs, abandoned_count = command.settings.training.epochs, len(windows)
                 events, borrowed_by_epoch, evaluation = [], {}, None
+                skipped_backward_windows: list[int] = []
                 if command.predecessor:
                     events += _describe_departures(command.predecessor.membership[0])
             case commands.InitializeRun():
@@ -52,6 +53,13 @@ def summarize_ledger(
                 borrowed_by_epoch[command.epoch] = len(command.head_slots) // SLOT_DTYPE.itemsize
             case commands.DepartClients():
                 events += _describe_departures(command)
+            case commands.DeferClients():
+                step = command.withdrawal.step
+                events += [
+                    {"event": "deferral", "client": client, "step": step} for client in command.clients
+                ]
+            case commands.SkipBackward():
+                skipped_backward_windows += command.windows
             case commands.ReadmitClient():
                 events.append({"event": "return", "client": command.client, "step": command.step})
             case commands.DropSamples():
@@ -71,7 +79,9 @@ def summarize_ledger(
     windows = windows[abandoned_count:]
     roster = list(names)
     assert initialization and run.epoch is not None
-    replay = ScheduleReplay(initialization, (window for _, _, window in windows))
+    replay = ScheduleReplay(
+        initialization, (window for _, _, window in windows), (), skipped_backward_windows
+    )
     return {
         "format_version": SUMMARY_FORMAT_VERSION,
         "run_id": run.run_id,

@@ -1,0 +1,130 @@
+"""The time, bias and accuracy of one reference epoch with outages, deferring or waiting.
+
+`python -m experiments.deferral.study {defer,wait} OUTAGES [--seed N]` prints one JSON line. It drives the
+replicated state at the step rate of a 5-hour epoch. No client departs. journal/deferral.md has the results.
+"""
+
+import argparse
+import json
+
+import msgspec
+import numpy as np
+import torch
+
+from experiments.deferred_slots.study import REFERENCE_WORKLOAD, measure_bias, train_on_slots
+from gpsl.coordinator.drop_guard import check_departures
+from gpsl.coordinator.readmission import plan_readmission
+from gpsl.ledger import commands
+from gpsl.ledger.layout import Layout, RowType
+from gpsl.ledger.run_state import RunState, digest_samples
+from gpsl.model.loading import load_task
+from gpsl.sampling import draw_block
+from gpsl.sampling.deferral import is_within_deferral_limits, may_defer_client
+from gpsl.settings import PipelineSettings, RunSettings, load_toml
+from gpsl.simulation.stalls import LinkProfile, build_link_profiles
+from gpsl.simulation.synthetic import build_task_config, evaluate_accuracy
+from gpsl.simulation.workload import StallSettings, Workload
+
+PIPELINE = PipelineSettings(window_steps=64, pipeline_depth=16)
+STEP_S, TICK_S = 5 * 3600 / 117_188, 1.0
+OUTAGES = {  # The 180 smallest clients hold the whole rare class.
+    name: StallSettings(clients, fraction=fraction, median_ms=120_000, sigma=1.0, max_ms=1_800_000)
+    for name, clients, fraction in [
+        ("all-0.1", "all", 0.001),
+        ("small-2", "smallest:180", 0.02),
+        ("small-15", "smallest:180", 0.15),
+    ]
+}
+
+
+class EpochModel:
+    def __init__(self, settings: RunSettings, sample_counts: list[int], links: list[LinkProfile]) -> None:
+        self.now_s, self.deferral_count = 0.0, 0
+        self._links = links
+        self._run = RunState(b"run", settings, 1, None, None, b"run")
+        layout = Layout(RowType("float32", (1,)), RowType("int64", ()), "float32")
+        self._apply_command(commands.InitializeRun(b"", layout, PIPELINE, 1, 4, b"", b""))
+        self._apply_command(
+            commands.OpenEpoch(0, [commands.Allocation(0, n, b"") for n in sample_counts], b"")
+        )
+        self._schedule = self._run.epoch.schedule
+        while not (sequence := self._schedule.sequence).is_fully_drawn:
+            slots = draw_block(sequence.undrawn_counts, settings.training.seed, 0, sequence.block_count)
+            self._apply_command(commands.DrawBlock(0, sequence.block_count, slots.tobytes()))
+
+    def run_epoch(self, may_defer: bool) -> np.ndarray:
+        """Return one row of clients for each step."""
+        run, batch_size, windows = self._run, self._run.settings.training.batch_size, []
+        while self._schedule.get_unused_counts().sum() >= batch_size:
+            for client in [client for client in run.deferrals if not self._get_outage_age(client)]:
+                self._apply_command(plan_readmission(run, client))
+            step_count = min(PIPELINE.window_steps, run.get_remaining_samples() // batch_size)
+            selection = self._schedule.select_samples(step_count * batch_size)
+            silent_clients = list(filter(self._get_outage_age, np.unique(selection.clients).tolist()))
+            is_within_limits = all(
+                is_within_deferral_limits(
+                    self._schedule, client, (run.step_count + step_count - step) * batch_size, selection.end
+                )
+                for client, step in run.deferrals.items()
+            )
+            if step_count and is_within_limits and not silent_clients:
+                fields = run.window_count, 1, step_count, digest_samples(selection), b"", b"", 0.0, 0.0
+                self._apply_command(
+                    commands.CommitWindow(*fields, planned_steps=run.list_planned_steps()[-1])
+                )
+                windows.append(selection.clients)
+                self.now_s += step_count * STEP_S
+            elif not (may_defer and self._defer_clients(silent_clients)):
+                self.now_s += TICK_S if may_defer else 10 * TICK_S
+        return np.concatenate(windows).reshape(-1, batch_size)
+
+    def _defer_clients(self, silent_clients: list[int]) -> bool:
+        run, row_count = self._run, PIPELINE.window_steps * self._run.settings.training.batch_size
+        clients = [
+            client
+            for client in silent_clients
+            if self._get_outage_age(client) >= run.settings.cluster.deferral_timeout_s
+            and may_defer_client(self._schedule, client, row_count)
+        ]
+        if not clients or check_departures(run, {*silent_clients, *run.deferrals}):
+            return False
+        withdrawal = commands.Withdrawal(run.step_count, run.list_planned_steps()[-1])
+        self._apply_command(commands.DeferClients(clients, withdrawal))
+        self.deferral_count += len(clients)
+        return True
+
+    def _get_outage_age(self, client: int) -> float:
+        link = self._links[client]
+        return (
+            self.now_s - link.find_stall_start(self.now_s)
+            if link.get_resume_time(self.now_s) > self.now_s
+            else 0.0
+        )
+
+    def _apply_command(self, command: commands.Command) -> None:
+        self._run.apply_command(command, b"")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("policy", choices=["defer", "wait"])
+    parser.add_argument("outages", choices=OUTAGES)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--train", action="store_true", help="also train on the committed batches")
+    options = parser.parse_args()
+    torch.set_num_threads(1)
+    workload = load_toml(REFERENCE_WORKLOAD, Workload, [f"training.seed={options.seed}"])
+    workload = msgspec.structs.replace(workload, stalls=(OUTAGES[options.outages],))
+    task = load_task(RunSettings(task=build_task_config(workload)))
+    links = build_link_profiles(workload, task.population)
+    model = EpochModel(RunSettings(workload.training), task.population.sample_counts.tolist(), links)
+    slots = model.run_epoch(options.policy == "defer")
+    result = {"hours": round(model.now_s / 3600, 3), "deferrals": model.deferral_count}
+    result |= measure_bias(slots, task.population)
+    if options.train:
+        result |= evaluate_accuracy(task, *train_on_slots(slots, task, options.seed))
+    print(json.dumps(vars(options) | result))
+
+
+if __name__ == "__main__":
+    main()

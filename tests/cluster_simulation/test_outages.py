@@ -1,0 +1,119 @@
+"""Substitution and deferral under random faults, and what one event costs."""
+
+from collections import Counter
+from dataclasses import replace
+
+import pytest
+
+from gpsl.ledger import commands
+from gpsl.settings import ClusterSettings, RunSettings, TrainingSettings
+from tests.cluster_simulation import model, planted_bugs
+from tests.cluster_simulation.faults import ClusterFaultInjector
+from tests.cluster_simulation.outages import draw_outage_scenario, run_with_outages
+from tests.cluster_simulation.simulation import run_scenario
+from tests.cluster_simulation.test_liveness import disable_logging  # noqa: F401
+from tests.deterministic.checker import SafetyViolation
+
+EXPECTED_EVENTS = ["windows without a deferred client", "returns that keep the planned windows"]
+SKIPPED_BACKWARD_EVENT = "backward phases skipped after a complete sum"
+BATCH_SIZE, STEP_COUNT, PIPELINE_DEPTH = 8, 30, 6
+
+
+@pytest.mark.parametrize(
+    ("seed_count", "events"),
+    [
+        (4, EXPECTED_EVENTS),
+        pytest.param(200, [*EXPECTED_EVENTS, SKIPPED_BACKWARD_EVENT], marks=pytest.mark.slow),
+    ],
+)
+def test_outages_break_no_promise(seed_count, events):
+    coverage = sum((run_with_outages(seed).coverage for seed in range(seed_count)), Counter())
+    assert [event for event in events if not coverage[event]] == []
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("plant_bug", "message"),
+    [
+        (planted_bugs.change_rows_during_a_backward_phase, "two different complete sums"),
+        (planted_bugs.complete_sums_in_any_order, "two different complete sums"),
+        (planted_bugs.ignore_sums_of_earlier_leaders, "two different complete sums"),
+        (planted_bugs.ignore_deferral_limits, "limits of the deferral"),
+    ],
+)
+def test_outages_detect_a_planted_bug(plant_bug, message, monkeypatch):
+    plant_bug(monkeypatch)
+    with pytest.raises(SafetyViolation, match=message):
+        for seed in range(300):
+            run_with_outages(seed)
+
+
+def run_with_event(inject_event, max_steps=STEP_COUNT, **scenario_fields):
+    """The event concerns the last client, which has an eighth of the pool."""
+
+    class SingleEventInjector(ClusterFaultInjector):
+        def __init__(self, simulation):
+            super().__init__(simulation)
+            self._is_active = False
+
+        def handle_proposal(self, payload):
+            if getattr(commands.decode_record(payload).command, "window", None) == 3:
+                self._scheduler.schedule(0.0, inject_event, self, self._simulation.clients[-1])
+
+    training = TrainingSettings(BATCH_SIZE, 1, 2, max_steps, window_steps=1, pipeline_depth=PIPELINE_DEPTH)
+    cluster = ClusterSettings(departure_timeout_s=3.0, deferral_timeout_s=0.8, max_drop_fraction=0.5)
+    scenario = replace(
+        draw_outage_scenario(0),
+        sample_counts=[700, 700, 700, 300],
+        initial_client_count=4,
+        failing_clients=[],
+        unreadable_samples=[(3, index) for index in range(0, 300, 8)],
+        runs=[RunSettings(training, cluster)],
+        block_slots=2**16,
+        max_return_fraction=0.1,
+        **{"max_deferral_fraction": 1.0} | scenario_fields,
+    )
+    return run_scenario(1, scenario, SingleEventInjector)
+
+
+def count_uploaded_rows(simulation):
+    return sum(replies.uploaded_row_count for replies in simulation.history.replies.values())
+
+
+@pytest.mark.parametrize(
+    ("inject_event", "entry"),
+    [
+        (lambda faults, _: faults._corrupt_samples(), "DropSamples"),
+        (lambda faults, client: faults._announce_departure(client, 0.3), "ReadmitClient"),
+        (lambda faults, client: faults._pause_client(client, 1.6), "DeferClients"),
+    ],
+    ids=["unreadable", "return", "deferral"],
+)
+def test_event_wastes_only_the_rows_of_its_client(inject_event, entry, monkeypatch):
+    """Gradients of one magnitude need new units, and so a new attempt, in the first window at most."""
+    monkeypatch.setattr(model, "compute_gradient", lambda _, __, gradients: float(sum(map(bool, gradients))))
+    undisturbed_count = count_uploaded_rows(run_with_event(lambda *_: None))
+    simulation = run_with_event(inject_event)
+    assert simulation.coverage[f"entries: {entry}"] and not simulation.coverage["entries: SkipBackward"]
+    assert count_uploaded_rows(simulation) - undisturbed_count <= BATCH_SIZE * PIPELINE_DEPTH / 4
+
+
+def test_training_waits_at_the_limit_of_a_deferral_and_drops_nothing():
+    simulation = run_with_event(
+        lambda faults, client: faults._pause_client(client, 2.6), max_deferral_fraction=0.01
+    )
+    assert simulation.coverage["windows without a deferred client"] == 3
+    assert not simulation.history.run.ever_departed_clients
+
+
+def test_client_that_hangs_after_each_return_departs():
+    def hang_on_every_request(_, client):
+        def pause_process(*_):
+            client.mark_disturbed(1.6)
+            client.process.paused_until = client.simulation.cluster.scheduler.now + 1.6
+
+        client.process.protocol._begin_forward = pause_process
+
+    simulation = run_with_event(hang_on_every_request, max_steps=100)
+    assert simulation.coverage["entries: DeferClients"] == 1
+    assert simulation.history.run.ever_departed_clients == {3}
