@@ -60,17 +60,22 @@ def test_gateway_compresses_only_after_its_client():
     assert client.send_content(SIX_BIT_CODES, gateway) == gateway.send_content(SIX_BIT_CODES, client)
 
 
-@pytest.mark.parametrize(("interval_s", "expected_fraction"), [(2.0, 1.0), (0.1, 1 / 9)])
-def test_budget_covers_a_slow_link_and_bounds_the_time_on_a_fast_one(interval_s, expected_fraction):
-    now, compressed_count, payload_count = 0.0, 0, 5_000
-    get_time = mock.Mock(return_value=now)
-    budget = CpuBudget(get_time)
-    for _ in range(payload_count):
-        get_time.side_effect = itertools.count(now, 0.1)
-        is_compressed = budget.compress_payload(memoryview(bytes(2_000))) is not None
-        now += interval_s + 0.1 * is_compressed
-        compressed_count += is_compressed
-    assert compressed_count / payload_count == pytest.approx(expected_fraction, rel=0.03)
+@pytest.mark.parametrize(("interval_s", "expected_fraction"), [(0.6, 1.0), (0.125, 0.25)])
+def test_budget_covers_a_slow_link_and_bounds_the_time_on_a_fast_one(
+    monkeypatch, interval_s, expected_fraction
+):
+    """A payload arrives every `interval_s`, and takes 0.1 s to compress."""
+    clocks = {"monotonic": itertools.count(0, interval_s), "thread_time": itertools.count(0, 0.1)}
+    monkeypatch.setattr(compression, "time", mock.Mock(**{name: x.__next__ for name, x in clocks.items()}))
+    budget = CpuBudget()
+    results = [bool(budget.compress_payload(memoryview(bytes(2_000)))) for _ in range(5_000)]
+    assert np.mean(results) == pytest.approx(expected_fraction, rel=0.03)
+
+
+def test_large_payload_is_compressed_if_its_rows_are_sparse_but_not_if_they_are_dense():
+    values = np.random.default_rng(0).standard_normal(compression.MIN_SAMPLED_BYTES, np.float32)
+    assert measure_compressed_bytes(values.tobytes()) == values.nbytes
+    assert measure_compressed_bytes(values.clip(min=0).tobytes()) < 0.7 * values.nbytes
 
 
 def replace_stated_size(content_bytes, stated_bytes):

@@ -10,7 +10,6 @@ Rules:
 
 import threading
 import time
-from collections.abc import Callable
 
 import msgspec
 import zstandard
@@ -20,8 +19,11 @@ from gpsl.transport.framing import DEFAULT_ENCODER, LARGE_FRAME_BYTES, FrameErro
 MIN_PAYLOAD_BYTES = 2**10
 MAX_PAYLOAD_BYTES = LARGE_FRAME_BYTES
 """A larger payload would block the event loop."""
-MAX_SIZE_RATIO = 0.97
-MAX_TIME_FRACTION = 0.1
+MAX_SIZE_RATIO = 0.9
+"""Dense float32 values save less, and each client's copy of the weights would use up a gateway's budget."""
+MIN_SAMPLED_BYTES = 2**19
+SAMPLE_COUNT, SAMPLE_BYTES = 16, 2**10
+MAX_TIME_FRACTION = 0.2
 """Of one core, which compresses 2 to 4 Gbit/s."""
 BURST_PERIOD_S = 10.0
 
@@ -37,26 +39,35 @@ class _Contexts(threading.local):
 _contexts = _Contexts()
 
 
+def _compress_payload(payload: bytes | memoryview) -> bytes | None:
+    """Return None if the result exceeds `MAX_SIZE_RATIO`. Samples of a large `payload` show that first."""
+    if len(payload) >= MIN_SAMPLED_BYTES:
+        starts = range(0, len(payload), len(payload) // SAMPLE_COUNT)
+        if not _compress_payload(b"".join(payload[start : start + SAMPLE_BYTES] for start in starts)):
+            return None
+    compressed = _contexts.compressor.compress(payload)
+    return compressed if len(compressed) <= MAX_SIZE_RATIO * len(payload) else None
+
+
 def measure_compressed_bytes(payload: bytes | memoryview) -> int:
     """Return the bytes that `payload` takes on a link that is the limit."""
-    compressed_bytes = len(_contexts.compressor.compress(payload))
-    return compressed_bytes if compressed_bytes <= MAX_SIZE_RATIO * len(payload) else len(payload)
+    return len(_compress_payload(payload) or payload)
 
 
 class CpuBudget:
     """A token bucket that limits compression to `MAX_TIME_FRACTION` of the elapsed time."""
 
-    def __init__(self, get_time: Callable[[], float] = time.monotonic) -> None:
-        self._get_time = get_time
-        self._empty_time = get_time() - BURST_PERIOD_S
+    def __init__(self) -> None:
+        self._empty_time = time.monotonic() - BURST_PERIOD_S
 
     def compress_payload(self, payload: memoryview) -> bytes | None:
-        """Return None if the budget is exhausted."""
-        if (started_at := self._get_time()) < self._empty_time:
+        """Return None if the budget is exhausted, or `payload` is incompressible."""
+        if (now := time.monotonic()) < self._empty_time:
             return None
-        compressed = _contexts.compressor.compress(payload)
-        charge_s = (self._get_time() - started_at) / MAX_TIME_FRACTION
-        self._empty_time = max(self._empty_time, started_at - BURST_PERIOD_S) + charge_s
+        started_at = time.thread_time()
+        compressed = _compress_payload(payload)
+        charge_s = (time.thread_time() - started_at) / MAX_TIME_FRACTION
+        self._empty_time = max(self._empty_time, now - BURST_PERIOD_S) + charge_s
         return compressed
 
 
