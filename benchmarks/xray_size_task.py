@@ -21,6 +21,8 @@ LAYER1_SHAPES = [(64, 3, 7, 7), *[(64, 64, 3, 3)] * 4, *[(64,)] * 10]
 LAYER2_SHAPES = [(128, 64, 1, 1), *[(128,)] * 10]
 LAYER2_FROZEN_SHAPES = [(128, 64, 3, 3), *[(128, 128, 3, 3)] * 3]
 PATTERN_COUNT = 64
+GRADIENT_SCALE = 0.05
+"""It suits the initial fixed-point units. A full epoch finds its units while its windows are still short."""
 
 
 class Cut(NamedTuple):
@@ -57,7 +59,7 @@ class ClientModel(nn.Module):
     def forward(self, inputs):
         """An input is a pattern's index, followed by each channel's offset."""
         cut, total = self.cut, sum(weight.sum() for weight in self.parameters() if weight.requires_grad)
-        offsets = inputs[:, 1:] + cut.activation_mean + 1e-3 * (total - total.detach())
+        offsets = inputs[:, 1:] + cut.activation_mean + GRADIENT_SCALE * (total - total.detach())
         patterns = draw_rows(PATTERN_COUNT, cut.row_shape, cut.activation_correlation)
         rows = patterns.index_select(0, inputs[:, 0].long()).add_(offsets[:, :, None, None])
         rows.detach().relu_()
