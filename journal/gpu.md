@@ -1,6 +1,6 @@
 # The CUDA path
 
-**It has not run on a GPU.** None could be had, on four more attempts either, so there are no GPU figures.
+**It has not run on a GPU.** None could be had, on five more attempts either, so there are no GPU figures.
 
 `pytest tests/training/test_device.py` is the check to run on one. Its tests are skipped without one. They cover:
 

@@ -126,3 +126,12 @@ constructor is not safe: the kernels ignore strides, refuse sparse gradients, an
 130 us for a kernel of 21 us, a fifth of the synthetic step. The functional `torch.optim.adam.adam` keeps most of that Python code. So
 while the pass is replayed, a `TorchFunctionMode` records the kernel calls of one public step, and later steps repeat them with the
 present options. No private function is named, and the bits are those of `step()`.
+
+| `benchmarks/trainer_step.py`, ms per step | 0.2.0 | Replayed public step |
+| --- | --- | --- |
+| PyTorch 2.13 | 0.46, 0.46, 0.62, 0.62, 0.68 | 0.42, 0.46, 0.49, 0.50, 0.68 |
+| PyTorch 2.14 | 0.72, 0.73, 0.79, 0.80, 0.81 | 0.46, 0.46, 0.49, 0.50, 0.57 |
+
+Each value is the third fastest of 40 windows, with the four variants running at once on a fully loaded machine. Of what remains, the
+matrix products take about 240 us, the tape's other 17 calls 80, `StateGuard` 28 and the scheduler 11. A window of one step went from
+3.3 to 3.8 ms in the median of those runs, because more of the Task's state is searched and saved.
