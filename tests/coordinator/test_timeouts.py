@@ -18,9 +18,17 @@ def test_silent_client_times_out():
 
 def test_long_pause_of_the_leader_restarts_the_timers():
     timers = ClientTimers(0)
+    timers.record_progress(0)
     run_ticks(timers, 0, 29)
     assert not run_ticks(timers, 40, 69)
     assert run_ticks(timers, 69, 72)
+
+
+def test_repeated_pauses_of_the_leader_restart_the_timers_only_once():
+    timers = ClientTimers(0)
+    timers.record_progress(0)
+    has_timed_out = [bool(run_ticks(timers, start_s, start_s + 8)) for start_s in range(0, 120, 20)]
+    assert has_timed_out == [False] * 4 + [True] * 2
 
 
 def test_wait_for_the_leaders_budget_suspends_the_progress_timer():

@@ -12,7 +12,7 @@ from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.readmission import can_keep_planned_windows, plan_readmission
 from gpsl.coordinator.row_changes import RowChanges
 from gpsl.coordinator.sessions import Sessions
-from gpsl.coordinator.timeouts import ClientTimers
+from gpsl.coordinator.timeouts import ClientTimers, get_departure_limit_s
 from gpsl.errors import SAMPLE_LIST_CHANGED
 from gpsl.ledger import commands
 from gpsl.ledger.commands import Allocation
@@ -30,7 +30,7 @@ class Membership:
         self, run: RunState, proposer: Proposer, sessions: Sessions, changes: RowChanges, now: float
     ) -> None:
         """`run` is the proposed state."""
-        self.timers = ClientTimers(now)
+        self.timers = ClientTimers(now, run.timers)
         self.problems: dict[int, str] = {}
         """The last problem of each client that has not completed a window since."""
         self.guarded_loss: GuardedLoss | None = None
@@ -156,8 +156,7 @@ class Membership:
             )
         timeouts = self.timers.find_timeouts(needed_clients, SUSPECT_FRACTION * timeout_s)
         suspects = set(filter(run.is_present, timeouts))
-        # Contact is known only to a heartbeat interval at each end of an outage.
-        limit_s = timeout_s + 2 * wire.get_heartbeat_interval_s(timeout_s)
+        limit_s = get_departure_limit_s(timeout_s)
         expired = {client for client, timeout in timeouts.items() if timeout.elapsed_s >= limit_s}
         departed_before, expired = sorted(expired - suspects), expired & suspects
         loss = check_departures(run, suspects) if expired else None

@@ -1,14 +1,28 @@
-"""Departure timeouts. Timers belong to one leader and restart with the next."""
+"""Departure timeouts. Time without a leader does not count.
+
+Rules:
+- A client has a timer for its silence, and one for the time that a request has waited for it.
+- A failover restarts a timer that the client has reset during the ending term.
+- The next leader inherits any other timer, so failovers cannot postpone a departure for ever. The client
+  keeps half of the time that it had left when the ending term began, to reconnect and to start again.
+"""
 
 from collections.abc import Iterable
 from typing import Literal, NamedTuple
+
+from gpsl.coordinator.proposer import Proposer
+from gpsl.ledger.commands import RecordTimers
+from gpsl.protocol.client_messages import get_heartbeat_interval_s
 
 MAX_TICK_FRACTION = 0.01
 MIN_TICK_LIMIT_S = 0.25
 """A longer interval between ticks means that the leader itself was paused, which is no client's fault."""
 RESTART_PAUSE_FRACTION = 0.1
 MIN_RESTART_PAUSE_S = 1.0
-"""After a pause this long the timers restart, as with a new leader: clients may have returned unheard."""
+"""A pause this long counts as a failover: clients may have returned unheard."""
+MIN_RECORD_INTERVAL_S = 1.0
+RECORD_INTERVAL_FRACTION = 0.25
+"""Of the term's duration so far. A failover loses at most this share of a term."""
 
 
 class Timeout(NamedTuple):
@@ -16,43 +30,72 @@ class Timeout(NamedTuple):
     elapsed_s: float
 
 
+def get_departure_limit_s(timeout_s: float) -> float:
+    """Contact is known only to a heartbeat interval at each end of an outage."""
+    return timeout_s + 2 * get_heartbeat_interval_s(timeout_s)
+
+
+class _TimerSet:
+    """One timer for each client, during one term."""
+
+    def __init__(self, inherited_s: dict[int, float]) -> None:
+        self.start_times: dict[int, float] = {}
+        self._inherited_s = dict(inherited_s)
+        self._reset_clients: set[int] = set()
+
+    def reset_timer(self, client: int) -> None:
+        self.start_times.pop(client, None)
+        self._inherited_s.pop(client, None)
+        self._reset_clients.add(client)
+
+    def get_elapsed_s(self, client: int, now: float) -> float:
+        return now - self.start_times.get(client, now) + self._inherited_s.get(client, 0.0)
+
+    def get_inheritable_s(self, now: float, limit_s: float) -> dict[int, float]:
+        """An expired timer restarts: the drop guard has postponed that departure, not a failover."""
+        return {
+            client: min(elapsed_s, (self._inherited_s.get(client, 0.0) + limit_s) / 2)
+            for client in sorted({*self.start_times, *self._inherited_s} - self._reset_clients)
+            if 0 < (elapsed_s := self.get_elapsed_s(client, now)) < limit_s
+        }
+
+
 class ClientTimers:
-    def __init__(self, now: float) -> None:
+    def __init__(self, now: float, inherited: RecordTimers | None = None) -> None:
         self._last_tick = now
-        self._elapsed_s = 0.0
-        self._last_contact: dict[int, float] = {}
-        self._waiting_since: dict[int, float] = {}
+        self._begin_term(inherited or RecordTimers())
 
     def record_contact(self, client: int) -> None:
-        self._last_contact[client] = self._elapsed_s
+        self._silence.reset_timer(client)
+        self._silence.start_times[client] = self._elapsed_s
 
     def record_progress(self, client: int) -> None:
-        self._last_contact[client] = self._elapsed_s
-        self._waiting_since.pop(client, None)
+        self.record_contact(client)
+        self._waits.reset_timer(client)
 
     def exclude_wait(self, client: int, duration_s: float) -> None:
         """The leader has held the client's transfers back for `duration_s`."""
-        if client in self._waiting_since:
-            self._waiting_since[client] = min(self._waiting_since[client] + duration_s, self._elapsed_s)
+        if client in (start_times := self._waits.start_times):
+            start_times[client] = min(start_times[client] + duration_s, self._elapsed_s)
 
     def restart_timers(self) -> None:
-        self._last_contact.clear()
-        self.restart_progress_timers()
+        self._begin_term(RecordTimers())
 
     def restart_progress_timers(self) -> None:
-        self._waiting_since.clear()
+        self._waits = _TimerSet({})
 
     def advance_time(self, now: float, awaited_clients: Iterable[int] | None, timeout_s: float) -> None:
         """Run the progress timers of `awaited_clients`. None, between two attempts, suspends them."""
         if now - self._last_tick > max(RESTART_PAUSE_FRACTION * timeout_s, MIN_RESTART_PAUSE_S):
-            self.restart_timers()
+            self._begin_term(self._build_record(timeout_s))
         tick_s = min(now - self._last_tick, max(MAX_TICK_FRACTION * timeout_s, MIN_TICK_LIMIT_S))
         self._elapsed_s += tick_s
         self._last_tick = now
+        start_times = self._waits.start_times
         if awaited_clients is None:
-            self._waiting_since = {client: since + tick_s for client, since in self._waiting_since.items()}
+            self._waits.start_times = {client: time + tick_s for client, time in start_times.items()}
         else:
-            self._waiting_since = {c: self._waiting_since.get(c, self._elapsed_s) for c in awaited_clients}
+            self._waits.start_times = {c: start_times.get(c, self._elapsed_s) for c in awaited_clients}
 
     def find_silent_clients(self, clients: Iterable[int], timeout_s: float) -> list[int]:
         """Return those that have been both awaited and without contact for `timeout_s`."""
@@ -60,18 +103,49 @@ class ClientTimers:
         return sorted(
             client
             for client in clients
-            if now - max(self._last_contact.get(client, now), self._waiting_since.get(client, now))
+            if min(self._silence.get_elapsed_s(client, now), self._waits.get_elapsed_s(client, now))
             >= timeout_s
         )
 
     def find_timeouts(self, clients: Iterable[int], timeout_s: float) -> dict[int, Timeout]:
-        timeouts = {}
+        timeouts, now = {}, self._elapsed_s
         for client in clients:
-            silent_s = self._elapsed_s - self._last_contact.setdefault(client, self._elapsed_s)
-            waiting_s = self._elapsed_s - self._waiting_since.get(client, self._elapsed_s)
+            self._silence.start_times.setdefault(client, now)
+            silent_s = self._silence.get_elapsed_s(client, now)
+            waiting_s = self._waits.get_elapsed_s(client, now) if client in self._waits.start_times else 0.0
             if max(silent_s, waiting_s) >= timeout_s:
                 reason: Literal["no_contact", "no_progress"] = (
                     "no_contact" if silent_s >= timeout_s else "no_progress"
                 )
                 timeouts[client] = Timeout(reason, max(silent_s, waiting_s))
         return timeouts
+
+    def propose_record(self, proposer: Proposer) -> None:
+        """Keep the timers in the ledger current. One that has been reset is removed at once."""
+        run = proposer.proposed.run
+        assert run
+        is_due = self._elapsed_s >= self._next_record_at
+        if not is_due and run.timers == RecordTimers():
+            return
+        record = self._build_record(run.settings.cluster.departure_timeout_s)
+        for client in run.departures:
+            if not run.is_present(client):
+                record.silent_s.pop(client, None)
+                record.waiting_s.pop(client, None)
+        has_reset = (
+            run.timers.silent_s.keys() - record.silent_s or run.timers.waiting_s.keys() - record.waiting_s
+        )
+        if record != run.timers and (is_due or has_reset):
+            proposer.propose(record)
+        if is_due:
+            self._next_record_at += max(MIN_RECORD_INTERVAL_S, RECORD_INTERVAL_FRACTION * self._elapsed_s)
+
+    def _begin_term(self, inherited: RecordTimers) -> None:
+        self._elapsed_s, self._next_record_at = 0.0, MIN_RECORD_INTERVAL_S
+        self._silence, self._waits = _TimerSet(inherited.silent_s), _TimerSet(inherited.waiting_s)
+
+    def _build_record(self, timeout_s: float) -> RecordTimers:
+        arguments = self._elapsed_s, get_departure_limit_s(timeout_s)
+        return RecordTimers(
+            self._silence.get_inheritable_s(*arguments), self._waits.get_inheritable_s(*arguments)
+        )

@@ -345,6 +345,13 @@ class RecordActivity(_Command, frozen=True, tag="RecordActivity"):
     """By client, since the leader's previous record. They never affect training."""
 
 
+class RecordTimers(_Command, frozen=True, tag="RecordTimers"):
+    """The departure timers that the next leader inherits, by client. Replaces the previous record."""
+
+    silent_s: dict[int, float] = {}
+    waiting_s: dict[int, float] = {}
+
+
 Command = (
     RegisterClients
     | RevokeClient
@@ -368,6 +375,7 @@ Command = (
     | RecordEvaluation
     | RecordBuild
     | RecordActivity
+    | RecordTimers
 )
 
 

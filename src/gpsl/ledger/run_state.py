@@ -91,6 +91,7 @@ class RunState(msgspec.Struct):
     build: commands.Build | None = None
     """The last recorded one."""
     activities: dict[int, commands.ClientActivity] = {}
+    timers: commands.RecordTimers = msgspec.field(default_factory=commands.RecordTimers)
     holdings: dict[int, int] = {}
     """The largest sample count that each client has reported in this run."""
     closed_epoch_losses: list[EpochLoss] = []
@@ -272,6 +273,8 @@ class RunState(msgspec.Struct):
                 self.build = command.build
             case commands.RecordActivity():
                 commands.add_activities(self.activities, command.activities.items())
+            case commands.RecordTimers():
+                self.timers = command
             case commands.StopRun():
                 self.is_stopped = True
             case commands.RecordEvaluation():
