@@ -46,6 +46,15 @@ def test_renewals_change_no_result():
     run_with_renewals()
 
 
+def test_use_of_a_certificate_revokes_only_the_earlier_ones():
+    simulation = run_scenario(0, SCENARIO, RenewalInjector)
+    simulation.cluster.scheduler.run_for(30)
+    expected = [list(range(client.certificate[1], 20)) for client in simulation.clients]
+    assert any(serials[0] > 1 for serials in expected)
+    for node in simulation.cluster.members:
+        assert [entry.serials for entry in node.process.application.coordinator.state.clients] == expected
+
+
 def test_renewals_that_keep_the_disk_repeat_no_backward_phase(monkeypatch):
     monkeypatch.setattr(RenewalInjector, "wipes_disks", False)
     monkeypatch.setattr(

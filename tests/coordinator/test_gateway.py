@@ -23,7 +23,7 @@ from tests.storage.chains import RUN_ID, build_chain
 TERM = 2
 LINK_COUNT = 3
 EXPIRES_AT = datetime(2100, 1, 1, tzinfo=UTC)
-CERTIFICATE_IN_USE = local.CertificateInUse(0, EXPIRES_AT)
+CERTIFICATE_IN_USE = local.CertificateInUse(0, 1, EXPIRES_AT)
 BEGIN_ATTEMPT = local.BeginAttempt([None, None], None)
 
 

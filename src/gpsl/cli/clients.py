@@ -80,15 +80,14 @@ def renew_client(
     ] = False,
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
-    """Issue and register a new bundle for a client. Its earlier certificates stay valid."""
+    """Issue and register a new bundle for a client. Its first use revokes the earlier certificates."""
     operator = load_operator(bundle, timeout_s)
     client = require_client(fetch_clients(operator), name)
     if _is_excluded_by_operator(operator, client):  # Registering a certificate would readmit it.
         raise GpslError(f"client {client.name!r} is dropped or revoked; `gpsl clients add` readmits it")
     _register_certificate(operator, *_issue_bundle(bundle, client.name, output_dir), revokes_old)
-    print_lines(
-        f"Renewed {client.name!r}. Its earlier certificates {'are revoked' if revokes_old else 'stay valid'}."
-    )
+    outcome = "are revoked" if revokes_old else "stay valid until it connects with the new one"
+    print_lines(f"Renewed {client.name!r}. Its earlier certificates {outcome}.")
 
 
 @app.command("revoke")

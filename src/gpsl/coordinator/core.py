@@ -17,7 +17,7 @@ from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.coordinator import status
 from gpsl.coordinator.environment import Environment, broadcast_command
 from gpsl.coordinator.health import HealthMonitor
-from gpsl.coordinator.operations import propose_change
+from gpsl.coordinator.operations import propose_change, revoke_replaced_certificates
 from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.reachability import ReachabilityMonitor
 from gpsl.coordinator.read_barrier import ReadBarrier
@@ -75,6 +75,7 @@ class Coordinator:
         self._awaiting_step: dict[_Requester, int] = {}
         self._is_roster_stale = True
         self._certificate_expiries: dict[int, datetime] = {}
+        self._serials_in_use: dict[int, int] = {}
         environment.send_to_consensus(consensus.Subscribe(state.applied_index))
 
     def handle_consensus_output(self, output: consensus.ConsensusOutput) -> None:
@@ -126,6 +127,9 @@ class Coordinator:
                 self._environment.send_to_consensus(consensus.VerifyBlob(event.digest))
             elif isinstance(event, local.CertificateInUse):
                 self._certificate_expiries[event.client] = event.expires_at
+                self._serials_in_use[event.client] = event.serial
+                if self._proposer:
+                    revoke_replaced_certificates(self._proposer, event.client, event.serial)
             elif self._run_leader:
                 self._run_leader.handle_session_event(gateway, event)
 
@@ -275,6 +279,8 @@ class Coordinator:
             self._proposer = Proposer(output.term, self.state, self._environment)
             if not self.state.clients and self._initial_roster:
                 self._proposer.propose(commands.RegisterClients(self._initial_roster))
+            for client, serial in self._serials_in_use.items():
+                revoke_replaced_certificates(self._proposer, client, serial)
 
     def _apply_entry(self, entry: consensus.Entry) -> None:
         state = self.state
@@ -289,7 +295,13 @@ class Coordinator:
         run = state.run
         if run and effects.link:
             self._environment.write_links(run.run_id, run.link_count - 1, effects.link)
-        if isinstance(command, commands.RegisterClients | commands.RevokeClient | commands.StartRun):
+        if isinstance(
+            command,
+            commands.RegisterClients
+            | commands.RevokeCertificates
+            | commands.RevokeClient
+            | commands.StartRun,
+        ):
             self._is_roster_stale = True
         if isinstance(command, commands.PauseRun) and not command.error and self._prepare_error:
             self._preparing_run_id = None  # The operator may have installed the Task since.

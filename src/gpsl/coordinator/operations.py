@@ -148,6 +148,12 @@ def _propose_commands(
             proposer.propose(commands.StopRun(), operator=operator)
 
 
+def revoke_replaced_certificates(proposer: Proposer, client: int, serial_in_use: int) -> None:
+    serials = proposer.proposed.clients[client].serials
+    if serial_in_use in serials[1:]:
+        proposer.propose(commands.RevokeCertificates(client, serials[: serials.index(serial_in_use)]))
+
+
 def _accept_loss(loss: api.GuardedLoss, operator: str, proposer: Proposer, run_leader: RunLeader) -> None:
     run, inventory = proposer.proposed.run, run_leader.opener.inventory
     assert run

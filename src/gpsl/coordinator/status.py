@@ -191,6 +191,9 @@ def describe_command(state: ClusterState, command: commands.Command) -> Iterator
                 f"the run continues with epochs = {command.epochs} and {command.learning_rate_factor:g} "
                 "times the Task's learning rates"
             )
+        case commands.RevokeCertificates():
+            name = state.clients[command.client].name
+            yield f"client {name!r} uses a new certificate, so its earlier ones are revoked"
         case commands.RevokeClient():
             yield f"client {state.clients[command.client].name!r} is revoked"
         case commands.PauseRun() if command.error:

@@ -175,7 +175,7 @@ class Gateway:
         if peer.client is not None and not peer.is_expiry_reported:
             # Not at admission: `gpsl client --check` sends only `Hello`, maybe with a bundle not yet in use.
             peer.is_expiry_reported = True
-            self._emit(local.CertificateInUse(peer.client, peer.expires_at))
+            self._emit(local.CertificateInUse(peer.client, peer.identity.serial, peer.expires_at))
         if isinstance(message, wire.Heartbeat):
             return
         if not peer.has_sent_hello:

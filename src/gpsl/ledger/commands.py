@@ -64,6 +64,13 @@ class RegisterClients(_Command, frozen=True, tag="RegisterClients"):
     revokes_others: bool = False
 
 
+class RevokeCertificates(_Command, frozen=True, tag="RevokeCertificates"):
+    """The client has connected with a certificate that was registered after those with `serials`."""
+
+    client: int
+    serials: list[int]
+
+
 class RevokeClient(_Command, frozen=True, tag="RevokeClient"):
     client: int
 
@@ -354,6 +361,7 @@ class RecordTimers(_Command, frozen=True, tag="RecordTimers"):
 
 Command = (
     RegisterClients
+    | RevokeCertificates
     | RevokeClient
     | StartRun
     | InitializeRun

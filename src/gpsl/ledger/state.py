@@ -13,7 +13,7 @@ from gpsl.settings import RunSettings
 class ClientEntry(msgspec.Struct):
     name: str
     serials: list[int]
-    """The serial numbers of its valid certificates; empty if it is revoked."""
+    """The serial numbers of its valid certificates, oldest first; empty if it is revoked."""
 
 
 class PastRun(msgspec.Struct, frozen=True):
@@ -37,6 +37,9 @@ class ClusterState(msgspec.Struct):
         match command:
             case commands.RegisterClients():
                 self._register_clients(command)
+            case commands.RevokeCertificates():
+                entry = self.clients[command.client]
+                entry.serials = [serial for serial in entry.serials if serial not in command.serials]
             case commands.RevokeClient():
                 self.clients[command.client].serials = []
             case commands.StartRun():

@@ -223,6 +223,7 @@ class FromClient(Message):
 
 class CertificateInUse(Message):
     client: int
+    serial: int
     expires_at: datetime
 
 
