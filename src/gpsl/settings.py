@@ -20,6 +20,8 @@ PositiveFloat = Annotated[float, Meta(gt=0, le=1e12)]
 Fraction = Annotated[float, Meta(ge=0, le=1)]
 ClientUpdate = Literal["optimizer", "natural"]
 
+SettingValue = bool | int | float | str
+
 T = TypeVar("T")
 
 _LITERAL_KEY = "$toml"
@@ -188,6 +190,28 @@ def convert_toml(document: dict[str, Any], schema: type[T], overrides: Sequence[
         return msgspec.convert(document, schema)
     except msgspec.ValidationError as error:
         raise ConfigurationError(f"{source}: {str(error).replace('`$.', '`')}") from error
+
+
+def parse_overrides(overrides: Sequence[str]) -> dict[str, Any]:
+    document: dict[str, Any] = {}
+    for override in overrides:
+        _apply_override(document, override)
+    return document
+
+
+def check_cluster_changes(document: dict[str, Any]) -> dict[str, SettingValue]:
+    """Return the `[cluster]` table of `document`, if a run in progress can take all its values."""
+    keys = [
+        key for key in ClusterSettings.__struct_fields__ if key not in ("replicas", "election_timeout_ms")
+    ]
+    values = document.get("cluster")
+    if len(document) > 1 or not isinstance(values, dict) or values.keys() - keys:
+        raise ConfigurationError(f"a run can change only {', '.join(f'cluster.{key}' for key in keys)}")
+    try:
+        msgspec.convert(document, RunSettings)
+    except msgspec.ValidationError as error:
+        raise ConfigurationError(str(error).replace("`$.", "`")) from error
+    return values
 
 
 def decode_task_value(value: Any) -> Any:

@@ -15,7 +15,7 @@ class Leader:
     def __init__(self):
         self.now, self.commands = 0.0, []
         self.sessions = Sessions(self, Mock())
-        self.arbiter = SessionArbiter(self.sessions, lambda: self.now, departure_timeout_s=300)
+        self.arbiter = SessionArbiter(self.sessions, lambda: self.now, get_timeout_s=lambda: 300)
 
     def send_to_gateway(self, gateway, command):
         self.commands.append((gateway, command))

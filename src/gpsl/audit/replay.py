@@ -100,6 +100,11 @@ class _RunReplay:
                 self.history.evaluations.append(command)
                 if self._early_stopping:
                     self._early_stopping.add_evaluation(command)
+            case commands.ChangeSettings():
+                self.history.settings = command.update_settings(self.history.settings)
+                self._findings.add_note(
+                    "P4", f"after step {self.history.step_count}, an operator set {command}"
+                )
             case commands.ContinueRun():
                 self.history.settings = command.update_settings(self.history.settings)
                 self.history.continuations.append((self.history.step_count, command))

@@ -140,6 +140,21 @@ def continue_run(
         print_lines(format_progress(run))
 
 
+@app.command("set")
+def change_settings(
+    assignments: Annotated[list[str], typer.Argument(metavar="cluster.KEY=VALUE...")],
+    bundle: OperatorBundleOption,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Change the run's timeouts, drop guard or training hours, on record."""
+    from gpsl.protocol import operator_messages as api
+    from gpsl.settings import check_cluster_changes, parse_overrides
+
+    values = check_cluster_changes(parse_overrides(assignments))
+    call_leader(load_operator(bundle, timeout_s), api.ChangeSettings(values), api.Done)
+    print_lines(*(f"cluster.{key} = {value!r}" for key, value in values.items()))
+
+
 @app.command("accept-loss")
 def accept_loss(bundle: OperatorBundleOption, timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S) -> None:
     """Continue without the samples that the drop guard holds, on record. `gpsl status` lists them."""

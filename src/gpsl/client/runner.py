@@ -275,6 +275,8 @@ class ClientRunner:
                 self._timer.set_interval(
                     wire.get_heartbeat_interval_s(message.settings.cluster.departure_timeout_s)
                 )
+            elif isinstance(message, wire.HeartbeatInterval):
+                self._timer.set_interval(message.interval_s)
             elif isinstance(message, wire.Admission) and self._addresses.add_report(message.replicas):
                 for changed_replica in self._addresses.replicas.addresses.keys() ^ self._links.keys():
                     self.reconnect(changed_replica)  # This only disconnects a removed one.

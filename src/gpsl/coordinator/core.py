@@ -303,6 +303,9 @@ class Coordinator:
             | commands.StartRun,
         ):
             self._is_roster_stale = True
+        if run and isinstance(command, commands.ChangeSettings):
+            self._is_roster_stale = True
+            broadcast_command(self._environment, local.SettingsChanged(run.settings.cluster))
         if isinstance(command, commands.PauseRun) and not command.error and self._prepare_error:
             self._preparing_run_id = None  # The operator may have installed the Task since.
         if self._proposer:

@@ -56,7 +56,6 @@ class Evaluation:
         self._environment = environment
         self._sessions = sessions
         self._layout = run.initialization.layout
-        self._timeout_s = run.settings.cluster.departure_timeout_s
         self.started_at = self._last_progress_at = environment.get_time()
         members = [client for client, allocation in enumerate(run.epoch.allocations) if allocation]
         self._initial_departures = set(run.departures)
@@ -81,6 +80,10 @@ class Evaluation:
     @property
     def is_required(self) -> bool:
         return self._run.awaits_evaluation and not self._run.is_finished
+
+    @property
+    def _timeout_s(self) -> float:
+        return self._run.settings.cluster.departure_timeout_s
 
     def get_awaited_clients(self) -> set[int]:
         """Return the clients that owe a reply."""

@@ -18,7 +18,7 @@ from gpsl.ledger.metric_goal import MetricGoal
 from gpsl.protocol import operator_messages as api
 from gpsl.protocol.gateway_messages import StartRunFromWeights
 from gpsl.sampling.draws import MAX_CLIENTS
-from gpsl.settings import RunSettings
+from gpsl.settings import RunSettings, check_cluster_changes
 from gpsl.training_hours import TrainingHours
 
 
@@ -106,6 +106,12 @@ def _propose_commands(
         case api.ContinueRun():
             if continuation := plan_continuation(state.run, request):
                 _propose_row_change(continuation, operator, proposer, run_leader)
+        case api.ChangeSettings() if state.run and not state.run.is_stopped:  # A finished run may continue.
+            change = commands.ChangeSettings(check_cluster_changes({"cluster": request.values}))
+            cluster = change.update_settings(state.run.settings).cluster
+            TrainingHours(cluster.training_hours, cluster.time_zone)
+            if cluster != state.run.settings.cluster:
+                proposer.propose(change, operator=operator)
         case api.RegisterClients():
             names = {name for name, _ in request.certificates} | state.get_client_indices().keys()
             if len(names) > MAX_CLIENTS:

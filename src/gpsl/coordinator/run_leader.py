@@ -84,7 +84,7 @@ class RunLeader:
         self._deferrals = Deferrals(run, self.changes)
         self.reports = SampleReports(run, self.membership, self.changes)
         self.arbiter = SessionArbiter(
-            self.sessions, environment.get_time, run.settings.cluster.departure_timeout_s
+            self.sessions, environment.get_time, lambda: run.settings.cluster.departure_timeout_s
         )
         self.opener = EpochOpener(
             proposer, prepared, environment, self.sessions, self.arbiter, self.membership, self.fail_run
@@ -138,6 +138,7 @@ class RunLeader:
     def track_operator_commands(self) -> Iterator[None]:
         """Discard only the work that the commands proposed in this context invalidate."""
         run, pipeline, accepted_count = self._run, self.pipeline, len(self._run.accepted_input_clients)
+        cluster = run.settings.cluster
         yield
         inventory = self.opener.inventory
         if run.is_paused or run.is_finished or self.pipeline is not pipeline:
@@ -147,6 +148,11 @@ class RunLeader:
             self.opener.initialization = None
         if len(run.accepted_input_clients) != accepted_count:
             self._proposer.call_when_committed(self._publish_allocations)
+        if run.settings.cluster != cluster:
+            self._hours = TrainingHours(run.settings.cluster.training_hours, run.settings.cluster.time_zone)
+            self.membership.timers.restart_timers()  # A new timeout may be below the old heartbeat interval.
+            if self.reports.errors and run.settings.cluster.max_drop_fraction < cluster.max_drop_fraction:
+                self.discard_speculation()  # The drop guard must judge them again.
 
     def fail_run(self, error: str) -> None:
         """Pause the run with `error`. An operator can resume it after removing the cause."""

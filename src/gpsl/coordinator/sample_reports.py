@@ -43,13 +43,19 @@ class SampleReports:
         self._changes = changes
         self._run = run
         self._membership = membership
-        self._timeout_s = run.settings.cluster.departure_timeout_s
-        self._retry_interval_s = wire.get_heartbeat_interval_s(self._timeout_s)
         self._held: dict[tuple[int, int], _HeldReport] = {}
         """By client and window."""
         self._retry_times: dict[int, float] = {}
         self._persistent_bursts: dict[int, int] = {}
         """For each client, the largest burst size that a burst which outlasted the timeout explains."""
+
+    @property
+    def _timeout_s(self) -> float:
+        return self._run.settings.cluster.departure_timeout_s
+
+    @property
+    def _retry_interval_s(self) -> float:
+        return wire.get_heartbeat_interval_s(self._timeout_s)
 
     def discard_attempt(self) -> None:
         self.errors, self._head_error, self._held, self._retry_times = {}, None, {}, {}

@@ -12,17 +12,21 @@ from gpsl.protocol import client_messages as wire
 
 
 class SessionArbiter:
-    def __init__(self, sessions: Sessions, get_time: Callable[[], float], departure_timeout_s: float) -> None:
+    def __init__(
+        self, sessions: Sessions, get_time: Callable[[], float], get_timeout_s: Callable[[], float]
+    ) -> None:
         self._sessions = sessions
         self._get_time = get_time
-        self._conflict_duration_s = wire.SILENT_HEARTBEAT_LIMIT * wire.get_heartbeat_interval_s(
-            departure_timeout_s
-        )
+        self._get_timeout_s = get_timeout_s
         self._process_ids: dict[int, int] = {}
         """The process of each client's current or last session."""
         self._conflict_ends: dict[int, float] = {}
         self._exclusion_ends: dict[tuple[int, int], float] = {}
         """By client and process."""
+
+    @property
+    def _conflict_duration_s(self) -> float:
+        return wire.SILENT_HEARTBEAT_LIMIT * wire.get_heartbeat_interval_s(self._get_timeout_s())
 
     def get_conflicting_clients(self) -> list[int]:
         """Return the clients of which a second process was refused recently."""

@@ -191,6 +191,8 @@ def describe_command(state: ClusterState, command: commands.Command) -> Iterator
                 f"the run continues with epochs = {command.epochs} and {command.learning_rate_factor:g} "
                 "times the Task's learning rates"
             )
+        case commands.ChangeSettings():
+            yield f"an operator sets {command}"
         case commands.RevokeCertificates():
             name = state.clients[command.client].name
             yield f"client {name!r} uses a new certificate, so its earlier ones are revoked"

@@ -255,6 +255,12 @@ class Gateway:
                 self._chain = self._open_chain(command.run_id)
                 for peer in self._peers.values():
                     self._announce_leadership(peer)
+            case local.SettingsChanged() if leadership := self._leadership:
+                leadership.settings = msgspec.structs.replace(leadership.settings, cluster=command.cluster)
+                interval_s = wire.get_heartbeat_interval_s(command.cluster.departure_timeout_s)
+                for peer in self._peers.values():
+                    if peer.client is not None:
+                        peer.channel.send(wire.HeartbeatInterval(interval_s))
             case local.Resignation():
                 self._end_sessions()
                 self._leadership = None

@@ -10,7 +10,7 @@ import msgspec
 
 from gpsl.errors import GpslError
 from gpsl.ledger.layout import Layout
-from gpsl.settings import PipelineSettings, RunSettings, WindowSchedule
+from gpsl.settings import PipelineSettings, RunSettings, SettingValue, WindowSchedule
 
 LEDGER_FORMAT_VERSION = 4
 """Older versions lack commands, and fields whose defaults have their meaning."""
@@ -281,6 +281,19 @@ class ContinueRun(_Command, frozen=True, tag="ContinueRun"):
         return msgspec.structs.replace(settings, training=training)
 
 
+class ChangeSettings(_Command, frozen=True, tag="ChangeSettings"):
+    values: dict[str, SettingValue]
+    """By key of the `[cluster]` table."""
+
+    def __str__(self) -> str:
+        return ", ".join(f"cluster.{key} = {value!r}" for key, value in self.values.items())
+
+    def update_settings(self, settings: RunSettings) -> RunSettings:
+        return msgspec.structs.replace(
+            settings, cluster=msgspec.structs.replace(settings.cluster, **self.values)
+        )
+
+
 class StopRun(_Command, frozen=True, tag="StopRun"):
     pass
 
@@ -379,6 +392,7 @@ Command = (
     | AcceptInputs
     | PauseRun
     | ContinueRun
+    | ChangeSettings
     | StopRun
     | RecordEvaluation
     | RecordBuild

@@ -285,6 +285,8 @@ class RunState(msgspec.Struct):
                     self.error = ""  # A window after the last step may have failed.
             case commands.ContinueRun():
                 self._continue_run(command)
+            case commands.ChangeSettings():
+                self.settings, self.timers = command.update_settings(self.settings), commands.RecordTimers()
             case _:
                 self._change_membership(command)
         return Effects()

@@ -239,6 +239,12 @@ class UploadGrant(Message):
     upload_id: int
 
 
+class HeartbeatInterval(Message):
+    """Replaces the interval that follows from the settings of the `Announcement`."""
+
+    interval_s: float
+
+
 class ChainUpdate(Message):
     first_index: int
     links: bytes
@@ -340,6 +346,7 @@ GatewayMessage = (
     Heartbeat
     | Admission
     | Announcement
+    | HeartbeatInterval
     | Refusal
     | Probe
     | Ping

@@ -11,7 +11,7 @@ from gpsl.protocol import client_messages as wire
 from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.protocol.operator_messages import OperatorReply, OperatorRequest, StartRun
 from gpsl.protocol.window_buffer import WindowSpan
-from gpsl.settings import RunSettings
+from gpsl.settings import ClusterSettings, RunSettings
 from gpsl.transport.framing import Message
 from gpsl.transport.key_agreement import MaskingKey
 from gpsl.transport.shared_buffer import Blob
@@ -31,6 +31,10 @@ class Leadership(Message):
     settings: RunSettings
     fingerprint: bytes
     link_count: int
+
+
+class SettingsChanged(Message):
+    cluster: ClusterSettings
 
 
 class Resignation(Message):
@@ -246,6 +250,7 @@ class FromOperator(Message):
 GatewayCommand = (
     Roster
     | Leadership
+    | SettingsChanged
     | Resignation
     | ChainExtended
     | SetAllocations

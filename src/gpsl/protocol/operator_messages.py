@@ -17,7 +17,14 @@ from gpsl.ledger.epoch_loss import EpochLoss
 from gpsl.ledger.state import PastRun
 from gpsl.protocol.client_messages import MAX_PART_BYTES, Heartbeat, Hello, Refusal
 from gpsl.schedule.speed import Speed
-from gpsl.settings import PipelineSettings, PositiveFloat, PositiveInt, RunSettings, WindowSchedule
+from gpsl.settings import (
+    PipelineSettings,
+    PositiveFloat,
+    PositiveInt,
+    RunSettings,
+    SettingValue,
+    WindowSchedule,
+)
 from gpsl.transport.framing import Message
 
 RunPhase = Literal["starting", "training", "off_hours", "paused", "finished", "stopped"]
@@ -213,6 +220,11 @@ class ContinueRun(Message):
     learning_rate_factor: PositiveFloat | None = None
 
 
+class ChangeSettings(Message):
+    values: dict[str, SettingValue]
+    """By key of the `[cluster]` table."""
+
+
 class StopRun(Message):
     pass
 
@@ -288,6 +300,7 @@ ChangeRequest = (
     | PauseRun
     | ResumeRun
     | ContinueRun
+    | ChangeSettings
     | StopRun
     | RegisterClients
     | RevokeClient
