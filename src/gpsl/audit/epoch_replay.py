@@ -69,6 +69,8 @@ class EpochReplay:
         self.head_counts = np.array(
             [allocation.head_count if allocation else 0 for allocation in self.allocations], np.int64
         )
+        self.head_allocations, self.borrowed = self.allocations, self.head_counts
+        """As the boundary step used them. A `ReopenEpoch` may replace `allocations` and `head_counts`."""
         self.used = np.zeros(client_count, np.int64)
         self.departure_drops = np.zeros(client_count, np.int64)
         self.skipped = np.zeros(client_count, np.int64)
@@ -145,6 +147,19 @@ class EpochReplay:
     @property
     def sequence_length(self) -> int:
         return self._end - self._cursor
+
+    def reopen_epoch(self, allocations: list[Allocation | None]) -> "EpochReplay":
+        """Return this epoch with other allocations, and with its head used."""
+        if self._block_count or len(allocations) > len(self.used):
+            raise ReplayError("P2", f"epoch {self.index} is reopened after a draw, or with unknown clients")
+        epoch = EpochReplay(self.index, allocations, len(self.used))
+        for new, old in zip(epoch.allocations, self.allocations, strict=True):
+            if new and not _has_same_head(new, old):
+                raise ReplayError("P2", f"epoch {self.index} is reopened with another head")
+        epoch.head_allocations, epoch.borrowed = self.head_allocations, self.borrowed
+        epoch.first_row = self.first_row
+        epoch.take_head(np.repeat(np.arange(len(self.used), dtype=CLIENT_DTYPE), epoch.head_counts))
+        return epoch
 
     def append_block(self, block: int, slots: Array) -> None:
         if block != self._block_count:
@@ -318,3 +333,10 @@ class EpochReplay:
             stops - counts.cumsum(), counts
         )
         return positions
+
+
+def _has_same_head(new: Allocation, old: Allocation | None) -> bool:
+    """Only the client knows which of the head's samples a changed list has, and at which indices."""
+    if old and old.digest == new.digest:
+        return (new.head_count, new.excluded, new.head_indices) == (old.head_count, old.excluded, ())
+    return new.head_count == len(new.head_indices) <= (old.head_count if old else 0)

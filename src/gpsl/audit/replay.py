@@ -59,6 +59,8 @@ class _RunReplay:
                 self._append_link(0, command.weights_digest, logged.digest)
             case commands.OpenEpoch():
                 self._open_epoch(command)
+            case commands.ReopenEpoch():
+                self._reopen_epoch(command)
             case commands.VoidOpening():
                 self._opening, self._has_unreadable_heads = None, True
                 self._add_drop("unreadable", command.client, 0, "head redrawn", command.detail)
@@ -254,17 +256,7 @@ class _RunReplay:
         epoch = EpochReplay(opening.epoch, opening.allocations, len(history.client_names))
         epoch.first_row = self._row_count
         history.epochs.append(epoch)
-        members = {client for client, allocation in enumerate(epoch.allocations) if allocation}
-        if absent := sorted(self._expected_members - members - self._departed_clients):
-            names = format_names([history.client_names[client] for client in absent])
-            self._findings.add_violation("P4", f"epoch {epoch.index} omits {names} without a departure")
-        for client in sorted(self._departed_clients & members):
-            self._add_drop("return", client, 0, "new epoch")
-        self._departed_clients -= members
-        epoch.absent_clients = sorted(self._departed_clients)
-        epoch.holdings = np.array([self._holdings.get(c, 0) for c in range(len(epoch.registered))], np.int64)
-        epoch.unknown_client_count = len(self._departed_clients - self._holdings.keys())
-        self._expected_members, self._opening, self._has_new_pool = members, None, True
+        self._set_members(epoch, set(commands.get_sample_counts(opening.allocations)))
         excluded_counts = [
             len(set(allocation.excluded)) if allocation else 0 for allocation in epoch.allocations
         ]
@@ -277,6 +269,29 @@ class _RunReplay:
             # The ledger has neither the readable pool nor the skipped slots, so the head is not tested.
             head_pool = epoch.head_counts
         return self._append_rows(epoch.take_head(np.frombuffer(opening.head_slots, CLIENT_DTYPE)), head_pool)
+
+    def _reopen_epoch(self, command: commands.ReopenEpoch) -> None:
+        previous, sample_counts = self._get_epoch(), commands.get_sample_counts(command.allocations)
+        epoch = self.history.epochs[-1] = previous.reopen_epoch(
+            command.merge_allocations(previous.allocations)
+        )
+        for client, sample_count in sample_counts.items():
+            self._update_holdings(client, sample_count)
+        self._set_members(epoch, set(sample_counts))
+        for client in self._departed_clients:
+            epoch.depart_client(client, 0)
+
+    def _set_members(self, epoch: EpochReplay, members: set[int]) -> None:
+        if absent := sorted(self._expected_members - members - self._departed_clients):
+            names = format_names([self.history.client_names[client] for client in absent])
+            self._findings.add_violation("P4", f"epoch {epoch.index} omits {names} without a departure")
+        for client in sorted(self._departed_clients & members):
+            self._add_drop("return", client, 0, "new epoch")
+        self._departed_clients -= members
+        epoch.absent_clients = sorted(self._departed_clients)
+        epoch.holdings = np.array([self._holdings.get(c, 0) for c in range(len(epoch.registered))], np.int64)
+        epoch.unknown_client_count = len(self._departed_clients - self._holdings.keys())
+        self._expected_members, self._opening, self._has_new_pool = members, None, True
 
     def _update_holdings(self, client: int, sample_count: int | None) -> None:
         if sample_count is not None:

@@ -134,14 +134,15 @@ def _summarize_epochs(history: History) -> list[EpochSummary]:
     summaries = []
     for epoch in history.epochs:
         is_own = epoch.index < history.settings.training.epochs
+        unlisted_count = int((epoch.borrowed - epoch.head_counts).sum())  # Removed before a `ReopenEpoch`.
         summaries.append(
             EpochSummary(
                 epoch=epoch.index,
                 client_count=sum(allocation is not None for allocation in epoch.allocations),
-                registered=int((epoch.holdings if is_own else epoch.registered).sum()),
-                used=int(epoch.used.sum()),
+                registered=int((epoch.holdings if is_own else epoch.registered).sum()) + unlisted_count,
+                used=int(epoch.used.sum()) + unlisted_count,
                 dropped=int((epoch.missing if is_own else epoch.dropped).sum()),
-                borrowed=int(epoch.head_counts.sum()),
+                borrowed=int(epoch.borrowed.sum()),
                 is_closed=epoch.is_closed,
                 absent_clients=[history.client_names[client] for client in epoch.absent_clients],
             )

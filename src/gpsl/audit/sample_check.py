@@ -23,7 +23,8 @@ class SampleCheck:
         self._observed_clients = np.full(row_count, NO_CLIENT, CLIENT_DTYPE)
         self._registered = np.array([epoch.registered for epoch in history.epochs])
         self._row_counts = sum(
-            (epoch.used for epoch in history.epochs), np.zeros(len(history.client_names), np.int64)
+            (epoch.used + epoch.borrowed - epoch.head_counts for epoch in history.epochs),
+            np.zeros(len(history.client_names), np.int64),
         )
 
     def get_used_clients(self) -> Array:
@@ -81,7 +82,7 @@ class SampleCheck:
 
     def _check_epochs(self, client: int, samples: ClientSamples) -> None:
         name = self._history.client_names[client]
-        rows, epochs, indices = samples.rows, samples.epochs, samples.indices
+        rows, epochs, indices = self._translate_heads(client, samples)
         if (is_unregistered := indices >= self._registered[epochs, client]).any():
             step = self._get_step(rows[is_unregistered][0])
             self._findings.add_violation("P2", f"in step {step}, client {name!r} used an unregistered sample")
@@ -104,10 +105,25 @@ class SampleCheck:
                 step = (unique_keys[counts > 1][0] >> 32) + 1
                 self._findings.add_violation("P1", f"step {step} has a sample of client {name!r} twice")
 
+    def _translate_heads(self, client: int, samples: ClientSamples) -> tuple[Array, Array, Array]:
+        """Return the rows, epochs and indices, with every index in the last sample list of its epoch."""
+        rows, epochs, indices = samples.rows, samples.epochs, samples.indices
+        for epoch in self._history.epochs:
+            old, new = epoch.head_allocations[client], epoch.allocations[client]
+            if old and new and old.digest != new.digest:
+                head = np.flatnonzero(
+                    (epochs == epoch.index) & (rows < epoch.first_row + epoch.borrowed.sum())
+                )
+                rows, epochs, indices = (
+                    np.delete(a, head[new.head_count :]) for a in (rows, epochs, indices)
+                )
+                indices[head[: new.head_count]] = new.head_indices[: len(head)]
+        return rows, epochs, indices
+
     def _check_boundary_steps(self, client: int, samples: ClientSamples) -> None:
         history, name = self._history, self._history.client_names[client]
         for epoch in history.epochs[1:]:
-            allocation = epoch.allocations[client]
+            allocation = epoch.head_allocations[client]
             if allocation is None or allocation.head_count == 0:
                 continue
             step_row = epoch.first_row - epoch.first_row % history.batch_size

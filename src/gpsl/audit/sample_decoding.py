@@ -79,8 +79,10 @@ class SampleDecoder:
             findings.add_violation("P2", f"client {name!r} counted a sample against the wrong epoch")
             return None
         for epoch, digest in {segment[:2] for segment in segments if segment[2]}:
-            allocation = history.epochs[epoch].allocations[client]
-            if allocation is None or allocation.digest != digest:
+            allocations = history.epochs[epoch].allocations, history.epochs[epoch].head_allocations
+            if not any(
+                (allocation := by_client[client]) and allocation.digest == digest for by_client in allocations
+            ):
                 findings.add_violation(
                     "P2", f"in epoch {epoch}, client {name!r} used a sample list that it did not commit"
                 )

@@ -185,6 +185,7 @@ class ClientProtocol:
         self._window_weights = {}
         if self.announcement is None or self.announcement.run_id != announcement.run_id:
             self._first_link_count = announcement.link_count
+        if self.announcement is None or self.announcement.task_key != announcement.task_key:
             self._worker = None
         self.announcement = announcement
         if self._worker is None:

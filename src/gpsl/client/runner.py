@@ -59,7 +59,7 @@ class ComputeResources:
     def __init__(self, device: torch.device, has_own_host: bool = False) -> None:
         self._device = device
         self._has_own_host = has_own_host
-        self._engine: tuple[bytes, ClientEngine] | None = None
+        self._engine: tuple[object, ClientEngine] | None = None
         self._jobs: list[tuple[Priority, int, Iterator[None]]] = []
         self._job_numbers = itertools.count()
         self.backlog_until = 0.0
@@ -67,9 +67,9 @@ class ComputeResources:
         self._loop = asyncio.get_running_loop()
 
     def get_engine(self, announcement: wire.Announcement) -> ClientEngine:
-        if self._engine is None or self._engine[0] != announcement.run_id:
+        if self._engine is None or self._engine[0] != announcement.task_key:
             engine = ClientEngine(announcement.settings, self._device, PassCache(self._has_own_host))
-            self._engine = announcement.run_id, engine
+            self._engine = announcement.task_key, engine
         return self._engine[1]
 
     def schedule_job(self, priority: Priority, job: Iterator[None]) -> None:

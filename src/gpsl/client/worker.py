@@ -156,7 +156,9 @@ class ClientWorker:
             i for i, row in zip(failed_heads, failed_rows, strict=True) if data.loader.check_row(row)
         }
         tail: list[int] = []
-        if previous_allocation and request.tail_positions:
+        if previous_allocation and previous_allocation.epoch == request.epoch:
+            tail, unreadable = self._find_borrowed_samples(previous_allocation, samples), set()
+        elif previous_allocation and request.tail_positions:
             previous = self._open_allocation(previous_allocation)
             tail_indices = previous.order[request.tail_positions].tolist()
             tail = previous.committed_list.translate_indices(tail_indices, samples)
@@ -294,16 +296,29 @@ class ClientWorker:
             except (DataError, SampleListChangedError):
                 del self._epochs[allocation.epoch]  # The next request loads the dataset again.
                 raise
-            data.order = build_sample_order(
-                allocation.sample_count,
-                self._engine.training.get_order_seed(),
-                allocation.epoch,
-                self._client_index,
-                allocation.head_count,
-                allocation.excluded,
-            )
-            data.allocation = allocation
+            data.order, data.allocation = self._build_order(allocation), allocation
         return data
+
+    def _build_order(self, allocation: Allocation) -> Array:
+        return build_sample_order(
+            allocation.sample_count,
+            self._engine.training.get_order_seed(),
+            allocation.epoch,
+            self._client_index,
+            allocation.head_count,
+            allocation.excluded,
+            allocation.head_indices,
+        )
+
+    def _find_borrowed_samples(self, allocation: Allocation, samples: SampleList) -> list[int]:
+        """Return the indices in `samples` of the head of `allocation`, whose dataset may be gone."""
+        head = self._build_order(allocation)[: allocation.head_count].tolist()
+        previous = samples
+        if head and samples.ids is not None:
+            previous = samples.resolve_digest(
+                allocation.digest, allocation.sample_count, self._lists_directory
+            )
+        return previous.translate_indices(head, samples)
 
     def _resolve_list(self, data: _EpochData, allocation: Allocation) -> SampleList:
         samples = data.current_list.resolve_digest(

@@ -1,9 +1,17 @@
-"""Turns an operator's request to continue a paused or finished run into a ledger entry."""
+"""Builds the ledger entries that continue a paused or finished run.
+
+A run's last step borrows its head from a provisional epoch, which opens without the drop guard, and perhaps
+months before the continuation. So that epoch gets a new inventory round, and keeps only its head.
+"""
+
+import numpy as np
+from msgspec.structs import replace
 
 from gpsl.errors import GpslError
-from gpsl.ledger.commands import ContinueRun
+from gpsl.ledger.commands import Allocation, ContinueRun, OpenEpoch, ReopenEpoch, get_sample_counts
 from gpsl.ledger.run_state import RunState
 from gpsl.protocol import operator_messages as api
+from gpsl.sampling.schedule import Selection, rank_occurrences
 
 
 def plan_continuation(run: RunState | None, request: api.ContinueRun) -> ContinueRun | None:
@@ -23,8 +31,47 @@ def plan_continuation(run: RunState | None, request: api.ContinueRun) -> Continu
     if max_steps and max_steps <= run.step_count:
         raise GpslError(f"max_steps = {max_steps} leaves no step; pass a larger --max-steps")
     if (epochs, max_steps) != (training.epochs, training.max_steps):
-        total_steps = run.step_count + -(-remaining_samples // training.batch_size)
-        total_steps = min(total_steps, max_steps or total_steps)
+        total_steps = _count_total_steps(run, remaining_samples, max_steps)
     factor = request.learning_rate_factor or run.learning_rate_factor
     replans_windows = total_steps > run.total_steps and not run.planned_windows[-1].trains_client
     return ContinueRun(request.request_id, epochs, max_steps, total_steps, factor, replans_windows)
+
+
+def select_borrowed_samples(run: RunState) -> Selection:
+    assert run.epoch
+    used_counts = run.epoch.schedule.used_counts
+    clients = np.repeat(np.arange(len(used_counts)), used_counts)
+    return Selection(clients, rank_occurrences(clients), run.epoch.schedule.cursor)
+
+
+def adapt_opening(run: RunState, opening: OpenEpoch) -> OpenEpoch | ReopenEpoch:
+    """Return the entry for `opening`, which is `opening` itself unless it follows a continuation."""
+    command: OpenEpoch | ReopenEpoch = opening
+    training, sample_count = run.settings.training, run.get_remaining_samples()
+    if run.epoch and run.is_epoch_provisional:
+        command = ReopenEpoch(
+            [
+                new and _keep_head(new, run.epoch.get_allocation(c))
+                for c, new in enumerate(opening.allocations)
+            ]
+        )
+        sample_count = -sum(allocation.head_count for allocation in command.allocations if allocation)
+    if run.rate_change is None or run.rate_change.previous_total_steps == run.total_steps:
+        return command
+    sample_count += (training.epochs - opening.epoch) * sum(get_sample_counts(opening.allocations).values())
+    return replace(command, total_steps=_count_total_steps(run, sample_count, training.max_steps))
+
+
+def _keep_head(allocation: Allocation, previous: Allocation | None) -> Allocation:
+    """`allocation.excluded` has the indices of the borrowed samples in the new sample list."""
+    if previous is None:
+        return allocation
+    if previous.digest == allocation.digest:
+        return replace(allocation, head_count=previous.head_count, excluded=previous.excluded)
+    indices = tuple(sorted(set(allocation.excluded)))[: previous.head_count]
+    return replace(allocation, head_count=len(indices), excluded=(), head_indices=indices)
+
+
+def _count_total_steps(run: RunState, remaining_samples: int, max_steps: int | None) -> int:
+    total_steps = run.step_count + -(-remaining_samples // run.settings.training.batch_size)
+    return min(total_steps, max_steps or total_steps)

@@ -17,7 +17,7 @@ from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.coordinator import status
 from gpsl.coordinator.environment import Environment, broadcast_command
 from gpsl.coordinator.health import HealthMonitor
-from gpsl.coordinator.operations import propose_change, revoke_replaced_certificates
+from gpsl.coordinator.operations import exclude_revoked_clients, propose_change, revoke_replaced_certificates
 from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.reachability import ReachabilityMonitor
 from gpsl.coordinator.read_barrier import ReadBarrier
@@ -66,6 +66,8 @@ class Coordinator:
         self._proposer: Proposer | None = None
         self._run_leader: RunLeader | None = None
         self._preparing_run_id: bytes | None = None
+        self._training = RunSettings().training
+        """Those of the last `Prepare`."""
         self._prepared: trainer.Prepared | None = None
         self._prepare_error = ""
         self._last_device_error: tuple[bytes, int] | None = None
@@ -172,6 +174,7 @@ class Coordinator:
             broadcast_command(self._environment, roster)
         if run and run.run_id != self._preparing_run_id:
             self._preparing_run_id, self._prepared, self._prepare_error = run.run_id, None, ""
+            self._training = run.settings.training
             self._report_health()
             self._environment.send_to_trainer(trainer.Prepare(run.run_id, run.settings))
         if self._describe_build_problem():
@@ -195,10 +198,9 @@ class Coordinator:
         leader = None
         if self._proposer and self._run_leader and self._prepared:
             now = self._environment.get_time()
-            proposed = (
-                self._proposer.proposed
-            )  # The leader may await a client before its registration commits.
-            leader = status.build_leader_status(proposed, self._run_leader, self._prepared.has_validation)
+            # The leader may await a client before its registration commits.
+            leader_state = msgspec.structs.replace(state, clients=self._proposer.proposed.clients)
+            leader = status.build_leader_status(leader_state, self._run_leader, self._prepared.has_validation)
             leader.trainer_busy_s, leader.commit_age_s = self.health.trainer_busy_s, now - self._committed_at
         return api.ReplicaStatus(
             self._replica_id,
@@ -279,6 +281,7 @@ class Coordinator:
             self._proposer = Proposer(output.term, self.state, self._environment)
             if not self.state.clients and self._initial_roster:
                 self._proposer.propose(commands.RegisterClients(self._initial_roster))
+            exclude_revoked_clients(self._proposer, None)
             for client, serial in self._serials_in_use.items():
                 revoke_replaced_certificates(self._proposer, client, serial)
 
@@ -306,6 +309,9 @@ class Coordinator:
         if run and isinstance(command, commands.ChangeSettings):
             self._is_roster_stale = True
             broadcast_command(self._environment, local.SettingsChanged(run.settings.cluster))
+        if run and isinstance(command, commands.ContinueRun) and run.settings.training != self._training:
+            self._preparing_run_id = None  # A Task must see the same settings as after a restart.
+            self._end_run_leadership()
         if isinstance(command, commands.PauseRun) and not command.error and self._prepare_error:
             self._preparing_run_id = None  # The operator may have installed the Task since.
         if self._proposer:

@@ -58,14 +58,6 @@ def check_opening(
     return _check_loss(run, sample_counts, absent_clients, {})
 
 
-def check_unstarted_epoch(run: RunState) -> GuardedLoss | None:
-    """Return the loss if the current epoch may not start. It may have opened only to lend samples."""
-    if run.epoch is None or run.epoch.schedule.sequence.consumed_count:
-        return None
-    absent_clients = _find_absent_clients(run) & run.holdings.keys()
-    return _check_loss(run, get_sample_counts(run.epoch.allocations), absent_clients, {})
-
-
 def _find_absent_clients(run: RunState) -> set[int]:
     return {client for client, departure in run.departures.items() if departure.reason in GUARDED_REASONS}
 

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from gpsl.coordinator.blocks import propose_blocks
+from gpsl.coordinator.continuation import adapt_opening, select_borrowed_samples
 from gpsl.coordinator.drop_guard import GuardedLoss, check_opening
 from gpsl.coordinator.environment import Environment
 from gpsl.coordinator.inventory import InventoryRound
@@ -54,6 +55,7 @@ class EpochOpener:
         self.pool_problem = ""
         self.guarded_loss: GuardedLoss | None = None
         self._blocked_at: float | None = None
+        self._created_at = environment.get_time()
         self._proposer = proposer
         self._prepared = prepared
         self._environment = environment
@@ -73,7 +75,9 @@ class EpochOpener:
         if self.inventory:
             return
         run, tail = self._committed, None
-        if run.epoch:
+        if run.is_epoch_provisional:
+            tail = select_borrowed_samples(run)
+        elif run.epoch:
             cursor = pipeline.cursor if pipeline else None
             tail_count = pipeline.remaining_samples if pipeline else run.get_remaining_samples()
             if tail_count == 0 and run.epoch.index == run.settings.training.epochs - 1:
@@ -89,6 +93,7 @@ class EpochOpener:
                 return
         candidates, now = self._membership.get_candidates(), self._environment.get_time()
         self.inventory = InventoryRound(next(self._proposer.ids), run, tail, candidates, self._sessions, now)
+        self.inventory.awaits_all_clients = self._are_clients_rejoining(now)
 
     def complete_round(self) -> None:
         """Once every awaited client has answered, open the epoch, or set `pool_problem` or `guarded_loss`."""
@@ -125,13 +130,16 @@ class EpochOpener:
             self._request_initialization(inventory, layout)
         else:
             self.inventory = None
-            self._proposer.propose(inventory.build_opening(len(self._proposer.proposed.clients)))
+            self._proposer.propose(
+                adapt_opening(run, inventory.build_opening(len(self._proposer.proposed.clients)))
+            )
 
     def handle_tick(self, now: float, timed_out_clients: list[int]) -> None:
         """Stop waiting for `timed_out_clients`, which had departed before."""
         if self.inventory is None:
             return
         self.inventory.missing_clients.difference_update(timed_out_clients)
+        self.inventory.awaits_all_clients = self._are_clients_rejoining(now)
         interval_s = wire.get_heartbeat_interval_s(self._run.settings.cluster.departure_timeout_s)
         if self._blocked_at is not None and now > self._blocked_at + RECOUNT_HEARTBEATS * interval_s:
             self.inventory = self._blocked_at = None  # Count again: clients may have more samples by now.
@@ -154,6 +162,11 @@ class EpochOpener:
             reply.schedule,
         )
         self._proposer.propose(command, [weights, state])
+
+    def _are_clients_rejoining(self, now: float) -> bool:
+        """A continuation ends all sessions. A departed client must not miss an epoch for joining last."""
+        interval_s = wire.get_heartbeat_interval_s(self._run.settings.cluster.departure_timeout_s)
+        return bool(self._run.rate_change) and now < self._created_at + RECOUNT_HEARTBEATS * interval_s
 
     def _check_conflicts(self, inventory: InventoryRound) -> str:
         """Nothing committed shows which of a client's two processes has the right new data."""

@@ -32,12 +32,13 @@ class InventoryRound:
         self.started_at = now
         self.inventories: dict[int, Inventory] = {}
         self.missing_clients: set[int] = set()
+        self.awaits_all_clients = False
         self._candidates: set[int] = set()
         self._request_id = request_id
         self._run = run
         self._epoch = run.next_epoch_index
         self._sessions = sessions
-        self._tail_count = len(tail.clients) if tail else 0
+        self._tail_count = len(tail.clients) if tail and not run.is_epoch_provisional else 0
         self._tail_positions: dict[int, list[int]] = {}
         for client, position in (
             zip(tail.clients.tolist(), tail.positions.tolist(), strict=True) if tail else ()
@@ -94,6 +95,8 @@ class InventoryRound:
 
     def get_awaited_clients(self) -> set[int]:
         """A departed client enters the epoch if it answers, but is awaited only while it has a session."""
+        if self.awaits_all_clients:
+            return set(self.missing_clients)
         return {c for c in self.missing_clients if c not in self._run.departures or c in self._sessions}
 
     def get_majority_layout(self) -> Layout | None:

@@ -204,7 +204,7 @@ class Membership:
         departure = run.departures.get(client)
         allocation = run.epoch.get_allocation(client) if run.epoch else None
         may_return = departure.may_return if departure else client in run.deferrals
-        if may_return and allocation and run.epoch and not run.is_finished:
+        if may_return and allocation and run.epoch and not (run.is_finished or run.is_epoch_provisional):
             return allocation if run.epoch.schedule.can_readmit(client) else None
         return None
 

@@ -106,6 +106,7 @@ def _propose_commands(
         case api.ContinueRun():
             if continuation := plan_continuation(state.run, request):
                 _propose_row_change(continuation, operator, proposer, run_leader)
+                exclude_revoked_clients(proposer, run_leader)
         case api.ChangeSettings() if state.run and not state.run.is_stopped:  # A finished run may continue.
             change = commands.ChangeSettings(check_cluster_changes({"cluster": request.values}))
             cluster = change.update_settings(state.run.settings).cluster
@@ -152,6 +153,14 @@ def _propose_commands(
             proposer.propose(commands.PauseRun(None), operator=operator)
         case api.StopRun():
             proposer.propose(commands.StopRun(), operator=operator)
+
+
+def exclude_revoked_clients(proposer: Proposer, run_leader: RunLeader | None) -> None:
+    """A revocation has no departure yet if the run had finished, or if a failover lost that entry."""
+    state = proposer.proposed
+    if (run := state.run) and not run.is_finished:
+        clients = [c for c in sorted({*run.holdings, *run.departures}) if not state.clients[c].serials]
+        _exclude_clients(clients, "revoked", "", proposer, run_leader)
 
 
 def revoke_replaced_certificates(proposer: Proposer, client: int, serial_in_use: int) -> None:

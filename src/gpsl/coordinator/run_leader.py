@@ -13,7 +13,6 @@ from gpsl.coordinator.abandonment import plan_successor
 from gpsl.coordinator.activity import ActivityRecorder
 from gpsl.coordinator.blocks import propose_blocks
 from gpsl.coordinator.deferrals import Deferrals
-from gpsl.coordinator.drop_guard import check_unstarted_epoch
 from gpsl.coordinator.environment import Environment, broadcast_command
 from gpsl.coordinator.epoch_opener import EpochOpener
 from gpsl.coordinator.evaluation import Evaluation, find_unevaluated_checkpoint
@@ -107,6 +106,8 @@ class RunLeader:
             return LeaderPhase.COMMITTING
         if self.opener.initialization:
             return LeaderPhase.INITIALIZING
+        if run.is_epoch_provisional:
+            return LeaderPhase.INVENTORY
         if run.opening or run.get_remaining_samples() >= run.settings.training.batch_size:
             return LeaderPhase.READY
         return LeaderPhase.DEFERRAL if run.deferrals else LeaderPhase.INVENTORY
@@ -281,10 +282,7 @@ class RunLeader:
                 )
             elif self._run.early_stopping and not self._prepared.has_validation:
                 self.fail_run("training.early_stopping_metric needs a Task with load_validation_dataset")
-            elif phase is LeaderPhase.READY and (loss := check_unstarted_epoch(self._run)):
-                self.opener.guarded_loss = loss
             elif phase is LeaderPhase.READY:
-                self.opener.guarded_loss = None
                 self.pipeline = Pipeline(
                     self._ids,
                     self._committed,

@@ -3,6 +3,7 @@
 A step number counts completed steps across epochs, so a command with `step=10` takes effect before step 11.
 """
 
+import itertools
 from collections.abc import Iterable
 from typing import Literal
 
@@ -46,6 +47,8 @@ class Allocation(msgspec.Struct, frozen=True, array_like=True):
     """The client holds back a window with a larger input value."""
     max_label_magnitude: float | None = None
     """It holds back every window while `ContentProbes.label_magnitude` is larger."""
+    head_indices: tuple[int, ...] = ()
+    """The head's samples, if it was drawn from another sample list before a `ReopenEpoch`."""
 
 
 def get_sample_counts(allocations: list[Allocation | None]) -> dict[int, int]:
@@ -133,6 +136,19 @@ class OpenEpoch(_Command, frozen=True, tag="OpenEpoch"):
     allocations: list[Allocation | None] = msgspec.field(name="shares")
     """Indexed by client; None for a client that is not a member."""
     head_slots: bytes
+    total_steps: int | None = None
+    """Corrects the learning-rate horizon of a `ContinueRun` that no step has followed yet."""
+
+
+class ReopenEpoch(_Command, frozen=True, tag="ReopenEpoch"):
+    """Fixes the membership of a continued run's epoch that had only lent its head to the last step."""
+
+    allocations: list[Allocation | None]
+    """None for a client that keeps its earlier allocation, if any, and stays departed."""
+    total_steps: int | None = None
+
+    def merge_allocations(self, previous: list[Allocation | None]) -> list[Allocation | None]:
+        return [new or old for new, old in itertools.zip_longest(self.allocations, previous)]
 
 
 class VoidOpening(_Command, frozen=True, tag="VoidOpening"):
@@ -379,6 +395,7 @@ Command = (
     | StartRun
     | InitializeRun
     | OpenEpoch
+    | ReopenEpoch
     | VoidOpening
     | DrawBlock
     | CommitWindow

@@ -74,6 +74,8 @@ class RunState(msgspec.Struct):
     epoch: Epoch | None = None
     opening: commands.OpenEpoch | None = None
     """The next epoch, while its boundary step has not committed."""
+    provisional_epoch_index: int | None = None
+    """An epoch that opened after the run's last one. A continued run reopens it before its draws."""
     departures: dict[int, commands.Departure] = {}
     """The clients that are departed now."""
     deferrals: dict[int, int] = {}
@@ -160,8 +162,13 @@ class RunState(msgspec.Struct):
         return Checkpoint(self.step_count, self.window_count, self.state_digest)
 
     @property
+    def is_epoch_provisional(self) -> bool:
+        return self.epoch is not None and self.epoch.index == self.provisional_epoch_index
+
+    @property
     def next_epoch_index(self) -> int:
-        return self.epoch.index + 1 if self.epoch else 0
+        """The epoch of the next inventory round."""
+        return self.epoch.index + (not self.is_epoch_provisional) if self.epoch else 0
 
     def list_initial_blobs(self) -> tuple[bytes, ...]:
         """A run with a trial keeps them for its successor. Any other releases them when it is initialized."""
@@ -246,13 +253,19 @@ class RunState(msgspec.Struct):
             case commands.CommitWindow():
                 return self._commit_window(command, payload)
             case commands.OpenEpoch():
+                is_provisional = command.epoch >= self.settings.training.epochs
+                self.provisional_epoch_index = command.epoch if is_provisional else None
+                self.total_steps = command.total_steps or self.total_steps
                 assert self.opening is None and command.epoch == self.next_epoch_index and not self.deferrals
                 assert self.get_remaining_samples() < self.settings.training.batch_size
                 self.opening = command
                 self._update_holdings(get_sample_counts(command.allocations))
                 if not command.head_slots:
                     self._begin_pending_epoch()
+            case commands.ReopenEpoch():
+                self._reopen_epoch(command)
             case commands.DrawBlock():
+                self.provisional_epoch_index = None  # Ledgers before format 4 have no `ReopenEpoch`.
                 assert self.epoch and command.epoch == self.epoch.index
                 assert command.block == self.epoch.schedule.sequence.block_count
                 self.epoch.schedule.sequence.append_block(np.frombuffer(command.slots, SLOT_DTYPE))
@@ -436,28 +449,41 @@ class RunState(msgspec.Struct):
         if self.epoch and self.opening.epoch == self.settings.training.epochs:
             self.last_epoch_counts = counts = self.epoch.count_samples()
             counts.used = counts.total - counts.dropped  # The boundary step has used the tail.
-        allocations = self.opening.allocations
+            self.provisional_epoch_index = self.opening.epoch
+        self._set_epoch(self.opening.epoch, self.opening.allocations)
+        self._end_departures(self.opening.allocations)
+        self.opening = None
+
+    def _reopen_epoch(self, command: commands.ReopenEpoch) -> None:
+        assert self.epoch and self.is_epoch_provisional
+        previous = self.epoch
+        self.provisional_epoch_index, self.total_steps = None, command.total_steps or self.total_steps
+        self._update_holdings(get_sample_counts(command.allocations))
+        self._set_epoch(previous.index, command.merge_allocations(previous.allocations))
+        self._end_departures(command.allocations)
+        for client in filter(previous.get_allocation, self.departures):
+            self.epoch.schedule.is_active[client] = False
+
+    def _set_epoch(self, index: int, allocations: list[Allocation | None]) -> None:
         sample_counts: Array = np.array(
             [allocation.sample_count if allocation else 0 for allocation in allocations], np.int64
         )
-        head_counts = np.bincount(
-            np.frombuffer(self.opening.head_slots, SLOT_DTYPE), minlength=len(allocations)
+        head_counts: Array = np.array(
+            [allocation.head_count if allocation else 0 for allocation in allocations], np.int64
         )
         self.epoch = Epoch(
-            self.opening.epoch,
+            index,
             allocations,
             EpochSchedule.from_counts(
-                sample_counts, head_counts, self.settings.training.get_order_seed(), self.opening.epoch
+                sample_counts, head_counts, self.settings.training.get_order_seed(), index
             ),
             np.array([self.holdings.get(client, 0) for client in range(len(allocations))], np.int64),
             len(self.departures.keys() - self.holdings.keys()),
         )
-        self.departures = {
-            client: departure
-            for client, departure in self.departures.items()
-            if not self.epoch.get_allocation(client)
-        }
-        self.opening = None
+
+    def _end_departures(self, allocations: list[Allocation | None]) -> None:
+        members = get_sample_counts(allocations)
+        self.departures = {client: d for client, d in self.departures.items() if client not in members}
 
     def _extend_chain(self, attempt: int, payload: bytes) -> bytes:
         entry_digest = hashlib.sha256(payload).digest()

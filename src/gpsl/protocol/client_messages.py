@@ -215,6 +215,11 @@ class Announcement(Message):
     client_index: int
     link_count: int
 
+    @property
+    def task_key(self) -> object:
+        """A client loads the Task again when this changes, as after a continuation with other limits."""
+        return self.run_id, self.settings.training
+
 
 class Refusal(Message):
     """Why the gateway closes the connection."""

@@ -11,17 +11,27 @@ INDEX_DTYPE = np.dtype("<u4")
 
 
 def build_sample_order(
-    sample_count: int, seed: int, epoch: int, client: int, head_count: int = 0, excluded: Sequence[int] = ()
+    sample_count: int,
+    seed: int,
+    epoch: int,
+    client: int,
+    head_count: int = 0,
+    excluded: Sequence[int] = (),
+    head_indices: Sequence[int] = (),
 ) -> Array:
     """Return the array that maps a position in `epoch` to a sample index.
 
     The first `head_count` samples are uniform outside `excluded`, because they share a step with those
-    samples. All others follow in an independent uniform order.
+    samples. All others follow in an independent uniform order. `head_indices` replaces the draw of the head.
     """
     order = _build_permutation(sample_count, f"gpsl/order/{seed}/{epoch}/{client}")
     if head_count == 0:
         return order
-    candidates = _build_head_candidates(sample_count, seed, epoch, client)
+    candidates = (
+        np.array(head_indices, INDEX_DTYPE)
+        if head_indices
+        else _build_head_candidates(sample_count, seed, epoch, client)
+    )
     candidates = candidates[: head_count + len(excluded)]
     head = candidates[~np.isin(candidates, excluded)][:head_count]
     if len(head) < head_count:
