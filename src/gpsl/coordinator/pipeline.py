@@ -7,6 +7,7 @@ Rules:
 - A window waits for its span of the arena, if the spans of earlier ones leave no room.
 - A window beyond the limits of a deferral does not train.
 - A reply counts only for the attempt that requested it.
+- With early stopping, the windows after a checkpoint open during its evaluation, and train after it.
 - A boundary step is an attempt of its own.
 - When the committed state changes the rows of a trained window, a new training pass starts from the committed
   weights and the rows in the arena. The attempt ends before a window whose length or kind changes.
@@ -280,6 +281,8 @@ class Pipeline:
     def _may_train(self, window: Window) -> bool:
         """A large window waits for a silent client, whose deferral would void all its weight gradients."""
         if self.requests.has_pending_barrier or self.requests.is_held or self.find_overdue_clients(window):
+            return False
+        if self._run.is_evaluation_due(window.spec.completed_steps):
             return False
         return not (self.awaits_silent_client and window.is_paced and window.spec.trains_client)
 

@@ -115,10 +115,10 @@ class RunLeader:
     def find_awaited_clients(self) -> tuple[set[int], float]:
         """Return the clients that the next commit waits for, and for how long it has."""
         now = self._environment.get_time()
-        if self.pipeline and (window := self.pipeline.get_blocking_window()):
-            return window.missing_clients, now - window.phase_started_at
         if evaluation := self._get_blocking_evaluation():
             return evaluation.get_awaited_clients(), now - evaluation.started_at
+        if self.pipeline and (window := self.pipeline.get_blocking_window()):
+            return window.missing_clients, now - window.phase_started_at
         if (inventory := self.opener.inventory) and not self.pipeline:
             return inventory.get_awaited_clients(), now - inventory.started_at
         clients = self.pipeline.find_overdue_clients() if self.pipeline else self._get_last_deferred_clients()
@@ -238,6 +238,8 @@ class RunLeader:
                     if not self.evaluation.is_outdated(result):
                         self._proposer.propose(result)
                     self.evaluation = None
+                    if self._run.is_paused or self._run.is_finished:
+                        self.discard_speculation()
 
     def handle_tick(self) -> None:
         now = self._environment.get_time()
@@ -333,7 +335,7 @@ class RunLeader:
         elif (
             self._prepared.has_validation
             and self._proposer.is_idle
-            and (now >= self._next_evaluation_at or self.phase is LeaderPhase.IDLE)
+            and (now >= self._next_evaluation_at or run.awaits_evaluation or self.phase is LeaderPhase.IDLE)
             and (checkpoint := find_unevaluated_checkpoint(run))
         ):
             self._next_evaluation_at = now + MIN_EVALUATION_INTERVAL_S

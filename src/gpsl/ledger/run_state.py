@@ -149,10 +149,10 @@ class RunState(msgspec.Struct):
         )
 
     def may_open_window(self, completed_steps: int) -> bool:
-        """Return whether neither a pause nor an evaluation is due after `completed_steps`."""
-        if self.pause_step is not None and completed_steps >= self.pause_step:
-            return False
-        return self.early_stopping is None or not (
+        return self.pause_step is None or completed_steps < self.pause_step
+
+    def is_evaluation_due(self, completed_steps: int) -> bool:
+        return self.early_stopping is not None and (
             self.awaits_evaluation or self._passes_checkpoint(completed_steps)
         )
 
@@ -294,8 +294,6 @@ class RunState(msgspec.Struct):
                 self.evaluation = command
                 if self.early_stopping and (error := self.early_stopping.add_evaluation(command)):
                     self.pause_step, self.error = self.step_count, error
-                elif self.is_stopped_early:
-                    self.error = ""  # A window after the last step may have failed.
             case commands.ContinueRun():
                 self._continue_run(command)
             case commands.ChangeSettings():
