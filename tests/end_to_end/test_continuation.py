@@ -12,8 +12,9 @@ from gpsl.deployment.operator import RequestFailedError
 from gpsl.ledger import commands
 from gpsl.model.task import ClientContext
 from gpsl.protocol import operator_messages as api
-from tests.end_to_end.cluster import SAMPLE_COUNTS, assert_same_result
-from tests.training.tasks import build_task
+from gpsl.replica.process import SNAPSHOT_INTERVAL_S
+from tests.end_to_end.cluster import SAMPLE_COUNTS, Cluster, assert_same_result
+from tests.training.tasks import ConfigurableTask, build_task
 
 TASK = {"is_random": True, "optimizer": "adamw"}
 EXACT = {"window_steps": 1, "pipeline_depth": 1}
@@ -95,3 +96,73 @@ def test_drop_guard_judges_the_epoch_that_only_lent_samples(cluster, tmp_path):
     continue_run(cluster, epochs=2)
     assert cluster.accept_loss() == api.GuardedLoss(shortfalls={"0": 140})
     assert cluster.finish_run().audit.dropped_samples == 140
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("has_ids", [False, True])
+def test_added_epoch_uses_the_data_at_the_continuation(cluster, tmp_path, has_ids):
+    overrides_path = tmp_path / "overrides.json"
+    overrides_path.write_text("{}")
+    first = cluster.train({"overrides_path": str(overrides_path), "has_ids": has_ids})
+    borrowed = [index for epoch, client, index in first.steps[-1] if (epoch, client) == (1, 0)]
+    sample_counts = [max(borrowed), *(count + 20 for count in SAMPLE_COUNTS[1:])]
+    overrides_path.write_text(json.dumps({"sample_counts": sample_counts}))
+    cluster.call_leader(api.ChangeSettings({"max_drop_fraction": 1}))
+    continue_run(cluster, epochs=2)
+    result = cluster.finish_run()
+    sample_counts[0] += 1  # The removed sample that the first epoch's last step had borrowed.
+    assert [result.list_indices(1, c) for c in range(6)] == [list(range(count)) for count in sample_counts]
+    assert cluster.wait_until(bool).run.total_steps == len(result.steps)
+
+
+@pytest.mark.slow
+def test_client_that_was_down_at_the_end_of_the_run_is_in_the_added_epoch(cluster):
+    cluster.start_run(pause_step=40)
+    cluster.act_on_clients("depart", [1])
+    cluster.resume_run()
+    cluster.finish_run()
+    cluster.act_on_clients("start", [1])
+    continue_run(cluster, epochs=2)
+    assert cluster.finish_run().list_indices(1, 1) == list(range(SAMPLE_COUNTS[1]))
+
+
+@pytest.mark.slow
+def test_storage_outage_at_the_end_of_the_run_drops_nothing_from_the_added_epoch(cluster, tmp_path):
+    overrides_path = tmp_path / "overrides.json"
+    overrides_path.write_text("{}")
+    cluster.start_run({"overrides_path": str(overrides_path)}, pause_step=4)
+    overrides_path.write_text(json.dumps({"sample_counts": [*SAMPLE_COUNTS[:4], 0, 1]}))
+    cluster.resume_run()
+    cluster.finish_run()
+    overrides_path.write_text("{}")
+    continue_run(cluster, epochs=2)
+    assert cluster.finish_run().list_indices(1, 4) == list(range(SAMPLE_COUNTS[4]))
+
+
+class EpochCountTask(ConfigurableTask):
+    """Reads `training.epochs` on the replicas and on the clients."""
+
+    def compute_loss(self, outputs, labels):
+        return super().compute_loss(outputs / self.training_settings.epochs, labels)
+
+    def load_dataset(self, client):
+        dataset = super().load_dataset(client)
+        dataset.features /= self.training_settings.epochs
+        return dataset
+
+
+@pytest.mark.slow
+def test_restarts_do_not_change_a_continued_run(tmp_path, monkeypatch):
+    monkeypatch.setattr("tests.end_to_end.cluster.TASK_NAME", f"{__name__}:EpochCountTask")
+    with Cluster(tmp_path, replica_count=1) as cluster:
+        cluster.train()
+        continue_run(cluster, epochs=2)
+        expected = cluster.finish_run()
+        cluster.train()
+        cluster.act_on_clients("kill", range(6))
+        continue_run(cluster, epochs=2)
+        cluster.sleep(SNAPSHOT_INTERVAL_S + 1)
+        cluster.processes.kill_replica(0)
+        cluster.processes.start_replica(0)
+        cluster.act_on_clients("start", range(6))
+        assert_same_result(cluster.finish_run(), expected)
