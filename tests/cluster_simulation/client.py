@@ -34,7 +34,7 @@ class Client:
         self.simulation = simulation
         self.index = index
         self.name = str(index)
-        self.certificate = (self.name, 1)
+        self.certificate = self.newest_certificate = (self.name, 1)
         self.sample_count = simulation.scenario.sample_counts[index]
         self.unreadable_indices = set()
         self.saved_sample_counts = set()
@@ -188,6 +188,12 @@ class ClientProcess:
     def _handle_message(self, replica, message):
         if isinstance(message, wire.Admission):
             self._client.update_replicas(message.replicas)
+        elif isinstance(message, wire.Announcement):
+            self._heartbeat_interval = wire.get_heartbeat_interval_s(
+                message.settings.cluster.departure_timeout_s
+            )
+        elif isinstance(message, wire.HeartbeatInterval):
+            self._heartbeat_interval = message.interval_s
         self.protocol.handle_message(replica, message)
         if self.protocol.has_left:
             self._client.kill(resets_connections=True)

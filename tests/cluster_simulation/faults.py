@@ -47,6 +47,8 @@ class ClusterFaultInjector(FaultInjector):
             self._pause_run,
             self._drop_client,
             self._stop_run,
+            self._renew_certificate,
+            self._change_settings,
         ]
         self._client_faults = random.sample(faults, random.randint(2, len(faults)))
         self._client_fault_interval = random.choice([0.4, 1.0, 2.5])
@@ -256,6 +258,29 @@ class ClusterFaultInjector(FaultInjector):
             operator.submit_request(request)
             if self._random.random() < 0.7:
                 self._scheduler.schedule(duration, self._simulation.register_client, client)
+
+    def _renew_certificate(self, client, duration):
+        def install_certificate():
+            client.certificate = certificate
+            if client.process:
+                self._crash_client(client, 0.0)
+
+        if (
+            client.index in self._simulation.history.roster
+            and client.certificate == client.newest_certificate
+        ):
+            client.newest_certificate = certificate = client.name, client.certificate[1] + 1
+            self._simulation.operator.submit_request(
+                api.RegisterClients([client.certificate, certificate]),  # A revocation may precede it.
+                lambda _: self._scheduler.schedule(duration, install_certificate),
+            )
+
+    def _change_settings(self, *_):
+        values = {
+            "departure_timeout_s": self._scenario.departure_timeout * self._random.choice([1, 2]),
+            "max_drop_fraction": self._random.choice([0.05, 0.35, 1.0]),
+        }
+        self._simulation.operator.submit_request(api.ChangeSettings(values))
 
     def _stop_run(self, *_):
         if self._random.random() < 0.1:

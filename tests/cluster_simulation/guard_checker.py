@@ -11,7 +11,7 @@ class GuardChecker:
         self.holdings = Counter()
         self.accepted_shortfalls = {}
         self.accepted_unreadable_counts = {}
-        self._fraction = max_drop_fraction
+        self.max_drop_fraction = max_drop_fraction
 
     def record_sample_counts(self, sample_counts):
         for client, count in sample_counts.items():
@@ -24,7 +24,7 @@ class GuardChecker:
 
     def find_violation(self, sample_counts, departures, unreadable_counts):
         """`sample_counts` has an epoch's members, and `departures` the clients that are not present in it."""
-        holdings, fraction = self.holdings, self._fraction
+        holdings, fraction = self.holdings, self.max_drop_fraction
         absent = {
             client
             for client, departure in departures.items()

@@ -148,6 +148,12 @@ class History:
                 is_committed = commands.AcceptInputs(list(map(int, request.names))) in new_commands
             case api.AcceptBuild():
                 is_committed = any(getattr(c, "build", None) == request.build for c in new_commands)
+            case api.ContinueRun():
+                is_committed = self.run.continuation_count > int(request.request_id)
+            case api.ChangeSettings():
+                is_committed = commands.ChangeSettings(request.values) in new_commands or all(
+                    getattr(self.run.cluster_settings, key) == value for key, value in request.values.items()
+                )
             case api.StopRun():
                 is_committed = any(run.is_finished for run in self.runs.values())
         require(is_committed, f"{request} is confirmed before its commit")
@@ -163,6 +169,9 @@ class History:
                     self.roster[int(name)] = True
                     if self.run:
                         self.run.barred_clients.discard(int(name))
+            case commands.RevokeCertificates():
+                serial = self._simulation.clients[command.client].certificate[1]
+                require(max(command.serials) < serial, f"{command} revokes serial {serial} or a later one")
             case commands.RevokeClient():
                 self.roster[command.client] = False
             case commands.StartRun():

@@ -61,6 +61,24 @@ class ReferenceEpoch:
             counts -= np.bincount(self.blocks[-1], minlength=len(counts))
             self.slots += self.blocks[-1]
 
+    def reopen_epoch(self, sample_counts):
+        """Return this epoch after its head, with the `sample_counts` that clients have reported since."""
+        counts, seed = self.sample_counts | sample_counts, self._seed
+        heads = {
+            c: [i for i in self.orders.get(c, [])[: self.head_slots.count(c)] if i < n]
+            for c, n in counts.items()
+        }
+        epoch = ReferenceEpoch(
+            seed, self.index, {c: (n - len(heads[c]), ()) for c, n in counts.items()}, 0, {}
+        )
+        epoch.sample_counts, epoch.departed_clients = counts, counts.keys() - sample_counts.keys()
+        for client, head in heads.items():
+            order = build_sample_order(counts[client], seed, self.index, client).tolist()
+            epoch.orders[client] = head + [index for index in order if index not in head]
+            epoch._positions[client] = len(head)
+            epoch.used_samples.update(Sample(self.index, client, index) for index in head)
+        return epoch
+
     def is_absent(self, client):
         return client in self.departed_clients or client in self.deferral_steps
 
@@ -238,6 +256,11 @@ class ReferenceModel:
             client_weight = model.step_client(client_weight, mean_gradient, step_count, version)
         self.states.append((client_weight, server_weight))
         self._extend_plan()
+
+    def continue_run(self, training, replans_windows):
+        self._training = training
+        if replans_windows:
+            del self._plan[len(self.states) :]
 
     def _extend_plan(self):
         self._schedule = model.choose_schedule(self._training.seed, *self.states[-1]) or self._schedule

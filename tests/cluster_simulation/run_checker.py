@@ -13,6 +13,7 @@ from gpsl.sampling import iterate_batches
 from tests.cluster_simulation import model
 from tests.cluster_simulation.guard_checker import GUARDED_REASONS, GuardChecker
 from tests.cluster_simulation.reference import ReferenceEpoch, ReferenceModel, Sample
+from tests.cluster_simulation.stopping_checker import StoppingChecker
 from tests.cluster_simulation.trainer import INJECTED_ERROR, get_failing_window
 from tests.deterministic.checker import SafetyViolation
 
@@ -48,12 +49,17 @@ class RunChecker:
         self.epoch = self.opening = None
         self._training = start.settings.training
         self._guard = GuardChecker(start.settings.cluster.max_drop_fraction)
+        self.cluster_settings = start.settings.cluster
+        self.continuation_count = 0
+        self._stopping = StoppingChecker(self._training.early_stopping_evaluations)
+        self._checkpoint_step = self._provisional_index = None
+        self._missing_count = 0
         self._replies = replies
         self._roster = roster
         self._scenario = scenario
         self._coverage = coverage
         self._pause_step = start.pause_step
-        self._is_stopped = False
+        self.is_stopped = False
         self._failing_window = None
         self.used_samples = {}
         """A dict, to keep the order of use."""
@@ -63,8 +69,13 @@ class RunChecker:
         self._withdrawals = []
 
     @property
+    def _has_ended_early(self):
+        has_max_steps = self.reference.step_count == self._training.max_steps
+        return self.is_stopped or self._stopping.is_triggered or has_max_steps
+
+    @property
     def is_finished(self):
-        if self._is_stopped or self.reference.step_count == self._training.max_steps:
+        if self._has_ended_early:
             return True
         if self.epoch is None:
             return False
@@ -79,6 +90,9 @@ class RunChecker:
             and epoch.index == self._training.epochs - 1
             and not (epoch.count_remaining_samples() or epoch.deferral_steps)
         )
+
+    def get_limits(self):
+        return self._training.epochs, self._training.max_steps
 
     def _has_pool(self):
         counts = Counter(self.epoch.sample_counts) - self._count_unreadable_samples()
@@ -131,8 +145,15 @@ class RunChecker:
             case commands.PauseRun():
                 require(command.error in ("", INJECTED_ERROR), f"the run failed: {command.error}")
                 self._pause_step = command.step
+            case commands.ChangeSettings():
+                self.cluster_settings = replace(self.cluster_settings, **command.values)
+                self._guard.max_drop_fraction = self.cluster_settings.max_drop_fraction
+            case commands.ContinueRun():
+                self._continue_run(command)
+            case commands.ReopenEpoch():
+                self._check_reopening(command)
             case commands.StopRun():
-                self._is_stopped = True
+                self.is_stopped = True
             case commands.RecordEvaluation():
                 self._check_evaluation(command)
 
@@ -142,7 +163,7 @@ class RunChecker:
         require(window == previous._failing_window, f"P6: the run is abandoned in window {window}")
         require(not previous.is_finished, "a run is abandoned after its end")
         require(self._training == replace(previous._training, trial=False), "the settings have changed")
-        previous._is_stopped = True
+        previous.is_stopped = True
         self.departures, self._guard = dict(previous.departures), deepcopy(previous._guard)
         self.barred_clients, self.ever_departed_clients = set(previous.barred_clients), set(self.departures)
         self._pause_step, self._has_membership_events = previous._pause_step, bool(self.departures)
@@ -166,11 +187,31 @@ class RunChecker:
                     batch.epochs.tolist(), batch.clients.tolist(), batch.indices.tolist(), strict=True
                 )
             ]
-            if self._is_stopped or self.reference.step_count == training.max_steps:
+            if self._has_ended_early:
                 del expected[len(self.used_samples) :]
             require(list(self.used_samples) == expected, "P6: the batches differ from iterate_batches")
 
-    def _check_opening(self, command):
+    def _continue_run(self, command):
+        self.continuation_count += 1
+        self._training = replace(self._training, epochs=command.epochs, max_steps=command.max_steps)
+        self.reference.continue_run(self._training, command.replans_windows)
+        self._pause_step, self._checkpoint_step = None, self.reference.step_count
+        self._stopping.restart_count(self.reference.step_count)
+
+    def _check_reopening(self, command):
+        counts = {
+            client: allocation.sample_count for client, allocation in self._check_members(command).items()
+        }
+        self._has_membership_events |= counts != self._first_sample_counts
+        self._coverage["epochs reopened with other samples"] += counts != self.epoch.sample_counts
+        self._guard.record_sample_counts(counts)
+        self.departures = {c: d for c, d in self.departures.items() if c not in counts}
+        self._check_loss(counts, self.departures, {})
+        self._recorded_drops = Counter({c: self._recorded_drops[c] for c in self.departures})
+        self.epoch, self._provisional_index = self.epoch.reopen_epoch(counts), None
+        self._missing_count = self._guard.holdings.total() - sum(self.epoch.sample_counts.values())
+
+    def _check_members(self, command):
         allocations = {
             client: allocation for client, allocation in enumerate(command.allocations) if allocation
         }
@@ -186,8 +227,13 @@ class RunChecker:
             else:
                 require(
                     client in self.departures or not is_valid,
-                    f"P4: client {client} is left out of epoch {command.epoch} without a departure",
+                    f"P4: client {client} is left out of an epoch without a departure",
                 )
+        return allocations
+
+    def _check_opening(self, command):
+        allocations = self._check_members(command)
+        self._provisional_index = command.epoch if command.epoch == self._training.epochs else None
         tail_count = self.epoch.count_remaining_samples() if self.epoch else 0
         require(tail_count < self._training.batch_size, f"epoch {command.epoch} opens before a full step")
         self.opening = ReferenceEpoch(
@@ -216,16 +262,19 @@ class RunChecker:
                 self.opening.sample_counts.keys() - self.epoch.sample_counts.keys() - self.departures.keys()
             )
         self.epoch, self.opening = self.opening, None
-        if self.epoch.index < self._training.epochs:
-            missing_count = self._guard.holdings.total() - sum(self.epoch.sample_counts.values())
-            self.dropped_count += missing_count
-            self._coverage["epochs that open without known samples"] += missing_count > 0
+        self._missing_count = self._guard.holdings.total() - sum(self.epoch.sample_counts.values())
         self._coverage["returns at an epoch"] += len(self.departures.keys() & self.epoch.sample_counts.keys())
         self.departures = {c: d for c, d in self.departures.items() if c not in self.epoch.sample_counts}
 
     def _close_epoch(self):
         epoch = self.epoch
-        used_counts = Counter(sample.client for sample in self.used_samples if sample.epoch == epoch.index)
+        if epoch.index < self._training.epochs:
+            self.dropped_count += self._missing_count
+            self._coverage["epochs that open without known samples"] += self._missing_count > 0
+        # A reopened epoch may no longer list a sample of its head.
+        used_counts = Counter(
+            c for e, c, i in self.used_samples if e == epoch.index and i < epoch.sample_counts[c]
+        )
         for client, sample_count in epoch.sample_counts.items():
             dropped_count = self._recorded_drops[client]
             self.dropped_count += dropped_count
@@ -245,6 +294,12 @@ class RunChecker:
         require(command.window != self._failing_window, f"window {command.window} commits in a failed trial")
         require(not self.is_finished, f"window {command.window} commits after the end of the run")
         require(self._pause_step is None or step < self._pause_step, f"step {step + 1} commits in a pause")
+        require(self.epoch.index != self._provisional_index, f"step {step + 1} precedes the reopening")
+        if self._training.early_stopping_metric and step == self._checkpoint_step:
+            require(self.evaluated_step == step, f"P6: step {step + 1} commits before an evaluation")
+        interval = self._training.checkpoint_interval_steps
+        if (step + command.step_count) // interval > step // interval:
+            self._checkpoint_step = step + command.step_count
         withdrawn_clients = {c for c, w in self._withdrawals if w.contains_window(command.attempt, step)}
         samples = self._replies.get_window_samples(
             command.attempt, command.window, self.reference.trains_client, withdrawn_clients
@@ -404,4 +459,8 @@ class RunChecker:
                 f"P6: the evaluation of step {command.step} omits {command.missing_clients}, "
                 f"but the departed clients are {sorted(self.departures)}",
             )
+        if self._training.early_stopping_metric and not command.is_partial:
+            was_finished = self.is_finished
+            self._stopping.add_evaluation(command)
+            self._coverage["runs stopped early"] += self.is_finished and not was_finished
         self.evaluated_step = command.step

@@ -33,6 +33,8 @@ class Scenario:
     is_paced: bool = False
     """Whether windows with several clients go through a budget of a few rows."""
     max_deferral_fraction: float = 0.05
+    continuation_count: int = 0
+    """How often the operator continues each run."""
 
     @property
     def departure_timeout(self):
@@ -49,6 +51,23 @@ def draw_scenario(seed):
     )
     runs = [msgspec.structs.replace(run, cluster=cluster) for run in scenario.runs]
     return replace(scenario, runs=runs, max_deferral_fraction=random.choice([0.3, 1.0]))
+
+
+def add_operations(scenario, seed):
+    """Return `scenario` with continuations and early stopping for some seeds."""
+    random = Random(f"operations {seed}")
+    scenario = replace(scenario, continuation_count=random.choice([0, 0, 0, 1, 2]))
+    if random.random() < 0.8:
+        return scenario
+    changes = {
+        "early_stopping_metric": "hash:min",
+        "early_stopping_evaluations": random.randint(1, 3),
+        "checkpoint_interval_steps": random.choice([2, 5]),
+    }
+    runs = [
+        RunSettings(msgspec.structs.replace(run.training, **changes), run.cluster) for run in scenario.runs
+    ]
+    return replace(scenario, runs=runs, has_validation=True)
 
 
 def _draw_candidate(random, min_window_count, max_window_count):

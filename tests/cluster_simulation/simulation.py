@@ -20,7 +20,7 @@ from tests.cluster_simulation.history import History
 from tests.cluster_simulation.operator_client import OperatorClient
 from tests.cluster_simulation.replica import DerivedFiles, ReplicaApplication
 from tests.cluster_simulation.run_checker import digest_values, require
-from tests.cluster_simulation.scenario import draw_scenario
+from tests.cluster_simulation.scenario import add_operations, draw_scenario
 from tests.deterministic.checker import LivenessViolation
 from tests.deterministic.cluster import Cluster
 
@@ -66,7 +66,9 @@ class Simulation:
         self.coverage["simulated seconds"] = round(cluster.scheduler.now)
 
     def register_client(self, client):
-        self.operator.submit_request(api.RegisterClients([client.certificate]))
+        self.operator.submit_request(
+            api.RegisterClients(sorted({client.certificate, client.newest_certificate}))
+        )
 
     def _start_replica(self, process):
         if (previous := self._applications.get(process.replica_id)) and process.random.random() < 0.7:
@@ -94,7 +96,13 @@ class Simulation:
         if run is None or leader is None:
             return
         if run.is_finished:
-            if self.history.requested_run_count < len(self.scenario.runs):
+            if self._needs_continuation():
+                epochs, max_steps = run.get_limits()
+                request_id = b"%d" % run.continuation_count
+                self.operator.submit_request(
+                    api.ContinueRun(request_id, epochs + 1, max_steps and max_steps + 5)
+                )
+            elif self.history.requested_run_count < len(self.scenario.runs):
                 self._start_next_run()
         elif status.run.phase == "paused":
             self.operator.submit_request(api.ResumeRun())
@@ -125,7 +133,12 @@ class Simulation:
         return self.clients[index].has_failed_permanently or not self.history.roster[index]
 
     def _are_runs_finished(self):
-        return self.history.requested_run_count == len(self.scenario.runs) and self.history.run.is_finished
+        is_last_run = self.history.requested_run_count == len(self.scenario.runs)
+        return is_last_run and self.history.run.is_finished and not self._needs_continuation()
+
+    def _needs_continuation(self):
+        run = self.history.run
+        return run.continuation_count < self.scenario.continuation_count and not run.is_stopped
 
     def _is_result_delivered(self):
         """Return whether the final state is evaluated, and every connected client has the whole chain."""
@@ -170,7 +183,10 @@ class Simulation:
 def run_seed(seed, is_tracing=False, is_paced=False):
     """Raise on a violation. Return the finished `Simulation`."""
     return run_scenario(
-        seed, replace(draw_scenario(seed), is_paced=is_paced), ClusterFaultInjector, is_tracing
+        seed,
+        replace(add_operations(draw_scenario(seed), seed), is_paced=is_paced),
+        ClusterFaultInjector,
+        is_tracing,
     )
 
 

@@ -12,8 +12,7 @@ from tests.cluster_simulation.scenario import draw_scenario
 from tests.cluster_simulation.simulation import run_scenario
 from tests.cluster_simulation.test_liveness import SCENARIO, disable_logging  # noqa: F401
 
-EARLY_STOPPING = {"early_stopping_metric": "loss", "early_stopping_evaluations": 1000}
-"""`RunChecker` does not model the stop itself."""
+EARLY_STOPPING = {"early_stopping_metric": "hash:min", "early_stopping_evaluations": 1000}
 TIMEOUT_S = 60
 
 

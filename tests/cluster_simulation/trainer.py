@@ -139,6 +139,6 @@ class HashTrainer:
             if client not in request.missing_clients
         ]
         sample_count = sum(client.sample_count for client in clients)
-        metrics = {"loss": float(sample_count)}  # Improves only if a client is missing.
+        metrics = {"hash": sum(c.sample_count * c.metrics["hash"] for c in clients) / (sample_count or 1)}
         result = RecordEvaluation(request.step, sample_count, metrics, clients, request.missing_clients)
         self._send(messages.EvaluationFinished(request.evaluation_id, result))

@@ -33,6 +33,8 @@ class HashWorker:
         self._client.check_writable()
         self._client.saved_sample_counts.add(sample_count)
         unreadable, tail = self._unreadable_heads.get(request.epoch, set()), []
+        if request.previous_allocation and request.previous_allocation.epoch == request.epoch:
+            unreadable = set()
         if request.tail_positions:
             order = self._get_order(request.previous_allocation)
             tail = [order[position] for position in request.tail_positions if order[position] < sample_count]
@@ -119,6 +121,7 @@ class HashWorker:
                 self._index,
                 allocation.head_count,
                 allocation.excluded,
+                allocation.head_indices,
             ).tolist()
         return self._orders[allocation]
 
