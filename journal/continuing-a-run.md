@@ -3,9 +3,19 @@
 ## Early stopping and P6
 
 Evaluations run beside training and skip checkpoints that come too fast. Stopping when a bad result arrives would make the
-last step depend on a clock. With early stopping, no window opens past a checkpoint until its evaluation has committed.
-That drains the pipeline once for each checkpoint. The decision is part of applying `RecordEvaluation`: a separate
+last step depend on a clock. With early stopping, no window trains past a checkpoint until its evaluation has.
+The decision is part of applying `RecordEvaluation`: a separate
 `StopRun` from the leader could be lost in a failover between the two entries.
+
+| Option | Verdict |
+| --- | --- |
+| Open no window past the checkpoint | The first version, free with 1 x 1. A pipeline waits for the longest stall three times: to drain, to evaluate and to fill. |
+| Commit on, unless this evaluation could be the last | No wait at most checkpoints. But whether a client that departs later is in the result depends on timing. Fixing that set at the next checkpoint delays every result by an interval. |
+| Train the windows in flight, and hold their update | 340 s for the reference epoch. But a departure waits for complete gradient sums to commit, and those would wait for an evaluation that needs the departure. |
+| Open the windows, and hold their training | **Chosen.** A stop discards their uploads. |
+
+The reference epoch with an evaluation every 10,000 steps then took 340 s, with a longest commit gap of 24 s. That was one run, on 32
+cores at a load average of 50 to 70. The first option was not measured with a pipeline.
 
 ## Which clients an evaluation covers
 
@@ -30,6 +40,19 @@ Two more dependencies on timing had the same effect:
 - `gpsl run continue` reset the count before or after the evaluation of that step, whichever committed first. That evaluation
   now never adds to the count.
 
+## Comparing results of different clients
+
+Omitting only departed clients made the stop independent of timing, but not right. One clinic with hard samples was offline for one
+evaluation, whose pooled loss then stayed the best, and a run that was still improving stopped.
+
+| Option | Verdict |
+| --- | --- |
+| Evaluate the best checkpoint again on the current clients | Exact for any metric. With 900 clinics the sets often differ, so it doubles the validation traffic, and `export --best` cannot do it. |
+| Substitute a missing client's previous value | Penalizes every result during a permanent departure. |
+| The weighted mean of the common clients' own values | **Chosen.** Needs only the ledger, and is exact for loss and accuracy. For an AUROC it ignores pairs across clinics. |
+
+Records carry a flag for the new rule, because replaying an old ledger with it could revive a run that had stopped.
+
 ## What "another rate" means
 
 | Option | Verdict |
@@ -46,4 +69,9 @@ factor, and every `Restore` rebuilds the schedulers from them.
 - Client layers that had finished stayed frozen in the continued run. The windows without a backward phase were already
   planned far ahead, and a planned window never changed. A continuation now discards all but the first.
 - The epoch after the last opens without the drop guard, because it only lends samples. A continuation makes it a real
-  epoch, so the guard judges it before its first full step.
+  epoch. Letting the guard judge it then was not enough: its members were still those of the old run's last seconds, so it lacked
+  later clients and data, awaited revoked ones, and kept a short outage for the whole epoch. Opening a new epoch instead would use
+  the borrowed samples twice. `ReopenEpoch` counts again and keeps only the head, which a client finds in its new list by id.
+- Trainers and clients kept the old `training.epochs` until they restarted, so a restart changed the weights. They now load the Task again.
+- Only `lr` came from the new schedule. Taking all of the new group would erase an optimizer's own values, such as Prodigy's `d`, so a
+  dry run of the whole schedule finds the keys that it sets.
