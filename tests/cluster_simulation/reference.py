@@ -72,6 +72,7 @@ class ReferenceEpoch:
             seed, self.index, {c: (n - len(heads[c]), ()) for c, n in counts.items()}, 0, {}
         )
         epoch.sample_counts, epoch.departed_clients = counts, counts.keys() - sample_counts.keys()
+        epoch._planned_rows = dict.fromkeys(epoch.departed_clients, 0)
         for client, head in heads.items():
             order = build_sample_order(counts[client], seed, self.index, client).tolist()
             epoch.orders[client] = head + [index for index in order if index not in head]

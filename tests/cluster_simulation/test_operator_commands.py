@@ -3,19 +3,23 @@
 import itertools
 from dataclasses import replace
 
+import msgspec
 import pytest
 
 from gpsl.ledger import commands
 from gpsl.protocol import operator_messages as api
 from gpsl.settings import ClusterSettings, RunSettings, TrainingSettings
 from tests.cluster_simulation.simulation import run_scenario
+from tests.cluster_simulation.test_early_stopping import EARLY_STOPPING
 from tests.cluster_simulation.test_liveness import SCENARIO, disable_logging  # noqa: F401
 
 TRAINING = TrainingSettings(batch_size=4, window_steps=2, pipeline_depth=3)
 EMPTY_CLIENT = "3"
 
 
-def run_with_requests(requests, first_command_type=commands.CommitWindow):
+def run_with_requests(
+    requests, first_command_type=commands.CommitWindow, training=TRAINING, **scenario_changes
+):
     """Submit `requests` without a gap from the first proposal of that type on. Return the ledger."""
     requests = iter(requests)
 
@@ -36,9 +40,11 @@ def run_with_requests(requests, first_command_type=commands.CommitWindow):
             if request := next(requests, None):
                 self._operator.submit_request(request, self._submit_next_request)
 
-    settings = RunSettings(TRAINING, ClusterSettings(departure_timeout_s=6))
+    settings = RunSettings(training, ClusterSettings(departure_timeout_s=6))
     scenario = replace(SCENARIO, sample_counts=[80, 80, 80, 0], runs=[settings], fault_duration=30.0)
-    entries = run_scenario(1, scenario, RequestInjector).cluster.checker.committed_entries
+    entries = run_scenario(
+        1, replace(scenario, **scenario_changes), RequestInjector
+    ).cluster.checker.committed_entries
     return [commands.decode_record(entry.payload).command for entry in entries if entry.payload]
 
 
@@ -48,10 +54,11 @@ def run_with_requests(requests, first_command_type=commands.CommitWindow):
         [api.RegisterClients([("0", serial)]) for serial in range(2, 500)],
         [api.PauseRun(10_000), api.ResumeRun()],
         [api.AcceptInputs(["0"]), api.AcceptInputs(["1"])],
+        [api.ChangeSettings({"departure_timeout_s": timeout_s}) for timeout_s in (6, 12)],
         [api.AcceptLoss(api.GuardedLoss([], {"0": 1}))],
         [api.DropClients([EMPTY_CLIENT]), api.RevokeClient(EMPTY_CLIENT)],
     ],
-    ids=["renewal", "later pause", "accepted inputs", "accepted loss", "drop without samples"],
+    ids=["renewal", "later pause", "accepted inputs", "settings", "accepted loss", "drop without samples"],
 )
 def test_epoch_is_one_attempt_during_a_series_of_commands(requests):
     ledger = run_with_requests(itertools.cycle(requests))
@@ -65,3 +72,10 @@ def test_inventory_round_completes_during_a_series_of_renewals():
     renewals = (api.RegisterClients([("0", serial)]) for serial in itertools.count(2))
     ledger = run_with_requests(renewals, commands.StartRun)
     assert not any(isinstance(command, commands.DepartClients) for command in ledger)
+
+
+def test_epoch_is_one_attempt_through_the_evaluations_of_early_stopping():
+    training = msgspec.structs.replace(TRAINING, checkpoint_interval_steps=10, **EARLY_STOPPING)
+    ledger = run_with_requests([], training=training, has_validation=True)
+    assert sum(isinstance(command, commands.RecordEvaluation) for command in ledger) == 6
+    assert len({command.attempt for command in ledger if isinstance(command, commands.CommitWindow)}) == 1
