@@ -153,7 +153,7 @@ def test_checkpoint_that_is_deleted_before_its_evaluation_begins_costs_no_electi
                 handle_request(trainer, delayed_requests[0])
 
     monkeypatch.setattr(HashTrainer, "handle_request", delay_first_evaluation)
-    training = TrainingSettings(batch_size=2, checkpoint_interval_steps=3, keep_checkpoints=1)
+    training = TrainingSettings(batch_size=2, checkpoint_interval_steps=3, keep_checkpoints=1, trial=False)
     scenario = replace(SCENARIO, runs=[RunSettings(training)], has_validation=True)
     _, election_count = run_with_fault(lambda *_: None, scenario=scenario)
     assert is_deleted and election_count == 0

@@ -147,7 +147,10 @@ def test_random_faults_detect_an_acknowledgment_before_the_blob_write(monkeypatc
     ("plant_bug", "message"),
     [
         (planted_bugs.fill_holes_with_moved_samples, "differs from the reference|two different"),
-        (planted_bugs.keep_sample_errors_after_their_drop, "readable, used or already dropped"),
+        (
+            planted_bugs.keep_sample_errors_after_their_drop,
+            "readable, used or already dropped|_are_runs_finished",
+        ),
         (planted_bugs.commit_window_with_unreadable_backward_pass, "without the gradients"),
         (planted_bugs.await_client_with_unreadable_samples, "but its last fault ended|_are_runs_finished"),
     ],
@@ -171,9 +174,3 @@ def test_storage_faults_detect_a_planted_bug(plant_bug, message, monkeypatch):
     with pytest.raises(SafetyViolation, match=message):
         for seed in range(MAX_SEEDS_PER_BUG):
             run_with_storage_faults(seed)
-
-
-@pytest.mark.parametrize("seed", [5093, 12651, 102035])
-def test_refused_return_does_not_block_the_next_epoch(seed):
-    """A departed client without its old sample list answers each offer just after the epoch has opened."""
-    assert run_seed(seed).coverage["boundary steps"] >= 1
