@@ -92,6 +92,7 @@ class RecordedRun:
                 client,
                 allocation.head_count,
                 allocation.excluded,
+                allocation.head_indices,
             )
         return self.orders[client, allocation]
 

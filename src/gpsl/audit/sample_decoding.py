@@ -79,10 +79,14 @@ class SampleDecoder:
             findings.add_violation("P2", f"client {name!r} counted a sample against the wrong epoch")
             return None
         for epoch, digest in {segment[:2] for segment in segments if segment[2]}:
-            allocations = history.epochs[epoch].allocations, history.epochs[epoch].head_allocations
-            if not any(
-                (allocation := by_client[client]) and allocation.digest == digest for by_client in allocations
+            replay = history.epochs[epoch]
+            allocations = [replay.allocations[client]]
+            if (
+                replay.head_allocations is not replay.allocations
+                and sum(s[2] for s in segments if s[:2] == (epoch, digest)) <= replay.borrowed[client]
             ):
+                allocations.append(replay.head_allocations[client])
+            if not any(allocation and allocation.digest == digest for allocation in allocations):
                 findings.add_violation(
                     "P2", f"in epoch {epoch}, client {name!r} used a sample list that it did not commit"
                 )
