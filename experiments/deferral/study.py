@@ -26,7 +26,7 @@ from gpsl.simulation.synthetic import build_task_config, evaluate_accuracy
 from gpsl.simulation.workload import StallSettings, Workload
 
 PIPELINE = PipelineSettings(window_steps=64, pipeline_depth=16)
-STEP_S, TICK_S = 5 * 3600 / 117_188, 1.0
+STEP_S, TICK_S = 5 * 3600 / 117_188, 3.0
 OUTAGES = {  # The 180 smallest clients hold the whole rare class.
     name: StallSettings(clients, fraction=fraction, median_ms=120_000, sigma=1.0, max_ms=1_800_000)
     for name, clients, fraction in [
@@ -55,12 +55,15 @@ class EpochModel:
     def run_epoch(self, may_defer: bool) -> np.ndarray:
         """Return one row of clients for each step."""
         run, batch_size, windows = self._run, self._run.settings.training.batch_size, []
+        answered_clients: set[int] = set()
         while self._schedule.get_unused_counts().sum() >= batch_size:
             for client in [client for client in run.deferrals if not self._get_outage_age(client)]:
                 self._apply_command(plan_readmission(run, client))
             step_count = min(PIPELINE.window_steps, run.get_remaining_samples() // batch_size)
             selection = self._schedule.select_samples(step_count * batch_size)
-            silent_clients = list(filter(self._get_outage_age, np.unique(selection.clients).tolist()))
+            clients = set(np.flatnonzero(np.bincount(selection.clients)).tolist()) - answered_clients
+            silent_clients = sorted(filter(self._get_outage_age, clients))
+            answered_clients |= clients.difference(silent_clients)
             is_within_limits = all(
                 is_within_deferral_limits(
                     self._schedule, client, (run.step_count + step_count - step) * batch_size, selection.end
@@ -72,10 +75,11 @@ class EpochModel:
                 self._apply_command(
                     commands.CommitWindow(*fields, planned_steps=run.list_planned_steps()[-1])
                 )
+                answered_clients.clear()
                 windows.append(selection.clients)
                 self.now_s += step_count * STEP_S
             elif not (may_defer and self._defer_clients(silent_clients)):
-                self.now_s += TICK_S if may_defer else 10 * TICK_S
+                self.now_s += TICK_S
         return np.concatenate(windows).reshape(-1, batch_size)
 
     def _defer_clients(self, silent_clients: list[int]) -> bool:
