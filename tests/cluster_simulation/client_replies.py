@@ -13,6 +13,7 @@ class ClientReplies:
     def __init__(self):
         self.sample_counts = set()
         self.uploaded_row_count = 0
+        self.summed_windows = set()
         self._requests = defaultdict(dict)
         """By attempt and window, each client's last one."""
         self._revisions = {}
@@ -63,6 +64,7 @@ class ClientReplies:
         terms = self._partial_sums[request.training_pass, key.window]
         terms[client] = request.neighbors, bytes(key.positions), gradients
         if all(neighbor in terms for neighbors, *_ in terms.values() for neighbor in neighbors):
+            self.summed_windows.add(key.window)
             require(
                 self._complete_sums.setdefault(key.window, terms) == terms,
                 f"the replicas have received two different complete sums of window {key.window}",

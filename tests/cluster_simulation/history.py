@@ -100,10 +100,9 @@ class History:
                 self.replies[receiving_run_ids[-1]].check_received_gradient(client, message.request_key)
             elif isinstance(message, wire.Join):
                 receiving_run_ids.append(message.run_id)
-            handle_message(message)
 
         receiving_run_ids = []
-        handle_message, endpoint.remote.on_message = endpoint.remote.on_message, receive_client_message
+        endpoint.remote.on_receive = receive_client_message
         endpoint.on_send, endpoint.remote.on_send = record_client_message, check_gateway_message
 
     def check_new_entries(self):

@@ -124,6 +124,7 @@ def keep_sample_errors_after_their_drop(monkeypatch):
         self.errors = errors
 
     monkeypatch.setattr(sample_reports.SampleReports, "_drop_samples", drop_and_keep_samples)
+    monkeypatch.setattr(Window, "computes_sample", lambda *_: True)
 
 
 def commit_window_with_unreadable_backward_pass(monkeypatch):

@@ -330,6 +330,8 @@ class RunChecker:
                 sum(self._list_planned_row_counts()),
             )
         require(samples == expected, f"P6: window {command.window} used {samples}, expected {expected}")
+        has_sum = command.window in self._replies.summed_windows or not self.reference.trains_client
+        require(has_sum, f"P1: window {command.window} commits without the gradients of all its clients")
         self.reference.train_window(samples, self.epoch.chunks)
         self._check_deferral_limits()
         self._add_link(command, entry)

@@ -53,7 +53,7 @@ class Endpoint:
     def __init__(self, outgoing, decoder):
         self.outgoing = outgoing
         self.remote = None
-        self.on_send = self.on_message = self.on_close = lambda *_: None
+        self.on_send = self.on_receive = self.on_message = self.on_close = lambda *_: None
         self.received_bytes = self.written_bytes = 0
         self.is_open = True
         self.is_discarding = False
@@ -88,6 +88,7 @@ class Endpoint:
     def receive(self, message):
         if self.is_open:
             self.received_bytes += 1
+            self.on_receive(message)
             self.on_message(message)
 
     def close(self):

@@ -106,6 +106,7 @@ class AuditResult(msgspec.Struct, frozen=True):
     epoch_losses: list[EpochLoss] = []
     """For each of the run's own epochs."""
     builds: list[RecordBuild] = []
+    skipped_backward_windows: list[int] = []
     abandonment: AbandonedRun | None = None
     """Set if this run's trial failed. It then also counts as finished."""
     predecessor: AbandonedRun | None = None

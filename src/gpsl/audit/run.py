@@ -62,6 +62,12 @@ def audit_entries(
             f"in {samples.changed_list_count} cases a client's sample list changed at a boundary step; "
             "its head was checked against the exclusions that the client itself reported",
         )
+    if history.skipped_backward_windows:
+        findings.add_note(
+            "P4",
+            f"{len(history.skipped_backward_windows):,} windows did not train the client layers, "
+            "because their rows changed after their gradients may have been summed",
+        )
     statistics, threshold = check_sampling(history, samples.get_used_clients(), samples.labels, findings)
 
     epochs = _summarize_epochs(history)
@@ -98,6 +104,7 @@ def audit_entries(
         rejection_log10_p=threshold,
         epoch_losses=losses,
         builds=history.builds,
+        skipped_backward_windows=sorted(history.skipped_backward_windows),
         abandonment=history.abandonment,
         predecessor=history.predecessor.run if history.predecessor else None,
     )

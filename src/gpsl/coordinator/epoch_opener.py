@@ -128,6 +128,8 @@ class EpochOpener:
             self._fail_run("no client has a readable sample; see the clients' logs")
         elif run.initialization is None:
             self._request_initialization(inventory, layout)
+        elif not self._is_tail_drawn():
+            propose_blocks(self._proposer, needs_slots=True)
         else:
             self.inventory = None
             self._proposer.propose(
@@ -167,6 +169,13 @@ class EpochOpener:
         """A continuation ends all sessions. A departed client must not miss an epoch for joining last."""
         interval_s = wire.get_heartbeat_interval_s(self._run.settings.cluster.departure_timeout_s)
         return bool(self._run.rate_change) and now < self._created_at + RECOUNT_HEARTBEATS * interval_s
+
+    def _is_tail_drawn(self) -> bool:
+        """Commits do not change the tail's samples, but may turn its holes into skipped slots."""
+        run = self._run
+        if run.epoch is None or run.is_epoch_provisional:
+            return True
+        return run.epoch.schedule.select_samples(run.get_remaining_samples()) is not None
 
     def _check_conflicts(self, inventory: InventoryRound) -> str:
         """Nothing committed shows which of a client's two processes has the right new data."""

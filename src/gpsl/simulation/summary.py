@@ -98,6 +98,7 @@ def summarize_ledger(
         "borrowed_samples": borrowed_by_epoch.get(epochs, 0) if run.epoch >= epochs else 0,
         "borrowed_samples_by_epoch": [borrowed_by_epoch.get(epoch + 1, 0) for epoch in range(run.epoch)],
         "membership_events": [event | {"client": roster[event["client"]]} for event in events],
+        "skipped_backward_windows": skipped_backward_windows,
         "batches_digest": hashlib.sha256(
             b"".join(window.samples_digest for _, _, window in windows)
         ).hexdigest(),
