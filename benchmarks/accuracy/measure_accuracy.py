@@ -29,7 +29,7 @@ def measure_accuracy(workload_path: str, overrides: list[str]) -> dict:
         "metrics": rehearsal.metrics,
         "rounds": round(sum(1 / (window.delay_windows + 1) for window in windows)),
         "client_training_steps": sum(window.step_count for window in windows),
-        "inexact_steps": sum(w.step_count for w in windows if w.step_count > 1 or w.delay_windows),
+        "abandoned_steps": sum(window.step_count for window in rehearsal.abandoned_windows),
         "last_schedule": str(rehearsal.last_schedule),
     }
 

@@ -14,7 +14,8 @@ import torch
 from torch import nn
 from torch.optim import SGD, AdamW, Optimizer
 
-from gpsl.trainer.natural_update import Gradients, StepSettings, find_blocks
+from experiments.client_update.natural import StepSettings
+from gpsl.trainer.parameter_blocks import Gradients, find_blocks
 
 GAIN = 4.0
 BIAS_GAIN = 3.0

@@ -1,12 +1,9 @@
 """Variants of `OrthogonalUpdate`. Each changes one thing, and inherits the step size and its limits."""
 
-from collections import deque
-
 import torch
 
 from experiments.client_update.polar import Direction, OrthogonalUpdate
-from gpsl.trainer.client_update import ClientUpdater
-from gpsl.trainer.natural_update import Block
+from gpsl.trainer.parameter_blocks import Block
 
 COVARIANCE_DECAY = 0.9
 MOMENTUM = 0.5
@@ -105,19 +102,3 @@ class SeparateBiasUpdate(OrthogonalUpdate):
             for block in self._blocks
             for parameter in block.parameters
         ]
-
-
-class AveragingUpdater(ClientUpdater):
-    """Replaces the final client-side weights by their mean over the last rounds."""
-
-    def __init__(self, half, pipeline, *arguments):
-        super().__init__(half, pipeline, *arguments)
-        self._history = deque(maxlen=AVERAGED_ROUND_COUNT * pipeline.pipeline_depth)
-
-    def _step_naturally(self, window, *arguments):
-        super()._step_naturally(window, *arguments)
-        self._history.append([parameter.detach().clone() for parameter in self._half.parameters])
-        last_step = self._controller.state.client_training_steps
-        if last_step and window.completed_steps + window.step_count >= last_step:
-            for parameter, *versions in zip(self._half.parameters, *self._history, strict=True):
-                parameter.data.copy_(torch.stack(versions).mean(0))

@@ -16,5 +16,9 @@ class TaskError(GpslError):
     """The user's Task failed to import, raised an exception or returned an unsupported value."""
 
 
+class DivergenceError(TaskError):
+    """A loss or a trained value is not finite."""
+
+
 class DataError(GpslError):
     """A client cannot use its data now. The message names no sample, so the leader may see it."""

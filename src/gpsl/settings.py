@@ -18,7 +18,8 @@ PositiveInt = Annotated[int, Meta(ge=1, le=2**53)]
 NonNegativeInt = Annotated[int, Meta(ge=0, le=2**53)]
 PositiveFloat = Annotated[float, Meta(gt=0, le=1e12)]
 Fraction = Annotated[float, Meta(ge=0, le=1)]
-ClientUpdate = Literal["optimizer", "natural"]
+ClientUpdate = Literal["integrated", "optimizer", "natural"]
+"""Only stored runs have "natural"."""
 
 SettingValue = bool | int | float | str
 
@@ -42,9 +43,10 @@ class TrainingSettings(Table, frozen=True):
     window_steps: PositiveInt | None = None
     pipeline_depth: PositiveInt | None = None
     window_ramp_steps: NonNegativeInt | None = None
-    client_update: ClientUpdate = "optimizer"
+    client_update: ClientUpdate | None = None
     client_lr_power: Fraction | None = None
     client_lr_gain: PositiveFloat | None = None
+    """Only stored runs have it."""
     client_training_fraction: Annotated[float, Meta(gt=0, le=1)] | None = None
     max_in_flight_bytes: PositiveInt = 4 * 2**30
     activation_dtype: Literal["float32", "float16", "bfloat16", "qint8", "qint4"] = "float32"
@@ -134,18 +136,27 @@ class PipelineSettings(Table, frozen=True):
     pipeline_depth: int = 1
     window_ramp_steps: int = 0
     client_lr_power: float = 0.5
-    client_optimizer_steps: int = 1
-    """A window's client-side update is divided into this many optimizer steps, and at most one per step."""
     is_automatic: bool = False
     """If True, `window_steps` and `pipeline_depth` are the limits of a schedule that the trainer chooses."""
     client_update: ClientUpdate = "optimizer"
-    client_lr_gain: float = 1.0
     client_training_steps: int | None = None
     """The client layers train for at most this many steps. None: until the end."""
     prefetch_depth: int = 1
     """The depth after that."""
     trial: bool = False
     """Whether the trainer may abandon the run. Only then are an operator's initial weights kept."""
+    round_factor: float = 16.0
+    """The automatic schedule has this many times the rounds that it gives a small client half."""
+    limit_reason: str = ""
+    """Why the limits are below the staleness that the automatic schedule would reach, if they are."""
+    client_optimizer_steps: int = 1
+    client_lr_gain: float = 1.0
+    """Only stored runs have other values of these two."""
+
+    @property
+    def is_integrated(self) -> bool:
+        """A stored run whose update rule no longer exists continues with the integrated update."""
+        return self.client_update != "optimizer" or self.client_optimizer_steps > 1
 
     @property
     def max_staleness_steps(self) -> int:

@@ -1,6 +1,5 @@
 """The audit of a continued run in which client 0 has a new sample list since it lent its head."""
 
-
 from gpsl.ledger import commands
 from tests.audit.recorded_run import compute_digest
 from tests.audit.test_promises import assert_violation, build_run

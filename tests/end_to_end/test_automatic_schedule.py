@@ -12,15 +12,13 @@ from tests.end_to_end.command import Simulation
 
 STEP_COUNT = 100_000
 AUTOMATIC = {"window_steps": None, "pipeline_depth": None}
-RETURNING_TASK = {
-    "sample_counts": [2000] * CLIENT_COUNT,
+SLOW_TASK = {
+    "sample_counts": [14_000] * CLIENT_COUNT,
     "variant": "wide_server",
     "optimizer": "adamw",
-    "learning_rate": 0.001,
+    "learning_rate": 0.0001,
 }
-"""In a run of 7 epochs, it learns so slowly that its trial fails, and it returns to exact training."""
-CAUTIOUS_TASK = RETURNING_TASK | {"learning_rate": 0.003}
-"""Its trial ends with more rounds."""
+"""It learns so slowly that its trial fails."""
 
 
 def run_synthetic_task(directory, faults=(), replica_count=1):
@@ -61,7 +59,7 @@ def stop_paused_run(cluster):
 
 
 def test_long_run_starts_with_a_trial_and_says_so(cluster):
-    schedule = cluster.start_run(RETURNING_TASK, pause_step=4, epochs=100, **AUTOMATIC).run.schedule
+    schedule = cluster.start_run(SLOW_TASK, pause_step=4, **AUTOMATIC).run.schedule
     cluster.call_leader(api.StopRun())
     assert schedule.pipeline_depth > 1 and "a trial" in schedule.reason
 
@@ -85,45 +83,31 @@ def test_faults_at_every_change_of_the_schedule_leave_the_weights_identical(tmp_
 
 
 @pytest.mark.slow
-def test_kills_during_the_return_to_exact_training_leave_the_state_identical(cluster):
-    def start_run(pause_step):
-        return cluster.start_run(RETURNING_TASK, pause_step=pause_step, epochs=7, **AUTOMATIC).run
-
-    def stop_run():
-        cluster.call_leader(api.StopRun())
-        return cluster.call_leader(api.ListRuns(), api.RunList).runs[-1].checkpoints[-1]
-
-    run, schedules = start_run(1), []
-    while sum("much to learn" in schedule.reason for schedule in schedules) < 10:
-        assert len(schedules) < 100, schedules
-        cluster.processes.kill_replica(0)
-        cluster.processes.start_replica(0)
-        run = cluster.resume_run(run.committed_steps + 4 * run.schedule.window_steps).run
-        schedules.append(run.schedule)
-    assert max(schedule.pipeline_depth for schedule in schedules) > 1
-    checkpoint = stop_run()
-    assert start_run(run.committed_steps).schedule == run.schedule
-    assert stop_run() == checkpoint
+def test_trial_that_diverges_is_abandoned(cluster):
+    task = SLOW_TASK | {"optimizer": "sgd", "learning_rate": 1e12}
+    cluster.start_run(task, is_awaited=False, **AUTOMATIC)
+    run = cluster.wait_until(lambda status: status.run and status.run.error).run
+    cluster.call_leader(api.StopRun())
+    assert run.predecessor and "not finite" in run.error
 
 
 @pytest.mark.slow
 @pytest.mark.timeout(900)
-@pytest.mark.parametrize(
-    ("task", "reason"),
-    [(RETURNING_TASK, "much to learn"), (CAUTIOUS_TASK, "need more rounds")],
-    ids=["exact", "cautious"],
-)
-def test_faults_under_load_through_the_trial_leave_the_weights_identical(cluster, tmp_path, task, reason):
-    run = cluster.start_run(task, pause_step=1, epochs=7, **AUTOMATIC).run
-    while reason not in run.schedule.reason:
-        assert run.committed_steps < run.total_steps / 5, run.schedule
-        run = cluster.resume_run(run.committed_steps + 100).run
-    last_step = cluster.resume_run(run.committed_steps + 100).run.committed_steps
+def test_faults_through_a_failed_trial_and_the_ramp_give_the_weights_of_a_run_without_it(cluster, tmp_path):
+    last_step = cluster.start_run(SLOW_TASK, pause_step=7500, trial=False, **AUTOMATIC).run.committed_steps
     expected, expected_schedules = stop_paused_run(cluster)
-    assert max(schedule.pipeline_depth for schedule in expected_schedules.values()) > 1
+    assert len(expected_schedules) > 15
+    targets = itertools.cycle(("leader", "replicas", "clients"))
     with Cluster(tmp_path, replica_count=3, round_trip_ms=20) as disturbed:
-        disturbed.start_run(task, pause_step=last_step, is_awaited=False, epochs=7, **AUTOMATIC)
-        for step, target in zip(expected_schedules, itertools.cycle(("leader", "replicas", "clients"))):
+        run = disturbed.start_run(SLOW_TASK, pause_step=1, **AUTOMATIC).run
+        while not run.predecessor:
+            assert "a trial" in run.schedule.reason
+            disturbed.call_leader(api.PauseRun(min(last_step, 2 * run.committed_steps)))
+            restart_processes(disturbed, next(targets))
+            run = disturbed.wait_until(lambda s: s.run and (s.run.predecessor or s.run.phase == "paused")).run
+        disturbed.run_id = bytes.fromhex(run.run_id)
+        disturbed.call_leader(api.PauseRun(last_step))
+        for step, target in zip(expected_schedules, targets, strict=False):
             assert disturbed.run(disturbed.operator.wait_for_step(step)).run.phase == "training"
             restart_processes(disturbed, target)
         result, schedules = stop_paused_run(disturbed)

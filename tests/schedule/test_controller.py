@@ -1,99 +1,112 @@
+import itertools
+
 import pytest
+from msgspec.structs import replace
 
 from gpsl.schedule.controller import ScheduleController
+from gpsl.schedule.forecast import forecast_windows
+from gpsl.schedule.trial import Convergence
+from gpsl.schedule.windows import RunLength
 from gpsl.settings import PipelineSettings, WindowSchedule
-from gpsl.trainer.residual_meter import Measurement
 
 TOTAL_STEPS = 100_000
-AUTOMATIC = PipelineSettings(2500, 8, is_automatic=True, client_training_steps=99_000, prefetch_depth=50)
-SETTLED = Measurement(0.005, 0.01, 1.0)
-
-
-def list_rounds(measure, pipeline=AUTOMATIC):
-    """Return the first step and the schedule of each round, up to the first that measures nothing."""
-    controller, rounds, step = ScheduleController(pipeline, TOTAL_STEPS), [], 0
-    schedule = next_schedule = controller.get_schedule(0)
-    while controller.is_measuring and schedule.trains_client:
-        rounds.append((step, schedule))
-        step += get_staleness(schedule)
-        controller.handle_measurement(*measure(step), step)
-        schedule, next_schedule = next_schedule, controller.get_schedule(step)
-    return [*rounds, (step, next_schedule)]
+AUTOMATIC = PipelineSettings(2500, 2, is_automatic=True, round_factor=1)
+TRIAL = replace(AUTOMATIC, pipeline_depth=8, trial=True)
+CONVERGED = Convergence(0.002, 0.01, 0.2, 1.0)
 
 
 def get_staleness(schedule):
     return schedule.window_steps * schedule.pipeline_depth
 
 
-def test_settled_client_layers_finish_within_twenty_rounds():
-    rounds = list_rounds(lambda _: SETTLED)
-    assert len(rounds) <= 20
-    assert "finish training at step 70,000" in rounds[-1][1].reason
+def count_rounds(pipeline, is_best_case=False):
+    windows = forecast_windows(RunLength(1, TOTAL_STEPS, TOTAL_STEPS), pipeline, is_best_case=is_best_case)
+    return sum(window.trains_client / (window.delay_windows + 1) for window in windows)
 
 
-def test_windows_stay_short_until_a_measurement_after_the_trial_allows_more():
-    for _, schedule in list_rounds(lambda _: SETTLED):
-        assert (
-            get_staleness(schedule) <= TOTAL_STEPS / 50
-            or "little left to learn" in schedule.reason
-            or (not schedule.trains_client)
-        )
+def run_trial(measurement):
+    """Return the controller, the step of the verdict, and the failure if there is one."""
+    controller = ScheduleController(TRIAL, TOTAL_STEPS)
+    for step in range(0, TOTAL_STEPS, 100):
+        if (trial := controller.open_trial).is_segment_complete(step):
+            failure = trial.finish_segment(measurement)
+            if failure or trial.has_passed:
+                return controller, step, failure
 
 
-def test_staleness_never_exceeds_the_limit_of_the_settings():
-    pipeline = PipelineSettings(16, 4, is_automatic=True, client_training_steps=99_000)
-    assert {get_staleness(schedule) for _, schedule in list_rounds(lambda _: SETTLED, pipeline)} == {64}
+def test_staleness_grows_by_degrees_and_stays_a_small_share_of_the_completed_steps():
+    controller, steps = ScheduleController(AUTOMATIC, TOTAL_STEPS), range(0, TOTAL_STEPS, 50)
+    stalenesses = [get_staleness(controller.get_schedule(step)) for step in steps]
+    assert all(low <= high <= 1.4 * low for low, high in itertools.pairwise(stalenesses))
+    assert all(staleness <= 16 + step / 18 for step, staleness in zip(steps, stalenesses, strict=True))
+    assert stalenesses[-1] == TOTAL_STEPS / 80
+
+
+def test_rounds_grow_by_degrees_with_the_round_factor():
+    counts = [count_rounds(replace(AUTOMATIC, round_factor=factor)) for factor in (1, 2, 4, 8, 16, 32, 56)]
+    assert all(1.3 * low < high < 2 * low for low, high in itertools.pairwise(counts))
+    assert 150 < counts[0] < 170 and counts[-1] < 5500
+
+
+def test_only_the_best_case_counts_on_the_trial():
+    assert count_rounds(TRIAL, is_best_case=True) < 17
+    assert count_rounds(TRIAL) == count_rounds(AUTOMATIC)
+
+
+@pytest.mark.parametrize("pipeline", [AUTOMATIC, TRIAL])
+def test_limit_of_the_settings_applies_with_its_own_reason(pipeline):
+    controller = ScheduleController(replace(pipeline, window_steps=50, limit_reason="memory"), TOTAL_STEPS)
+    assert controller.get_schedule(0).reason != "memory"
+    assert controller.get_schedule(50_000) == WindowSchedule(50, pipeline.pipeline_depth, True, "memory")
+
+
+def test_staleness_shrinks_when_a_parameter_group_begins_to_train():
+    controller = ScheduleController(AUTOMATIC, TOTAL_STEPS)
+    initial_staleness = get_staleness(controller.get_schedule(0))
+    stalenesses = []
+    for step, rates in ((50_000, [1, 0]), (51_000, [1, 1]), (90_000, [0, 1]), (91_000, [1, 1])):
+        controller.finish_window(step, rates)
+        stalenesses.append(get_staleness(controller.get_schedule(step)))
+    assert stalenesses == [1250, initial_staleness, 1250, 1250]
 
 
 @pytest.mark.parametrize(
-    ("measurement", "last_step"),
+    ("changes", "cause", "max_step"),
     [
-        (Measurement(5.0, 0.0, 1.0), 2000),
-        (Measurement(0.1, 0.0, 1.0), 7000),
-        (Measurement(0.0, 0.5, 1.0), 7000),
-        (Measurement(0.005, 0.0, 0.01), 7000),
+        ({"residual": 0.02}, "residual", 30_000),
+        ({"residual": float("nan")}, "residual", 30_000),
+        ({"mean_loss": 0.01}, "residual", 30_000),
+        ({"movement": 1.0}, "movement", 45_000),
+        ({"drift": 0.15}, "drift", 65_000),
     ],
-    ids=["early", "residual", "drift", "low_loss"],
 )
-def test_failed_trial_is_followed_by_exact_training(measurement, last_step):
-    step, schedule = list_rounds(lambda _: measurement)[-1]
-    assert step < last_step
-    assert (get_staleness(schedule), schedule.trains_client) == (1, True)
-    assert "much to learn" in schedule.reason
+def test_trial_fails_unless_the_client_layers_converge(changes, cause, max_step):
+    _, step, failure = run_trial(CONVERGED._replace(**changes))
+    assert cause in failure and step < max_step
 
 
-def test_exact_training_neither_anneals_nor_finishes_early():
-    controller = ScheduleController(AUTOMATIC, TOTAL_STEPS)
-    controller.handle_measurement(10_000.0, 0.0, 1.0, 2000)
-    assert controller.get_rate_limit(TOTAL_STEPS) == 1
-    assert controller.get_schedule(TOTAL_STEPS - 1).trains_client
+def test_trial_that_cannot_measure_fails():
+    assert "rate is still 0" in ScheduleController(TRIAL, TOTAL_STEPS).finish_window(400, [1, 0])
+    assert "no gradients" in ScheduleController(TRIAL, TOTAL_STEPS).finish_window(70_000, [1])
+    shortened = ScheduleController(TRIAL, TOTAL_STEPS // 2)
+    shortened.state = ScheduleController(TRIAL, TOTAL_STEPS).state
+    assert "length has changed" in shortened.finish_window(400, [1])
 
 
-def test_moderate_risk_buys_more_rounds_the_higher_it_is():
-    low, high = (list_rounds(lambda _, d=drift: Measurement(0, d, 1))[-1][1] for drift in (0.1, 0.16))
-    assert 100 < get_staleness(high) < get_staleness(low) < TOTAL_STEPS / 64
-    assert "need more rounds" in low.reason
-
-
-def test_late_high_risk_cancels_the_early_finish_without_exact_training():
-    controller = ScheduleController(AUTOMATIC, TOTAL_STEPS)
-    controller.handle_measurement(5.0, 0.0, 1.0, 50_000)
-    schedule = controller.get_schedule(90_000)
-    assert schedule.trains_client and 1 < get_staleness(schedule) < 250
-
-
-def test_longer_run_does_not_reopen_the_trial():
-    controller = ScheduleController(AUTOMATIC, TOTAL_STEPS)
-    controller.handle_measurement(*SETTLED, 50_000)
-    continued = ScheduleController(AUTOMATIC, 10 * TOTAL_STEPS)
-    continued.state = controller.state
-    continued.handle_measurement(5.0, 0.5, 1.0, 70_000)
-    assert not continued.is_exact
-
-
-def test_trial_ends_at_a_low_rate():
-    controller = ScheduleController(AUTOMATIC, TOTAL_STEPS)
-    assert [controller.get_rate_limit(step) for step in (0, 3500, 10_000, 70_000)] == [1, 0.15, 0.7, 0]
+@pytest.mark.parametrize("is_continued", [False, True])
+def test_steps_beyond_a_passed_trial_get_the_ordinary_schedule(is_continued):
+    controller, _, failure = run_trial(CONVERGED)
+    assert failure is None and controller.finish_window(TOTAL_STEPS, [1]) is None
+    assert not controller.get_schedule(TOTAL_STEPS).trains_client
+    if is_continued:
+        state, controller = controller.state, ScheduleController(TRIAL, 2 * TOTAL_STEPS)
+        controller.state = state
+        controller.handle_continuation(TOTAL_STEPS, TOTAL_STEPS)
+    else:
+        controller.finish_window(TOTAL_STEPS + 1, [1])
+    schedule = controller.get_schedule(TOTAL_STEPS + 1)
+    assert schedule.trains_client and get_staleness(schedule) <= 2500
+    assert controller.get_update_scale(TOTAL_STEPS + 1) == 1
 
 
 def test_prefetch_waits_for_the_final_weights():
@@ -102,7 +115,7 @@ def test_prefetch_waits_for_the_final_weights():
     assert controller.get_schedule(960) == WindowSchedule(10, 4)
     schedules = map(controller.get_schedule, (970, 990, 1000))
     assert [(s.pipeline_depth, s.trains_client) for s in schedules] == [(4, False), (4, False), (50, False)]
-    assert [controller.get_rate_limit(step) for step in (0, 500, 750, 1000, 1200)] == [1, 1, 0.5, 0, 0]
+    assert [controller.get_update_scale(step) for step in (0, 500, 750, 1000, 1200)] == [1, 1, 0.5, 0, 0]
 
 
 def test_client_layers_train_even_if_the_first_windows_span_their_last_step():

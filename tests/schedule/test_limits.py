@@ -1,5 +1,6 @@
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from gpsl.errors import ConfigurationError
 from gpsl.schedule.limits import choose_pipeline_settings
@@ -7,8 +8,8 @@ from gpsl.schedule.memory import TensorSizes, estimate_in_flight_bytes
 from gpsl.settings import PipelineSettings, TrainingSettings
 
 SAMPLE_COUNTS = np.full(900, 33_333)
-MLP_SIZES = TensorSizes(136, 16_512, 16_512, 320_000, 22_542)
-RESNET_SIZES = TensorSizes(802_824, 38_000, 38_000, 130_000_000, 11_000_000)
+MLP_SIZES = TensorSizes(136, 16_512, 16_512, 320_000, 22_542, cut_value_count=32)
+RESNET_SIZES = TensorSizes(802_824, 38_000, 38_000, 130_000_000, 11_000_000, cut_value_count=200_704)
 
 
 def choose_settings(total_steps=117_188, sizes=MLP_SIZES, sample_counts=SAMPLE_COUNTS, **training):
@@ -17,7 +18,7 @@ def choose_settings(total_steps=117_188, sizes=MLP_SIZES, sample_counts=SAMPLE_C
 
 def test_explicit_values_are_kept():
     settings = choose_settings(window_steps=128, pipeline_depth=16, window_ramp_steps=7, client_lr_power=0.0)
-    assert settings == PipelineSettings(128, 16, 7, 0.0, client_lr_gain=settings.client_lr_gain)
+    assert settings == PipelineSettings(128, 16, 7, 0.0)
 
 
 def test_explicit_window_has_no_ramp_by_default():
@@ -80,32 +81,71 @@ def test_single_step_above_memory_limit_names_batch_size():
         choose_settings(sizes=RESNET_SIZES, max_in_flight_bytes=2**27)
 
 
-@pytest.mark.parametrize(("total_steps", "expected"), [(1, 1), (9_999, 1), (18_400, 3680), (117_188, 23_432)])
+@pytest.mark.parametrize(
+    ("total_steps", "expected"), [(1, 1), (9_999, 124), (18_400, 3680), (117_188, 23_432)]
+)
 def test_automatic_staleness_is_bounded_by_run_length(total_steps, expected):
     settings = choose_settings(total_steps)
-    assert settings.is_automatic and settings.client_update == "natural"
+    assert settings.is_automatic and (settings.client_update == "integrated") == (expected > 1)
     assert settings.max_staleness_steps == expected
 
 
-@pytest.mark.parametrize(("pool_size", "expected_shape"), [(117_760, (14, 8)), (256, (1, 1))])
+@pytest.mark.parametrize(("pool_size", "expected_shape"), [(117_760, (115, 2)), (256, (1, 1))])
 def test_automatic_staleness_is_bounded_by_epoch_length(pool_size, expected_shape):
     settings = choose_settings(46_000, sample_counts=np.array([pool_size]))
     assert (settings.window_steps, settings.pipeline_depth) == expected_shape
 
 
-def test_pool_with_few_samples_for_each_parameter_gets_no_staleness():
-    assert choose_settings(sample_counts=np.array([19 * 4128])).max_staleness_steps == 1
-    assert choose_settings(sample_counts=np.array([21 * 4128])).max_staleness_steps > 1
+def test_larger_client_half_gets_more_rounds_unless_the_server_half_dominates():
+    def choose_factor(cut_value_count, server_parameter_count):
+        sizes = replace(
+            MLP_SIZES, cut_value_count=cut_value_count, server_parameter_count=server_parameter_count
+        )
+        return choose_settings(sizes=sizes).round_factor
+
+    assert choose_factor(32, 100) == 1 < choose_factor(64, 100) < choose_factor(512, 100) < 56
+    assert choose_factor(10**5, 10**7) == 3.5 < choose_factor(10**5, 10**4) < choose_factor(10**5, 100) < 56
 
 
-def test_client_half_with_over_a_third_of_the_parameters_gets_no_staleness():
-    for server_parameter_count, is_exact in ((8255, True), (8256, False)):
-        sizes = TensorSizes(136, 16_512, 16_512, 320_000, server_parameter_count)
-        assert (choose_settings(sizes=sizes).max_staleness_steps == 1) == is_exact
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"trial": False},
+        {"early_stopping_metric": "loss"},
+        {"max_in_flight_bytes": 2**28},
+        {"sizes": replace(MLP_SIZES, server_parameter_count=8255)},
+    ],
+)
+def test_run_without_a_trial_gets_the_ordinary_staleness(options):
+    settings = choose_settings(**options)
+    assert (settings.trial, settings.max_staleness_steps) == (False, 1464)
 
 
-def test_run_that_may_stop_early_gets_no_staleness():
-    assert choose_settings(early_stopping_metric="loss").max_staleness_steps == 1
+@pytest.mark.parametrize(
+    ("options", "cause"),
+    [
+        ({"client_update": "optimizer"}, "training.client_update"),
+        ({"client_lr_power": 0.5}, "training.client_lr_power"),
+        ({"sizes": replace(MLP_SIZES, has_plain_client_optimizer=False)}, "not a plain Adam"),
+    ],
+)
+def test_automatic_schedule_is_exact_without_the_integrated_update(options, cause):
+    settings = choose_settings(**options)
+    assert (settings.client_update, settings.max_staleness_steps, settings.trial) == ("optimizer", 1, False)
+    assert cause in settings.limit_reason
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"client_update": "natural"},
+        {"client_lr_gain": 5},
+        {"client_update": "integrated", "client_lr_power": 1},
+    ],
+)
+def test_update_that_cannot_be_used_is_refused(options):
+    with pytest.raises(ConfigurationError, match=r"training.client_update"):
+        choose_settings(**options)
 
 
 def test_no_staleness_is_spent_beyond_the_longest_stall():
@@ -122,12 +162,12 @@ def test_no_staleness_is_spent_beyond_the_longest_stall():
         ({"pipeline_depth": 2}, (1, 2, 1.0)),
     ],
 )
-def test_explicit_schedule_uses_the_tasks_optimizer_to_the_end(explicit, expected):
+def test_explicit_schedule_trains_the_client_layers_to_the_end(explicit, expected):
     settings = choose_settings(**explicit)
     assert (settings.window_steps, settings.pipeline_depth, settings.client_lr_power) == expected
     assert (settings.is_automatic, settings.client_update, settings.client_training_steps) == (
         False,
-        "optimizer",
+        "integrated",
         None,
     )
 
@@ -142,8 +182,7 @@ def test_only_memory_limits_the_prefetch_after_the_client_layers_finish():
 
 @pytest.mark.parametrize("shape", [(1, 1), (3, 2), (8, 2)])
 def test_memory_limit_reduces_depth_before_window_length(shape):
-    trial_sizes = TensorSizes(802_824, 38_000, 38_000, 130_000_000 + 42_000_000)  # With the initial weights.
-    limit = estimate_in_flight_bytes(*shape, 256, SAMPLE_COUNTS, trial_sizes)
+    limit = estimate_in_flight_bytes(*shape, 256, SAMPLE_COUNTS, RESNET_SIZES)
     settings = choose_settings(sizes=RESNET_SIZES, max_in_flight_bytes=limit)
     assert (settings.window_steps, settings.pipeline_depth) == shape
 

@@ -34,7 +34,7 @@ def train_unsplit(task, batches):
     return model.state_dict()
 
 
-def train_pipelined(task, windows, depth, client_lr_power, client_optimizer_steps=1):
+def train_pipelined(task, windows, depth, client_lr_power):
     """Apply the pipelined update rule to `windows`, a list of lists of batches."""
     model = torch.nn.ModuleDict({"client": task.build_client_model(), "server": task.build_server_model()})
     client_optimizer, server_optimizer = (task.build_optimizer(half.parameters()) for half in model.values())
@@ -43,7 +43,6 @@ def train_pipelined(task, windows, depth, client_lr_power, client_optimizer_step
     schedulers = [task.build_scheduler(o, total_steps) for o in (server_optimizer, schedule_optimizer)]
     versions = [copy.deepcopy(model.client)]
     for index, window in enumerate(windows):
-        optimizer_steps = min(len(window), client_optimizer_steps)
         stale_client = copy.deepcopy(versions[max(0, index + 1 - depth)])
         for inputs, labels in window:
             server_optimizer.zero_grad()
@@ -52,14 +51,13 @@ def train_pipelined(task, windows, depth, client_lr_power, client_optimizer_step
             for group, source in zip(
                 client_optimizer.param_groups, schedule_optimizer.param_groups, strict=True
             ):
-                group.update(source, lr=source["lr"] * len(window) ** client_lr_power / optimizer_steps)
+                group.update(source, lr=source["lr"] * len(window) ** client_lr_power)
             with warnings.catch_warnings(action="ignore"):  # `schedule_optimizer` never takes a step.
                 for scheduler in filter(None, schedulers):
                     scheduler.step()
         for parameter, stale in zip(model.client.parameters(), stale_client.parameters(), strict=True):
             parameter.grad = stale.grad / len(window)
-        for _ in range(optimizer_steps):
-            client_optimizer.step()
+        client_optimizer.step()
         versions.append(copy.deepcopy(model.client))
     if len(window) > 1 or min(depth, len(windows)) > 1:
         model.client = stale_client  # An export pairs the server half with the version that it trained on.

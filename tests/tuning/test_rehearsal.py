@@ -24,30 +24,28 @@ def test_example_of_the_docs_keeps_its_accuracy():
     assert rehearse_workload("docs_4000").metrics["accuracy"] > 0.985
 
 
-def test_sequence_model_trains_exactly():
-    rehearsal = rehearse_workload("sequence", "training.max_steps=200")
-    assert "exact training" in rehearsal.last_schedule.reason
-    assert {window[:3] for window in rehearsal.windows} == {(1, 0, True)}
-
-
 @pytest.mark.slow
 def test_sequence_model_keeps_the_accuracy_that_a_fixed_staleness_loses():
     exact = rehearse_workload("sequence", *EXACT).metrics["accuracy"]
     assert rehearse_workload("sequence").metrics["accuracy"] > exact - 0.005
-    fixed = rehearse_workload("sequence", "training.window_steps=11", "training.pipeline_depth=8")
+    fixed = rehearse_workload(
+        "sequence",
+        "training.window_steps=11",
+        "training.pipeline_depth=8",
+        "training.client_update=optimizer",
+    )
     assert fixed.metrics["accuracy"] < exact - 0.02
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize(
-    ("index", "expected_reason", "max_round_count"),
-    [(149, "finish training", 20), (339, "exact training", 40_000), (335, "finish training", 1000)],
-    ids=["settled", "much_to_learn", "more_rounds"],
+    ("index", "is_abandoned", "max_round_count"),
+    [(555, False, 20), (531, True, 200)],
+    ids=["passed", "failed"],
 )
-def test_trial_keeps_the_accuracy_of_exact_training(index, expected_reason, max_round_count):
+def test_trial_keeps_the_accuracy_of_exact_training(index, is_abandoned, max_round_count):
     automatic, exact = (measure_random_task(index, [SEED, *overrides]) for overrides in ((), EXACT))
-    assert expected_reason in automatic["last_schedule"]
-    assert automatic["inexact_steps"] > 0 and automatic["rounds"] <= max_round_count
+    assert bool(automatic["abandoned_steps"]) == is_abandoned and automatic["rounds"] <= max_round_count
     assert automatic["metrics"]["accuracy"] > exact["metrics"]["accuracy"] - 0.005
 
 

@@ -40,7 +40,7 @@ def test_staleness_that_buys_no_time_is_no_candidate():
 
 
 def test_schedule_of_the_workload_does_not_reach_a_rehearsal():
-    training = TrainingSettings(10, window_steps=4, client_update="natural", client_training_fraction=0.5)
+    training = TrainingSettings(10, window_steps=4, client_update="optimizer", client_training_fraction=0.5)
     workload = msgspec.structs.replace(build_workload(), training=training)
     assert apply_settings(workload, EXACT_SETTINGS, 7).training == TrainingSettings(
         10, seed=7, **EXACT_SETTINGS

@@ -120,8 +120,8 @@ def _format_verdict(verdict: "Verdict") -> str:
 
     settings = verdict.settings
     schedule = "{window_steps} x {pipeline_depth}".format_map(settings) if settings else "automatic"
-    if "client_update" in settings:
-        schedule += ", natural, fraction {client_training_fraction}".format_map(settings)
+    if "client_training_fraction" in settings:
+        schedule += ", fraction {client_training_fraction}".format_map(settings)
     if verdict.error or not verdict.metric:
         detail = verdict.error or "exact training"
     else:

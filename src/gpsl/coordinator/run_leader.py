@@ -230,8 +230,10 @@ class RunLeader:
                     self.evaluation = None  # `keep_checkpoints` has released its state.
                 if reply.request_id in (attempt, self.evaluation and self.evaluation.evaluation_id):
                     raise BlobError(reply.detail)  # The replica's restart repairs the blob.
-            case trainer.TrainerFailed():
-                if attempt is not None and reply.attempt == attempt:
+            case trainer.TrainerFailed() if attempt is not None and reply.attempt == attempt:
+                if reply.fails_trial:
+                    self._proposer.propose(plan_successor(self._run, reply.detail))
+                else:
                     self.fail_run(reply.detail)
             case _ if isinstance(reply, trainer.EvaluationReply) and self.evaluation:
                 if result := self.evaluation.handle_trainer_reply(reply):

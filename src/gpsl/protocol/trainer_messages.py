@@ -1,5 +1,7 @@
 """The messages between the coordinator and the trainer. This module does not import torch."""
 
+import math
+
 import msgspec
 
 from gpsl.ledger.commands import Build, RecordEvaluation
@@ -121,6 +123,7 @@ class Prepared(Message):
             self.state_bytes,
             self.server_parameter_count,
             self.has_plain_client_optimizer,
+            cut_value_count=math.prod(layout.activation.shape),
         )
 
 
@@ -193,6 +196,8 @@ class TrainerFailed(Message):
     detail: str
     is_device_error: bool = False
     """If True, the process cannot use its device again."""
+    fails_trial: bool = False
+    """If True, training diverged under a trial's schedule, so a run without the trial may succeed."""
 
 
 class EvaluationBegun(Message):

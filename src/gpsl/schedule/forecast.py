@@ -1,4 +1,4 @@
-"""Predicts a run's windows without training, by driving the controller with assumed measurements."""
+"""Predicts a run's windows without training, by driving the controller."""
 
 from collections.abc import Iterator
 
@@ -12,22 +12,16 @@ from gpsl.settings import PipelineSettings, WindowSchedule
 def forecast_windows(
     length: RunLength, pipeline: PipelineSettings, *, trains_client: bool = True, is_best_case: bool = False
 ) -> Iterator[WindowPlan]:
-    """In the best case, every measurement allows more staleness; otherwise none does.
+    """In the best case, a trial passes. Otherwise, these are the windows of a run without one.
 
     `trains_client` is False for a client half without trainable parameters.
     """
     controller = ScheduleController(pipeline, length.total_steps)
-    if pipeline.is_automatic and not is_best_case:
-        controller.choose_exact_training("the trial fails")
-    round_windows = completed_steps = 0
+    if not is_best_case:
+        controller.state.trial = None
 
     def get_schedule(completed_steps: int) -> WindowSchedule:
         schedule = controller.get_schedule(completed_steps)
         return schedule if trains_client else msgspec.structs.replace(schedule, trains_client=False)
 
-    for window in plan_windows(length, get_schedule, pipeline):
-        yield window
-        round_windows, completed_steps = round_windows + 1, completed_steps + window.step_count
-        if controller.is_measuring and controller.is_round_complete(round_windows):
-            controller.handle_measurement(0, -1, 1, completed_steps)
-            round_windows = 0
+    return plan_windows(length, get_schedule, pipeline)

@@ -12,24 +12,16 @@ import msgspec
 import numpy as np
 
 from gpsl.errors import ConfigurationError
-from gpsl.schedule.controller import MAX_STALENESS_FRACTION
+from gpsl.schedule import trial
+from gpsl.schedule.controller import DEPTH, OVERLAPPING_DEPTH, divide_staleness
 from gpsl.schedule.memory import TensorSizes, describe_memory_excess
+from gpsl.schedule.staleness import choose_round_factor, compute_max_staleness
 from gpsl.settings import PipelineSettings, TrainingSettings
 
-MIN_AUTOMATIC_STEPS = 10_000
-"""A shorter run is exact, because a failed trial would take too much of it."""
-MIN_ROUNDS_PER_EPOCH = 4
+MIN_ROUNDS_PER_EPOCH = 2
 """The pipeline drains after each epoch, so more staleness would save little time."""
-MIN_SAMPLES_PER_PARAMETER = 20
-"""With n samples, k client-side parameters keep an excess loss of k / 2n. Below this ratio, that exceeds
-the schedule's risk limit: the client layers learn until the last step, so training is exact."""
-MIN_SERVER_PARAMETER_RATIO = 2
-"""A smaller server half cannot make up for the poorer optimum at which stale client layers may settle."""
-MAX_AUTOMATIC_DEPTH = 8
-MIN_OVERLAPPING_DEPTH = 2
-"""Under a memory limit, depth beyond this yields to window length: every window sends the client weights."""
-AUTOMATIC_TRAINING_FRACTION = 0.99
-DEFAULT_LR_GAIN = 5.0
+WIDE_STEP_BYTES = 2**20
+"""From this many bytes of activations in a step, transfers take a relevant part of each round."""
 
 LONGEST_STALL_S = 30.0
 LEADER_BYTES_PER_S = 1.25e9
@@ -55,6 +47,11 @@ def choose_pipeline_settings(
             -(-epoch_steps // window_steps), lambda depth: is_within_limit(window_steps, depth, frozen_sizes)
         )
 
+    if training.client_update == "natural" or training.client_lr_gain:
+        raise ConfigurationError(
+            'training.client_update = "natural" and training.client_lr_gain no longer exist; remove them '
+            "to get the integrated update"
+        )
     window_steps, depth = training.window_steps or 1, training.pipeline_depth or 1
     if excess := describe_memory_excess(window_steps, depth, training, sample_counts, sizes):
         raise ConfigurationError(excess)
@@ -70,47 +67,78 @@ def choose_pipeline_settings(
             window_steps, training.pipeline_depth or find_prefetch_depth(window_steps), ramp_steps
         )
 
-    is_automatic = not (training.window_steps or training.pipeline_depth)
-    if is_automatic:
-        staleness = min(
-            int(total_steps * MAX_STALENESS_FRACTION),
-            epoch_steps // MIN_ROUNDS_PER_EPOCH,
-            math.ceil(LONGEST_STALL_S / _bound_step_seconds(training.batch_size, sizes)),
-        )
-        parameter_count = sizes.client_gradient_bytes // 4
-        if (
-            total_steps < MIN_AUTOMATIC_STEPS
-            or not sizes.has_plain_client_optimizer
-            or training.early_stopping_metric  # The schedule is planned for the whole run.
-            or epoch_steps * training.batch_size < MIN_SAMPLES_PER_PARAMETER * parameter_count
-            or sizes.server_parameter_count < MIN_SERVER_PARAMETER_RATIO * parameter_count
-        ):
-            staleness = 1
-        max_depth = max(1, min(MAX_AUTOMATIC_DEPTH, staleness))
-        # A trial keeps the initial state, which lacks the optimizer's two moments.
-        initial_state_bytes = max(0, sizes.state_bytes - 8 * sizes.server_parameter_count)
-        trial_sizes = msgspec.structs.replace(sizes, state_bytes=sizes.state_bytes + initial_state_bytes)
-        min_depth = _find_largest(
-            min(max_depth, MIN_OVERLAPPING_DEPTH), lambda depth: is_within_limit(1, depth, trial_sizes)
-        )
-        window_steps = _find_largest(
-            staleness // max_depth, lambda steps: is_within_limit(steps, min_depth, trial_sizes)
-        )
-        depth = _find_largest(max_depth, lambda depth: is_within_limit(window_steps, depth, trial_sizes))
-    fraction = training.client_training_fraction or (AUTOMATIC_TRAINING_FRACTION if is_automatic else None)
-    lr_power = training.client_lr_power
-    return PipelineSettings(
-        window_steps,
-        depth,
-        ramp_steps,
-        _choose_lr_power(window_steps, depth) if lr_power is None else lr_power,
-        is_automatic=is_automatic,
-        client_update="natural" if is_automatic else training.client_update,
-        client_lr_gain=training.client_lr_gain or DEFAULT_LR_GAIN,
+    obstacle = _find_integration_obstacle(training, sizes)
+    if obstacle and training.client_update == "integrated":
+        raise ConfigurationError(f'training.client_update cannot be "integrated", because {obstacle}')
+    if training.window_steps or training.pipeline_depth:
+        pipeline = PipelineSettings(window_steps, depth)
+    elif obstacle:
+        pipeline = PipelineSettings(is_automatic=True, limit_reason=f"exact training, because {obstacle}")
+    else:
+        pipeline = _choose_automatic_limits(training, total_steps, epoch_steps, sizes, is_within_limit)
+    fraction, lr_power = training.client_training_fraction, training.client_lr_power
+    return msgspec.structs.replace(
+        pipeline,
+        window_ramp_steps=ramp_steps,
+        client_lr_power=_choose_lr_power(window_steps, depth) if lr_power is None else lr_power,
+        client_update="optimizer" if obstacle or pipeline.max_staleness_steps == 1 else "integrated",
         client_training_steps=math.ceil(fraction * total_steps) if fraction else None,
-        prefetch_depth=find_prefetch_depth(window_steps) if fraction else 1,
-        trial=is_automatic and training.trial,
+        prefetch_depth=find_prefetch_depth(pipeline.window_steps) if fraction else 1,
     )
+
+
+def _find_integration_obstacle(training: TrainingSettings, sizes: TensorSizes) -> str | None:
+    """Return why the run cannot use the integrated update, without which no staleness is safe."""
+    if training.client_update == "optimizer":
+        return 'training.client_update is "optimizer"'
+    if training.client_lr_power is not None:
+        return "training.client_lr_power is set"
+    if not sizes.has_plain_client_optimizer:
+        return "the client-side optimizer is not a plain Adam, AdamW or SGD"
+    return None
+
+
+def _choose_automatic_limits(
+    training: TrainingSettings,
+    total_steps: int,
+    epoch_steps: int,
+    sizes: TensorSizes,
+    is_within_limit: Callable[[int, int], bool],
+) -> PipelineSettings:
+    round_factor = choose_round_factor(sizes)
+    useful_staleness, useful_reason = min(
+        (epoch_steps // MIN_ROUNDS_PER_EPOCH, "the length of an epoch limits the staleness"),
+        (
+            math.ceil(LONGEST_STALL_S / _bound_step_seconds(training.batch_size, sizes)),
+            "more staleness would save no time",
+        ),
+    )
+
+    def fit_limits(staleness: int, max_depth: int) -> PipelineSettings:
+        """Depth beyond 2 yields to window length, because every window sends the client-side weights."""
+        reason = useful_reason if useful_staleness < staleness else ""
+        max_steps, max_depth = divide_staleness(min(staleness, useful_staleness), max_depth)
+        min_depth = _find_largest(min(max_depth, DEPTH), lambda depth: is_within_limit(1, depth))
+        window_steps = _find_largest(max_steps, lambda steps: is_within_limit(steps, min_depth))
+        depth = _find_largest(max_depth, lambda depth: is_within_limit(window_steps, depth))
+        if (window_steps, depth) != (max_steps, max_depth):
+            reason = "training.max_in_flight_bytes limits the staleness"
+        return PipelineSettings(
+            window_steps, depth, is_automatic=True, round_factor=round_factor, limit_reason=reason
+        )
+
+    is_wide = training.batch_size * sizes.sample_bytes >= WIDE_STEP_BYTES
+    pipeline = fit_limits(
+        compute_max_staleness(total_steps, round_factor), OVERLAPPING_DEPTH if is_wide else DEPTH
+    )
+    trial_pipeline = fit_limits(trial.Trial(total_steps).compute_staleness(total_steps), trial.DEPTH)
+    if (
+        training.trial
+        and not (training.early_stopping_metric or training.client_training_fraction)  # Before the verdict.
+        and trial.is_trial_possible(total_steps, trial_pipeline.max_staleness_steps, sizes)
+    ):
+        return msgspec.structs.replace(trial_pipeline, trial=True)
+    return pipeline
 
 
 def _bound_step_seconds(batch_size: int, sizes: TensorSizes) -> float:

@@ -24,6 +24,17 @@ class TensorSizes(msgspec.Struct, frozen=True):
     server_parameter_count: int = 0
     has_plain_client_optimizer: bool = True
     """Whether the client-side update of a stale window supports the Task's optimizer."""
+    cut_value_count: int = 1
+    """The number of values in one sample's activations."""
+
+    @property
+    def client_parameter_count(self) -> int:
+        return self.client_gradient_bytes // 4
+
+    @property
+    def client_parameter_share(self) -> float:
+        """Of the trainable parameters of both halves."""
+        return self.client_parameter_count / (self.client_parameter_count + self.server_parameter_count)
 
 
 def add_page_tables(arena_bytes: int, gateway_count: int) -> int:

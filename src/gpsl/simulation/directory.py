@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from gpsl.consensus.log_segments import LOG_DIRECTORY, read_entries
 from gpsl.errors import ConfigurationError
@@ -13,7 +14,8 @@ from gpsl.ledger.replica_files import ReplicaFiles
 from gpsl.simulation.workload import Workload
 from gpsl.storage.files import write_file_atomically
 
-MANIFEST_FORMAT_VERSION = 1
+MANIFEST_FORMAT_VERSION = 2
+"""Format 1 stores the default of `training.client_update` as "optimizer"."""
 
 
 class Manifest(msgspec.Struct):
@@ -24,6 +26,14 @@ class Manifest(msgspec.Struct):
     data_directory: str | None
     is_replaceable: bool = False
     """Whether the run failed with no step observed. If its logs have none either, another may replace it."""
+
+    def has_same_run(self, other: "Manifest") -> bool:
+        workload, training = self.workload, self.workload.training
+        is_default_update = self.format_version == 1 and training.client_update == "optimizer"
+        if is_default_update and other.workload.training.client_update is None:
+            workload = replace(workload, training=replace(training, client_update=None))
+        migrated = replace(self, format_version=other.format_version, workload=workload)
+        return msgspec.json.encode(migrated, order="sorted") == msgspec.json.encode(other, order="sorted")
 
 
 @dataclass(frozen=True)
@@ -73,7 +83,7 @@ class SimulationDirectory:
         if existing and existing.is_replaceable and self._has_logged_step():
             existing.is_replaceable = False
         if existing and not existing.is_replaceable:
-            if msgspec.json.encode(existing, order="sorted") != msgspec.json.encode(manifest, order="sorted"):
+            if not existing.has_same_run(manifest):
                 raise ConfigurationError(
                     f"{self.root} holds a different run and is not overwritten; choose another --output-dir"
                 )
@@ -119,7 +129,7 @@ class SimulationDirectory:
             raise ConfigurationError(
                 f"{path} is not a manifest of format {MANIFEST_FORMAT_VERSION}: {error}"
             ) from error
-        if manifest.format_version != MANIFEST_FORMAT_VERSION:
+        if not 1 <= manifest.format_version <= MANIFEST_FORMAT_VERSION:
             raise ConfigurationError(
                 f"{path} has format {manifest.format_version}; upgrade gpsl to resume it"
             )

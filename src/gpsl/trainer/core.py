@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 import torch
 
+from gpsl.errors import DivergenceError
 from gpsl.model.gradients import split_gradients
 from gpsl.model.loading import describe_exception
 from gpsl.model.state_codec import Snapshot
@@ -19,7 +20,8 @@ from gpsl.protocol.fixed_point import GradientRangeError, add_partial_sums, deco
 from gpsl.protocol.window_buffer import WindowBuffer
 from gpsl.settings import RunSettings
 from gpsl.storage.blobs import BlobError
-from gpsl.trainer.engine import CLIENT_TREE_COUNT, RunPlan, TrainedWindow, TrainingEngine, Window
+from gpsl.trainer.client_update import TrainedWindow
+from gpsl.trainer.engine import CLIENT_TREE_COUNT, RunPlan, TrainingEngine, Window
 from gpsl.trainer.evaluator import Evaluator
 from gpsl.trainer.model_description import describe_model
 from gpsl.trainer.task_check import TaskCheck
@@ -116,7 +118,10 @@ class Trainer:
 
     def _fail_attempt(self, error: BaseException) -> None:
         is_device_error = not self._is_device_usable()
-        self._send(messages.TrainerFailed(self._attempt, describe_exception(error), is_device_error))
+        fails_trial = isinstance(error, DivergenceError) and self._engine.is_in_trial
+        self._send(
+            messages.TrainerFailed(self._attempt, describe_exception(error), is_device_error, fails_trial)
+        )
         self._begin_attempt(None)
 
     def _is_device_usable(self) -> bool:

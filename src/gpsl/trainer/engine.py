@@ -7,7 +7,7 @@ does not depend on how the two sequences interleave.
 
 import statistics
 from collections.abc import Generator, Sequence
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import torch
 
@@ -15,7 +15,7 @@ from gpsl.ledger.layout import Layout
 from gpsl.model.loading import load_task
 from gpsl.model.state_codec import Snapshot, decode_state
 from gpsl.settings import PipelineSettings, RateChange, RunSettings, WindowSchedule
-from gpsl.trainer.client_update import ClientUpdater, WindowPosition
+from gpsl.trainer.client_update import ClientUpdater, TrainedWindow, WindowPosition
 from gpsl.trainer.cpu.sgemm import set_thread_count
 from gpsl.trainer.halves import SplitModel
 from gpsl.trainer.server_step import ServerTrainer, WindowBatches
@@ -43,14 +43,6 @@ class Window(NamedTuple):
     """The client-side weights of `weights_version`, which compute the window's activations."""
 
 
-class TrainedWindow(NamedTuple):
-    """A window whose server-side steps have run."""
-
-    number: int
-    position: WindowPosition
-    mean_loss: float
-
-
 class TrainingEngine:
     def __init__(self, settings: RunSettings, device: torch.device) -> None:
         self._training, self._device = settings.training, device
@@ -63,6 +55,10 @@ class TrainingEngine:
         self._paired_window: Window | None = None
         """The last window of the server half, unless it had no staleness."""
 
+    @property
+    def is_in_trial(self) -> bool:
+        return hasattr(self, "client_updater") and self.client_updater.is_in_trial
+
     def initialize_state(
         self, pipeline: PipelineSettings, total_steps: int, initial_weights: bytes | None = None
     ) -> None:
@@ -72,11 +68,15 @@ class TrainingEngine:
             self.model.load_initial_weights(initial_weights)
         self.model.reset_optimizers(pipeline, total_steps)
         self._reset_client_updater(total_steps)
-        self.client_updater.keep_initial_state(self.model)
 
     def restore_state(self, state: memoryview, plan: RunPlan) -> None:
-        self.plan, change = plan, plan.rate_change
-        self._load_state(state, change.completed_steps if change else None)
+        self.plan, model, change, trees = plan, self.model, plan.rate_change, decode_state(state)
+        model.prepare_restore(trees, plan.pipeline, plan.total_steps, plan.layout)
+        model.load_state(trees, plan.learning_rate_factor, change.completed_steps if change else None)
+        self.server_trainer = ServerTrainer(model, self._training, plan.layout, self._device)
+        self._reset_client_updater(plan.total_steps)
+        if tree := trees.get("client_update"):
+            self.client_updater.load_state(tree)
         if change:
             self.client_updater.apply_rate_change(change)
 
@@ -85,15 +85,14 @@ class TrainingEngine:
     ) -> Generator[None, None, TrainedWindow]:
         """Run the window's server-side steps, and yield between them."""
         delay_windows = window.number - window.weights_version
-        if initial_state := self.client_updater.pop_restart_state(delay_windows):
-            self._load_state(initial_state, 0, self.client_updater.save_state())
-            self.model.shorten_schedules(window.completed_steps)
         self.model.seed_private_generators(window.number)
-        losses = yield from self.server_trainer.run_steps(window.number, window.completed_steps, batches)
+        losses, loss_curvature = yield from self.server_trainer.run_steps(
+            window.number, window.completed_steps, batches, self.client_updater.needs_loss_curvature
+        )
         self.model.server.update_average(len(losses))
         position = WindowPosition(window.completed_steps, len(losses), delay_windows)
         self._paired_window = None if position.is_exact else window
-        return TrainedWindow(window.number, position, statistics.fmean(losses))
+        return TrainedWindow(window.number, position, statistics.fmean(losses), loss_curvature)
 
     def update_client_half(
         self, window: TrainedWindow, gradients: Sequence[torch.Tensor | None] | None
@@ -103,7 +102,7 @@ class TrainingEngine:
         `gradients` holds each parameter's mean over the window, or is None without a backward phase.
         """
         with self.model.isolate_client_update(window.number):
-            schedule = self.client_updater.apply_window(window.position, gradients, window.mean_loss)
+            schedule = self.client_updater.apply_window(window, gradients)
         self.model.client.update_average(window.position.step_count)
         return schedule
 
@@ -124,19 +123,7 @@ class TrainingEngine:
         self.save_client_state(snapshot)
         return memoryview(snapshot.encode_state())
 
-    def _load_state(
-        self, state: memoryview, replanned_steps: int | None, update_tree: dict[str, Any] | None = None
-    ) -> None:
-        """`update_tree` replaces the client updater's tree of `state`."""
-        model, plan, trees = self.model, self.plan, decode_state(state)
-        model.prepare_restore(trees, plan.pipeline, plan.total_steps, plan.layout)
-        model.load_state(trees, plan.learning_rate_factor, replanned_steps)
-        self.server_trainer = ServerTrainer(model, self._training, plan.layout, self._device)
-        self._reset_client_updater(plan.total_steps)
-        if tree := update_tree or trees.get("client_update"):
-            self.client_updater.load_state(tree)
-
     def _reset_client_updater(self, total_steps: int) -> None:
-        model, batch_size = self.model, self._training.batch_size
-        self.client_updater = ClientUpdater(model.client, model.task.pipeline, total_steps, batch_size)
+        model = self.model
+        self.client_updater = ClientUpdater(model.client, model.task.pipeline, total_steps, self._training)
         self._paired_window = None

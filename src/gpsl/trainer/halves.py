@@ -8,7 +8,7 @@ from typing import Any
 import torch
 from torch.utils._pytree import tree_leaves
 
-from gpsl.errors import TaskError
+from gpsl.errors import DivergenceError, TaskError
 from gpsl.ledger.layout import Layout
 from gpsl.model.attributes import AttributeStore
 from gpsl.model.initial_weights import load_weights_file
@@ -63,8 +63,6 @@ class ModelHalf:
         """Whether the Task built an unmodified Adam, AdamW or SGD."""
         self._scheduler_steps_left = 0
         self._total_steps = 0
-        self._lost_steps = 0
-        """The steps before a restart. The scheduler skips as many, evenly, and so ends with the run."""
         self._rate_factor = 1.0
         self._task = task
         self._build_optimizer = build_optimizer
@@ -83,7 +81,7 @@ class ModelHalf:
     def reset_optimizer(self, total_steps: int | None) -> None:
         """Build a new optimizer, and a scheduler unless `total_steps` is still unknown."""
         self._scheduler_steps_left = (total_steps or 1) - 1
-        self.scheduler, self._total_steps, self._lost_steps = None, total_steps or 0, 0
+        self.scheduler, self._total_steps = None, total_steps or 0
         if not self.parameters:
             return
         with convert_task_errors(f"building the {self.name}-side optimizer and scheduler"):
@@ -110,23 +108,13 @@ class ModelHalf:
 
     def advance_scheduler(self, step_count: int) -> None:
         """Stop at the last planned step's rate. Clients or samples that enter later lengthen a run."""
-        skip_interval = self._lost_steps and max(2, round(self._total_steps / self._lost_steps))
-        for _ in range(step_count):
-            if skip_interval and self._scheduler_steps_left % skip_interval == 0:
-                self._step_scheduler()
-            self._step_scheduler()
-
-    def shorten_schedule(self, lost_steps: int) -> None:
-        self._lost_steps = lost_steps
-
-    def _step_scheduler(self) -> None:
-        if not self._scheduler_steps_left:
-            return
-        self._scheduler_steps_left -= 1
+        step_count = min(step_count, self._scheduler_steps_left)
+        self._scheduler_steps_left -= step_count
         if self.scheduler:
-            self._scale_rates(1 / self._rate_factor)  # A scheduler may derive a rate from the last one.
-            self.scheduler.step()
-            self._scale_rates(self._rate_factor)
+            for _ in range(step_count):
+                self._scale_rates(1 / self._rate_factor)  # A scheduler may derive a rate from the last one.
+                self.scheduler.step()
+                self._scale_rates(self._rate_factor)
 
     def _scale_rates(self, factor: float) -> None:
         for group in self.optimizer.param_groups if self.optimizer and factor != 1 else ():
@@ -153,13 +141,12 @@ class ModelHalf:
         tensors = [*self.parameters, *tree_leaves(optimizer_state.get("state"))]
         # An infinite buffer may be a constant attention mask, so buffers are checked for NaN only.
         if not _are_finite(tensors) or any(buffer.isnan().any() for buffer in self.model.buffers()):
-            raise TaskError(f"the {self.name}-side weights, buffers or optimizer state are not finite")
+            raise DivergenceError(f"the {self.name}-side weights, buffers or optimizer state are not finite")
         tree = {
             **save_model_state(self.model),
             "optimizer": optimizer_state,
             "scheduler": self.scheduler.state_dict() if self.scheduler else None,
             "scheduler_steps_left": self._scheduler_steps_left,
-            "lost_steps": self._lost_steps,
             "average": self.read_average(),
             "average_steps": self._average.step_count,
             **self.model_attributes.save_attributes(),
@@ -171,7 +158,7 @@ class ModelHalf:
         self, tree: dict[str, Any], rate_factor: float = 1.0, replanned_steps: int | None = None
     ) -> None:
         """With `replanned_steps`, the new scheduler advances that far instead of loading the saved one."""
-        self._rate_factor, self._lost_steps = rate_factor, tree.get("lost_steps", 0)
+        self._rate_factor = rate_factor
         if replanned_steps is not None:
             tree = self._replan_rates(tree, replanned_steps)
         self.load_weights(tree)
@@ -184,6 +171,8 @@ class ModelHalf:
             )
         if self.scheduler:
             self.scheduler.load_state_dict(tree["scheduler"])
+        if tree.get("lost_steps") and replanned_steps is None:  # In state format 2, a scheduler may lag.
+            self.advance_scheduler(tree["lost_steps"] * self._scheduler_steps_left // self._total_steps)
         self.other_attributes.load_attributes(tree)
 
     def load_weights(self, tree: dict[str, Any]) -> None:
@@ -192,14 +181,10 @@ class ModelHalf:
     def _replan_rates(self, tree: dict[str, Any], completed_steps: int) -> dict[str, Any]:
         if self.optimizer is None:
             return tree
-        keys, lost_steps = (
-            find_scheduled_keys(self._task, self.optimizer, self._total_steps),
-            self._lost_steps,
-        )
+        keys = find_scheduled_keys(self._task, self.optimizer, self._total_steps)
         self.reset_optimizer(self._total_steps)
-        self.shorten_schedule(lost_steps)
         self._scale_rates(self._rate_factor)
-        self.advance_scheduler(completed_steps - self._lost_steps)
+        self.advance_scheduler(completed_steps)
         groups = zip(tree["optimizer"]["param_groups"], self.optimizer.param_groups, strict=True)
         return tree | {
             "optimizer": tree["optimizer"]
@@ -269,10 +254,6 @@ class SplitModel:
         self.server.reset_optimizer(total_steps)
         optimizers = self.server.optimizer, self.client.optimizer
         self._generators = PrivateGenerators((self.server.model, self.task, *optimizers))
-
-    def shorten_schedules(self, lost_steps: int) -> None:
-        self.client.shorten_schedule(lost_steps)
-        self.server.shorten_schedule(lost_steps)
 
     def load_initial_weights(self, content: bytes) -> None:
         load_weights_file(content, self.task, self.client.model, self.server.model)

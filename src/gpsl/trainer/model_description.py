@@ -6,13 +6,13 @@ from gpsl.model.loading import compute_fingerprint
 from gpsl.model.tensors import get_state_tensors
 from gpsl.protocol.trainer_messages import Prepared
 from gpsl.trainer.evaluator import has_validation
-from gpsl.trainer.fisher import count_factor_elements
+from gpsl.trainer.gradient_covariance import count_factor_elements
 from gpsl.trainer.halves import SplitModel
 
 _STATE_COPIES_PER_PARAMETER = 2
 """Adam's two moments. Used only to estimate the state's size before the first step creates them."""
-_UPDATE_COPIES_PER_CLIENT_PARAMETER = 3
-"""The update's two tensors, the meter's two, and the paired weights, less the optimizer's two."""
+_UPDATE_COPIES_PER_CLIENT_PARAMETER = 6
+"""The integrated update's seven tensors and the paired weights, less the optimizer's two."""
 
 
 def describe_model(model: SplitModel, run_id: bytes = b"") -> Prepared:

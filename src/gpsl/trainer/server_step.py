@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 import torch
 
-from gpsl.errors import TaskError
+from gpsl.errors import DivergenceError, TaskError
 from gpsl.ledger.layout import Layout
 from gpsl.model.precision import select_precision
 from gpsl.model.randomness import derive_seed, seed_generators, seed_torch
@@ -17,6 +17,7 @@ from gpsl.settings import TrainingSettings
 from gpsl.trainer.cpu.captured_step import CapturedPass, PassResult
 from gpsl.trainer.cpu.fused_step import ReplayedStep, step_optimizer
 from gpsl.trainer.halves import SplitModel
+from gpsl.trainer.loss_curvature import LossCurvature, measure_loss_curvature
 from gpsl.trainer.row_transfers import CudaRowTransfers, RowSource, RowTransfers
 from gpsl.trainer.threaded_transfers import ThreadedRowTransfers, needs_threads
 
@@ -68,7 +69,8 @@ class ServerTrainer:
     ) -> Generator[None, None, list[float]]:
         """`run_steps` on rows in the wire format. Without `send_gradients`, no gradients are computed."""
         batches = self.decode_batches(activations, labels, send_gradients, gradients)
-        return self.run_steps(window, completed_steps, batches)
+        losses, _ = yield from self.run_steps(window, completed_steps, batches)
+        return losses
 
     def decode_batches(
         self,
@@ -91,9 +93,10 @@ class ServerTrainer:
         return batches
 
     def run_steps(
-        self, window: int, completed_steps: int, batches: WindowBatches
-    ) -> Generator[None, None, list[float]]:
-        """Run the window's steps, yield between them, and return each step's loss."""
+        self, window: int, completed_steps: int, batches: WindowBatches, measures_curvature: bool = False
+    ) -> Generator[None, None, tuple[list[float], LossCurvature]]:
+        """Run the window's steps and yield between them. Return their losses and the last curvature."""
+        curvatures = [LossCurvature()]
         training, device, transfers = self._training, self._device, batches.rows
         self._are_batches_allocated = transfers.allocates_batches
         # Reading a loss would wait for the device.
@@ -107,7 +110,13 @@ class ServerTrainer:
             rows = transfers.read_activations(step)
             seed_torch(device, first_seed + step)
             with transfers.overlap_pass(step):
-                losses[step], input_gradient = captured_pass.run_pass(rows, batches.read_labels(step))
+                labels = batches.read_labels(step)
+                if measures_curvature and batches.needs_gradients and step == batches.step_count - 1:
+                    losses[step], input_gradient = self._run_eager_pass(
+                        True, *self._prepare_batch(rows, labels), curvatures.append
+                    )
+                else:
+                    losses[step], input_gradient = captured_pass.run_pass(rows, labels)
             if input_gradient is not None:
                 transfers.write_gradients(step, input_gradient)
             del rows, input_gradient  # Gradients that nothing else refers to can be written later.
@@ -117,7 +126,7 @@ class ServerTrainer:
                 loss_values = _read_losses(losses, completed_steps)
                 batches.on_gradients()
             self._update_weights(captured_pass.is_replaying)
-        return loss_values
+        return loss_values, curvatures[-1]
 
     def _build_transfers(self, activations: memoryview, gradients: memoryview | None) -> RowTransfers:
         layout, batch_size = self._layout, self._training.batch_size
@@ -141,7 +150,11 @@ class ServerTrainer:
         return torch.empty(shape, dtype=dtype, device=self._device, memory_format=memory_format)
 
     def _run_eager_pass(
-        self, needs_input_gradient: bool, inputs: torch.Tensor, labels: torch.Tensor
+        self,
+        needs_input_gradient: bool,
+        inputs: torch.Tensor,
+        labels: torch.Tensor,
+        on_curvature: Callable[[LossCurvature], None] | None = None,
     ) -> PassResult:
         server = self._server
         for parameter in server.parameters:
@@ -149,9 +162,12 @@ class ServerTrainer:
         # Autograd forbids an in-place first layer on a leaf and on its views, but not on this alias.
         alias = torch.ops.aten._unsafe_view(inputs.requires_grad_(needs_input_gradient), inputs.shape)
         with select_precision(self._training, self._device):
-            loss = self._compute_loss(server.model(alias), labels)
+            outputs = server.model(alias)
+            loss = self._compute_loss(outputs, labels)
         if not isinstance(loss, torch.Tensor) or loss.numel() != 1:
             raise TaskError("compute_loss must return a tensor with one value, the mean over the batch")
+        if on_curvature:
+            on_curvature(measure_loss_curvature(loss, outputs))
         if needs_input_gradient or server.parameters:
             loss.backward()
         if needs_input_gradient and inputs.grad is None:
@@ -174,5 +190,5 @@ def _read_losses(losses: torch.Tensor, completed_steps: int) -> list[float]:
     values: list[float] = losses.cpu().tolist()
     for step, value in enumerate(values, completed_steps + 1):
         if not math.isfinite(value):
-            raise TaskError(f"the loss is not finite at step {step}")
+            raise DivergenceError(f"the loss is not finite at step {step}")
     return values

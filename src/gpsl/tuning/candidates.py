@@ -30,7 +30,7 @@ FINAL_FRACTION = 0.9
 SHORT_FRACTIONS = (0.6, 0.42, 0.35, 0.3)
 ROUND_COUNTS = (*(128 * 4**power for power in reversed(range(10))), 56, 28)
 """The run's steps divided by the staleness. The stalest candidate is also tried with SHORT_FRACTIONS."""
-OWN_OPTIMIZER_WINDOW_STEPS = (2, 4, 8, 16, 32)
+UNDELAYED_WINDOW_STEPS = (2, 4, 8, 16, 32)
 """At a depth of 1, for a model that tolerates no delay. See journal/schedule-search.md."""
 DEPTHS = (8, 4, 2, 1)
 MIN_SPEEDUP = 1.03
@@ -84,24 +84,25 @@ def list_candidates(workload: Workload, measurement: Measurement, exact_s: float
         return kept
 
     stalenesses = sorted({workload.length.total_steps // count for count in ROUND_COUNTS} - {0, 1})
-    natural = keep_faster(map(build_first_fitting, map(_list_natural_settings, stalenesses)))
-    if natural:
-        shortened = [natural[-1].settings | {"client_training_fraction": value} for value in SHORT_FRACTIONS]
-        natural = keep_faster([*natural, *(build_first_fitting([settings]) for settings in shortened)])
-    own_optimizer = keep_faster(
+    pipelined = keep_faster(map(build_first_fitting, map(_list_pipelined_settings, stalenesses)))
+    if pipelined:
+        shortened = [
+            pipelined[-1].settings | {"client_training_fraction": value} for value in SHORT_FRACTIONS
+        ]
+        pipelined = keep_faster([*pipelined, *(build_first_fitting([settings]) for settings in shortened)])
+    undelayed = keep_faster(
         build_first_fitting([{"window_steps": steps, "pipeline_depth": 1}])
-        for steps in OWN_OPTIMIZER_WINDOW_STEPS
+        for steps in UNDELAYED_WINDOW_STEPS
     )
-    return sorted(natural + own_optimizer, key=lambda candidate: candidate.train_s)
+    return sorted(pipelined + undelayed, key=lambda candidate: candidate.train_s)
 
 
-def _list_natural_settings(staleness: int) -> list[Settings]:
+def _list_pipelined_settings(staleness: int) -> list[Settings]:
     """Fewer, longer windows hold fewer states and gradients, so they may fit where deep ones do not."""
     return [
         {
             "window_steps": staleness // depth,
             "pipeline_depth": depth,
-            "client_update": "natural",
             "client_training_fraction": FINAL_FRACTION,
         }
         for depth in DEPTHS

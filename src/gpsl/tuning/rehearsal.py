@@ -30,7 +30,8 @@ from gpsl.settings import RunSettings, WindowSchedule
 from gpsl.simulation.synthetic import SyntheticTask, evaluate_accuracy
 from gpsl.simulation.workload import Workload
 from gpsl.simulation.workload_files import build_run_settings
-from gpsl.trainer.engine import RunPlan, TrainedWindow, TrainingEngine, Window
+from gpsl.trainer.client_update import TrainedWindow
+from gpsl.trainer.engine import RunPlan, TrainingEngine, Window
 from gpsl.trainer.evaluator import Evaluator
 from gpsl.trainer.model_description import describe_model
 from gpsl.trainer.row_transfers import RowSource

@@ -1,4 +1,4 @@
-"""The client-side update for a long or delayed window, in place of the Task's Adam, AdamW or SGD.
+"""The natural-gradient update of release 0.2.0, in place of the Task's Adam, AdamW or SGD.
 
 A run under stalls has few rounds of feedback, but each window's gradient has little noise. So each layer,
 with its bias as one more column, takes a damped natural-gradient step. It never moves further than the Task's
@@ -6,14 +6,15 @@ optimizer could in the same steps. See journal/client-update.md.
 """
 
 import math
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
 import torch
 from torch import nn
 from torch.optim import SGD, AdamW, Optimizer
 
-from gpsl.trainer.fisher import COLUMN_DAMPING, ROW_DAMPING, FisherEstimate
+from experiments.client_update.fisher import COLUMN_DAMPING, ROW_DAMPING, FisherEstimate
+from gpsl.trainer.parameter_blocks import Gradients, find_blocks
 
 STEP_ROW_DAMPING = 0.03
 STEP_COLUMN_DAMPING = 1e-3
@@ -26,28 +27,6 @@ MAX_RELATIVE_MOVEMENT = 1.0
 MIN_WEIGHT_MAGNITUDE = 0.02
 MIN_FISHER_SCALE = 1e-30
 """Below this, a layer counts as having no gradient, since its inverse would overflow."""
-
-Gradients = Mapping[nn.Parameter, torch.Tensor]
-
-
-class Block(NamedTuple):
-    """A parameter, or a weight with its bias, as one matrix."""
-
-    parameters: Sequence[nn.Parameter]
-    group_index: int
-    has_related_rows: bool
-
-    def join_tensors(self, tensors: Gradients | None = None) -> torch.Tensor:
-        """Return the parameters, or their `tensors`, as a float32 matrix on the CPU."""
-        parts = [
-            parameter.detach() if tensors is None else tensors[parameter] for parameter in self.parameters
-        ]
-        return torch.cat([torch.atleast_1d(part).unsqueeze(-1).flatten(1).float().cpu() for part in parts], 1)
-
-    def subtract_matrix(self, matrix: torch.Tensor) -> None:
-        columns = matrix.split([parameter.numel() // len(matrix) for parameter in self.parameters], 1)
-        for parameter, values in zip(self.parameters, columns, strict=True):
-            parameter.data.copy_(parameter.data - values.reshape(parameter.shape).to(parameter.device))
 
 
 class StepSettings(NamedTuple):
@@ -150,28 +129,3 @@ class NaturalUpdate:
 
 def _compute_rms(matrix: torch.Tensor) -> float:
     return math.sqrt(matrix.double().square().mean().item())
-
-
-def find_blocks(model: nn.Module, optimizer: Optimizer) -> Iterator[Block]:
-    group_indices = {
-        parameter: index
-        for index, group in enumerate(optimizer.param_groups)
-        for parameter in group["params"]
-        if parameter.requires_grad and parameter.numel()
-    }
-    for module in model.modules():
-        parameters = dict(module.named_parameters(recurse=False))
-        for name, parameter in sorted(parameters.items(), key=lambda item: -item[1].ndim):
-            if (group_index := group_indices.pop(parameter, None)) is None:
-                continue
-            bias = parameters.get(name.replace("weight", "bias"))
-            if parameter.ndim < 2 or isinstance(module, nn.Embedding | nn.EmbeddingBag):
-                yield Block([parameter], group_index, False)
-            elif (
-                bias is not None
-                and bias.shape == parameter.shape[:1]
-                and group_indices.get(bias) == group_index
-            ):
-                yield Block([parameter, bias], group_indices.pop(bias), True)
-            else:
-                yield Block([parameter], group_index, True)

@@ -1,0 +1,42 @@
+"""The staleness of the automatic schedule, as a function of the model's sizes and of the step.
+
+A *round* is the time in which the windows in flight complete, so it covers as many steps as the staleness.
+The constants were measured in journal/staleness-ramp.md.
+"""
+
+import math
+
+from gpsl.schedule.memory import TensorSizes
+
+ROUND_COUNT = 80
+"""The staleness of a small client half grows to the run's steps divided by this."""
+RAMP_ROUND_COUNT = 20
+"""Until then, it is the completed steps divided by this, plus the initial staleness."""
+INITIAL_ROUND_COUNT = 7300
+MAX_ROUND_FACTOR = 56.0
+SMALL_SHARE_ROUND_FACTOR = 3.5
+SMALL_CLIENT_SIZE = 200_000
+"""In trainable parameters times values at the cut."""
+LEVELS_PER_DOUBLING = 4
+
+
+def choose_round_factor(sizes: TensorSizes) -> float:
+    """Return how many times more rounds than a small client half this one gets.
+
+    A larger one has more features to learn, but a much larger server half makes up for its lag.
+    """
+    size_factor = sizes.client_parameter_count * sizes.cut_value_count / SMALL_CLIENT_SIZE
+    share_factor = max(SMALL_SHARE_ROUND_FACTOR, MAX_ROUND_FACTOR * sizes.client_parameter_share)
+    return round(max(1.0, min(size_factor, share_factor)), 2)
+
+
+def compute_max_staleness(total_steps: int, round_factor: float) -> int:
+    return max(1, round(total_steps / (ROUND_COUNT * round_factor)))
+
+
+def compute_staleness(completed_steps: int, total_steps: int, round_factor: float) -> int:
+    """The ramp has a few levels for each doubling, so that most commits leave the schedule unchanged."""
+    initial_staleness = max(1, total_steps / (INITIAL_ROUND_COUNT * round_factor))
+    ramp = initial_staleness + completed_steps / (RAMP_ROUND_COUNT * math.sqrt(round_factor))
+    level = round(LEVELS_PER_DOUBLING * math.log2(ramp))
+    return min(round(2 ** (level / LEVELS_PER_DOUBLING)), compute_max_staleness(total_steps, round_factor))

@@ -1,0 +1,105 @@
+"""The trial: a run of 16 rounds, which is abandoned unless its client layers converge.
+
+Its steps are divided into *segments* of geometrically growing length, each about one round. The last
+segment decides, and the two before it reject the clear cases sooner. The constants were measured in
+journal/staleness-ramp.md.
+"""
+
+import math
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from gpsl.schedule.memory import TensorSizes
+from gpsl.schedule.staleness import choose_round_factor
+
+DEPTH = 8
+STALENESS_PLAN = ((0, 0.003), (0.1, 0.04), (0.3, 0.2))
+"""Pairs of the completed steps and the staleness, both as shares of the run."""
+CLIENT_TRAINING_FRACTION = 0.7
+UPDATE_SCALE_PLAN = (
+    (0.04, 1),
+    (0.06, 0.25),
+    (0.2, 0.25),
+    (0.25, 0.5),
+    (0.5, 0.5),
+    (CLIENT_TRAINING_FRACTION, 0),
+)
+"""The same for the factor on the client-side update."""
+VERDICT_FRACTION = 0.62
+SEGMENT_RATIO = 1.47
+
+MIN_STEPS = 10_000
+MIN_STALENESS_FRACTION = 0.08
+"""With a lower limit on its staleness, a trial saves too little time."""
+MAX_PARAMETER_SHARE = 1 / 3
+"""A smaller server half cannot make up for the poorer optimum at which the client layers may settle."""
+
+
+class Convergence(NamedTuple):
+    residual: float
+    """The loss that one Newton step on the client layers would remove."""
+    drift: float
+    """The correlation of their gradients with those of earlier segments. Positive: they still advance."""
+    movement: float
+    """The largest share of its movement limit that a layer's update has used."""
+    mean_loss: float
+
+
+LIMITS = {
+    -2: Convergence(0.007, 0.38, 0.42, 0.17),
+    -1: Convergence(0.0045, 0.35, 0.34, 0.17),
+    0: Convergence(0.004, 0.06, 0.34, 0.17),
+}
+"""By segment. Below the limit's `mean_loss`, that of the residual falls in proportion to the loss."""
+
+
+def is_trial_possible(total_steps: int, max_staleness: int, sizes: TensorSizes) -> bool:
+    return (
+        total_steps >= MIN_STEPS
+        and max_staleness >= MIN_STALENESS_FRACTION * total_steps
+        and choose_round_factor(sizes) == 1
+        and sizes.client_parameter_share <= MAX_PARAMETER_SHARE
+    )
+
+
+class Trial(msgspec.Struct):
+    total_steps: int
+    segment: int = -14
+    """The current one. The last has index 0."""
+
+    @property
+    def has_passed(self) -> bool:
+        return self.segment > 0
+
+    @property
+    def client_training_steps(self) -> int:
+        return round(CLIENT_TRAINING_FRACTION * self.total_steps)
+
+    def compute_staleness(self, completed_steps: int) -> int:
+        return math.ceil(self._interpolate_plan(STALENESS_PLAN, completed_steps) * self.total_steps)
+
+    def get_update_scale(self, step: float) -> float:
+        return self._interpolate_plan(UPDATE_SCALE_PLAN, step)
+
+    def is_segment_complete(self, completed_steps: int) -> bool:
+        return completed_steps >= VERDICT_FRACTION * SEGMENT_RATIO**self.segment * self.total_steps
+
+    def finish_segment(self, measured: Convergence) -> str | None:
+        """Return why the trial has failed, if it has."""
+        if limit := LIMITS.get(self.segment):
+            loss_factor = min(1.0, abs(measured.mean_loss) / limit.mean_loss)
+            for name, value, max_value in (
+                ("residual loss", measured.residual, limit.residual * loss_factor),
+                ("drift", measured.drift, limit.drift),
+                ("movement", measured.movement, limit.movement),
+            ):
+                if not value <= max_value:
+                    return f"the client layers' {name} is {value:.3g}, above {max_value:.3g}"
+        self.segment += 1
+        return None
+
+    def _interpolate_plan(self, plan: tuple[tuple[float, float], ...], step: float) -> float:
+        shares, values = zip(*plan, strict=True)
+        return float(np.interp(step / self.total_steps, shares, values))
