@@ -14,8 +14,8 @@ The decision is part of applying `RecordEvaluation`: a separate
 | Train the windows in flight, and hold their update | 340 s for the reference epoch. But a departure waits for complete gradient sums to commit, and those would wait for an evaluation that needs the departure. |
 | Open the windows, and hold their training | **Chosen.** A stop discards their uploads. |
 
-The reference epoch with an evaluation every 10,000 steps then took 340 s, with a longest commit gap of 24 s. That was one run, on 32
-cores at a load average of 50 to 70. The first option was not measured with a pipeline.
+The reference epoch with an evaluation every 10,000 steps then took 515 s, with a longest commit gap of 33 s. Each figure is one
+run at up to 2,929 x 8, on 32 cores at a load average of 40 to 70. The first option was not measured with a pipeline.
 
 ## Which clients an evaluation covers
 
