@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 import torch
+from msgspec.structs import replace
 from torch import nn
 
 from gpsl.cli.plan_report import format_duration, format_plan
@@ -15,7 +16,7 @@ from gpsl.simulation.synthetic import SyntheticTask
 from gpsl.simulation.workload import Workload
 from gpsl.tuning import costs, timing
 from gpsl.tuning.cuts import list_cuts
-from gpsl.tuning.plan import PlanRequest, build_plan
+from gpsl.tuning.plan import WAITING, PlanRequest, build_plan
 from tests.cli.harness import run_gpsl
 from tests.training.tasks import ClientDataset, ConfigurableTask
 
@@ -88,10 +89,15 @@ def test_plan_of_an_unsupported_optimizer_is_exact_training():
 
 
 @pytest.mark.usefixtures("short_measurements")
-def test_headline_does_not_count_on_the_measurements_of_the_run():
-    request = build_request(SYNTHETIC_TASK, step_s=0.0)
+def test_headline_includes_a_failed_trial(monkeypatch):
+    monkeypatch.setattr(time, "perf_counter", advance_clock)
+    request = build_request(SYNTHETIC_TASK)
     plan = build_plan(request)
     assert plan.best_case.train_s < plan.train_s / 2
+    workload = replace(request.workload, training=request.workload.disable_trial().training)
+    successor = build_plan(replace(request, workload=workload))
+    assert successor.best_case is None
+    assert 10 * 0.2 < plan.lower_bounds_s[WAITING] - successor.lower_bounds_s[WAITING] < 20 * 0.2
     lines = format_plan(plan, request.workload)
     assert format_duration(plan.train_s) in lines[0]
     assert any("Links:" in line and "unlimited" in line for line in lines)

@@ -47,6 +47,10 @@ def test_schedule_of_the_workload_does_not_reach_a_rehearsal():
     )
 
 
+class UndampedSgd(torch.optim.SGD):
+    """A subclass takes one step for each window, instead of the integrated update."""
+
+
 class StalenessTask(gpsl.Task):
     """The client half is a clock: each step adds 0.001 to its weight. The server half records its lag."""
 
@@ -59,7 +63,7 @@ class StalenessTask(gpsl.Task):
         return LagMeter()
 
     def build_optimizer(self, parameters):
-        return torch.optim.SGD(parameters, lr=0.001)
+        return UndampedSgd(parameters, lr=0.001)
 
     def compute_loss(self, outputs, labels):
         return -outputs[:, 0].mean()

@@ -42,8 +42,10 @@ def _build_summary(plan: Plan, workload: Workload) -> Table:
         rows.append(["gpsl simulate:", f"{format_duration(plan.simulation_s)} on this machine"])
     rows += [["Epoch:", format_duration(plan.epoch_s)], ["Schedule:", plan.schedule]]
     if best := plan.best_case:
-        text = f"{format_duration(best.train_s)}, if the run's measurements allow it: {best.schedule}"
+        text = f"{format_duration(best.train_s)}, if the trial passes: {best.schedule}"
         rows.append(["Best case:", text])
+        if best.simulation_s is not None:
+            rows.append(["", f"{format_duration(best.simulation_s)} in gpsl simulate"])
     round_trips_ms = (
         network.round_trip_ms if isinstance(network.round_trip_ms, list) else [network.round_trip_ms]
     )

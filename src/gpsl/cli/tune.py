@@ -120,8 +120,10 @@ def _format_verdict(verdict: "Verdict") -> str:
 
     settings = verdict.settings
     schedule = "{window_steps} x {pipeline_depth}".format_map(settings) if settings else "automatic"
-    if "client_training_fraction" in settings:
-        schedule += ", fraction {client_training_fraction}".format_map(settings)
+    if "window_ramp_steps" in settings:
+        schedule += ", ramp {window_ramp_steps}".format_map(settings)
+    if "trial" in settings:
+        schedule += ", without a trial"
     if verdict.error or not verdict.metric:
         detail = verdict.error or "exact training"
     else:

@@ -38,18 +38,22 @@ class LocalTrainer:
         self._trainer = Trainer(
             device, self._replies.append, self._arena, lambda _: self.initialized.state.content
         )
-        self._window = self._completed_steps = 0
         self._busy_s = 0.0
         self.activation_gradients = b""
         """Those of the first window."""
         self._gradient_sum: tuple[memoryview, GradientFormat] | None = None
         self.prepared: messages.Prepared = self._send_request(messages.Prepare(b"", settings))
         self.gradient_format = GradientFormat.from_layout(layout, self.prepared.gradient_sizes)
+        self.begin_run(pipeline, total_steps)
+
+    def begin_run(self, pipeline: PipelineSettings, total_steps: int) -> None:
+        self._window = self._completed_steps = 0
         self.initialized: messages.Initialized = self._send_request(
             messages.Initialize(0, pipeline, total_steps, None)
         )
-        self._send_request(messages.Restore(0, pipeline, total_steps, layout, self.initialized.state.digest))
-        self.state_bytes = len(self.initialized.state.content)
+        state = self.initialized.state
+        self._send_request(messages.Restore(0, pipeline, total_steps, self._layout, state.digest))
+        self.state_bytes = len(state.content)
 
     def train_window(
         self, activations: bytes, labels: bytes, weight_gradient: memoryview, step_count: int

@@ -1,14 +1,17 @@
 """The schedules that `gpsl tune` compares, and their modelled times."""
 
 import contextlib
+import math
 import statistics
 from collections.abc import Iterable, Sequence
 
 import msgspec
 
 from gpsl.errors import ConfigurationError
+from gpsl.schedule.controller import DEPTH, OVERLAPPING_DEPTH
 from gpsl.schedule.forecast import forecast_windows
 from gpsl.schedule.limits import choose_pipeline_settings
+from gpsl.schedule.staleness import RAMP_ROUND_COUNT, compute_max_staleness
 from gpsl.schedule.windows import WindowPlan
 from gpsl.settings import TrainingSettings
 from gpsl.simulation.population import build_population
@@ -25,14 +28,12 @@ SCHEDULE_KEYS = (
     "client_lr_power",
     "client_lr_gain",
     "client_training_fraction",
+    "trial",
 )
-FINAL_FRACTION = 0.9
-SHORT_FRACTIONS = (0.6, 0.42, 0.35, 0.3)
-ROUND_COUNTS = (*(128 * 4**power for power in reversed(range(10))), 56, 28)
-"""The run's steps divided by the staleness. The stalest candidate is also tried with SHORT_FRACTIONS."""
+ROUND_FACTORS = (256, 64, 16, 4, 2, 1, 1 / 2, 1 / 4, 1 / 8)
+"""Each gives the automatic schedule's ramp with this many times the rounds of a small client half."""
 UNDELAYED_WINDOW_STEPS = (2, 4, 8, 16, 32)
 """At a depth of 1, for a model that tolerates no delay. See journal/schedule-search.md."""
-DEPTHS = (8, 4, 2, 1)
 MIN_SPEEDUP = 1.03
 """More staleness is a candidate only if it is faster by this factor."""
 TIMING_SEED_COUNT = 3
@@ -69,42 +70,25 @@ def build_candidate(workload: Workload, settings: Settings, measurement: Measure
 def list_candidates(workload: Workload, measurement: Measurement, exact_s: float) -> list[Candidate]:
     """Return the explicit schedules that are faster than `exact_s`, the fastest first."""
 
-    def build_first_fitting(alternatives: list[Settings]) -> Candidate | None:
-        for settings in alternatives:
-            with contextlib.suppress(ConfigurationError):
-                return build_candidate(workload, settings, measurement)
-        return None
-
-    def keep_faster(series: Iterable[Candidate | None]) -> list[Candidate]:
+    def keep_faster(series: Iterable[Settings]) -> list[Candidate]:
         """`series` is in the order of increasing staleness."""
         kept: list[Candidate] = []
-        for candidate in filter(None, series):
-            if candidate.train_s * MIN_SPEEDUP < (kept[-1].train_s if kept else exact_s):
-                kept.append(candidate)
+        for settings in series:
+            with contextlib.suppress(ConfigurationError):
+                candidate = build_candidate(workload, settings, measurement)
+                if candidate.train_s * MIN_SPEEDUP < (kept[-1].train_s if kept else exact_s):
+                    kept.append(candidate)
         return kept
 
-    stalenesses = sorted({workload.length.total_steps // count for count in ROUND_COUNTS} - {0, 1})
-    pipelined = keep_faster(map(build_first_fitting, map(_list_pipelined_settings, stalenesses)))
-    if pipelined:
-        shortened = [
-            pipelined[-1].settings | {"client_training_fraction": value} for value in SHORT_FRACTIONS
-        ]
-        pipelined = keep_faster([*pipelined, *(build_first_fitting([settings]) for settings in shortened)])
-    undelayed = keep_faster(
-        build_first_fitting([{"window_steps": steps, "pipeline_depth": 1}])
-        for steps in UNDELAYED_WINDOW_STEPS
-    )
-    return sorted(pipelined + undelayed, key=lambda candidate: candidate.train_s)
-
-
-def _list_pipelined_settings(staleness: int) -> list[Settings]:
-    """Fewer, longer windows hold fewer states and gradients, so they may fit where deep ones do not."""
-    return [
+    ramps = keep_faster(
         {
-            "window_steps": staleness // depth,
+            "window_steps": window_steps,
             "pipeline_depth": depth,
-            "client_training_fraction": FINAL_FRACTION,
+            "window_ramp_steps": round(depth * RAMP_ROUND_COUNT * math.sqrt(factor)),
         }
-        for depth in DEPTHS
-        if depth <= staleness
-    ]
+        for factor in ROUND_FACTORS
+        for depth in (DEPTH, OVERLAPPING_DEPTH)
+        if (window_steps := compute_max_staleness(workload.length.total_steps, factor) // depth) > 1
+    )
+    undelayed = keep_faster({"window_steps": steps, "pipeline_depth": 1} for steps in UNDELAYED_WINDOW_STEPS)
+    return sorted(ramps + undelayed, key=lambda candidate: candidate.train_s)

@@ -81,7 +81,7 @@ def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoad
     settings = build_run_settings(request.workload)
     assert loader.layout
     layout = loader.layout
-    trainer = LocalTrainer(settings, PipelineSettings(MAX_WINDOW_STEPS), TOTAL_STEPS, layout, engine.device)
+    trainer = LocalTrainer(settings, PipelineSettings(), TOTAL_STEPS, layout, engine.device)
     torch.set_num_threads(settings.training.client_threads)
     with convert_task_errors("running the client model"):
         batch, forward_s, backward_s = _measure_client(
@@ -93,6 +93,9 @@ def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoad
     step_limit = min(
         MAX_WINDOW_STEPS, MAX_WINDOW_BYTES // len(batch.activations), MEASUREMENT_S / exact.step_s
     )
+    client_update = settings.training.client_update or "integrated"
+    trainer.begin_run(PipelineSettings(MAX_WINDOW_STEPS, client_update=client_update), TOTAL_STEPS)
+    trainer.train_window(*batch, 1)
     stale = _measure_windows(trainer, batch, max(2, int(step_limit)))
     network, batch_size = request.workload.network, settings.training.batch_size
     count_bytes = measure_compressed_bytes if network.bandwidth_mbit_s or network.uplinks_mbit_s else len

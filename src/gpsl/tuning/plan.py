@@ -49,7 +49,7 @@ class Plan(Forecast, frozen=True):
     """For the schedule that the run reaches whatever it measures. All but `epoch_s` covers the whole run."""
 
     best_case: Forecast | None
-    """Set if the run's measurements can allow a faster schedule."""
+    """For a trial that passes. None if the run has no trial."""
     total_steps: int
     epoch_s: float
     exact_train_s: float
@@ -73,24 +73,28 @@ def build_plan(request: PlanRequest) -> Plan:
     costs, sizes = measurement.costs, measurement.sizes
     trains_client = sizes.client_gradient_bytes > 0
     pipeline = choose_pipeline_settings(training, length.total_steps, sample_counts, sizes)
-    windows, best_windows = (
-        list(forecast_windows(length, pipeline, trains_client=trains_client, is_best_case=is_best_case))
-        for is_best_case in (False, True)
-    )
-    machine = _calibrate_machine(request, windows + best_windows, measurement) if request.calibrates else None
+    best_windows = list(forecast_windows(length, pipeline, trains_client=trains_client, is_best_case=True))
+    windows, schedule = best_windows, _describe_schedule(pipeline, best_windows)
+    machine = _calibrate_machine(request, windows, measurement) if request.calibrates else None
 
-    def build_forecast(windows: list[WindowPlan], train_s: float) -> Forecast:
+    def build_forecast(schedule: str, windows: list[WindowPlan], train_s: float) -> Forecast:
         simulation_s = estimate_timing(workload, windows, costs, machine).train_s if machine else None
-        return Forecast(_describe_schedule(pipeline, windows), train_s, simulation_s)
+        return Forecast(schedule, train_s, simulation_s)
 
-    timing, best_case = estimate_timing(workload, windows, costs), None
-    if best_windows != windows:
-        best_case = build_forecast(best_windows, estimate_timing(workload, best_windows, costs).train_s)
+    best_case = None
+    if pipeline.trial:  # It can fail for as long as it trains the client layers.
+        best_case = build_forecast(schedule, windows, estimate_timing(workload, windows, costs).train_s)
+        successor = workload.disable_trial().training
+        pipeline = choose_pipeline_settings(successor, length.total_steps, sample_counts, sizes)
+        successor_windows = list(forecast_windows(length, pipeline))
+        schedule = f"a failed trial, then {_describe_schedule(pipeline, successor_windows)}"
+        windows = [window for window in windows if window.trains_client] + successor_windows
+    timing = estimate_timing(workload, windows, costs)
     bounds_s = timing.busy_s | {WAITING: estimate_timing(workload, windows, Costs()).train_s}
     clients = list_client_loads(workload, request.client_names, timing)
     exact_windows = [WindowPlan(1, 0, trains_client)] * length.total_steps
     return Plan(
-        **msgspec.structs.asdict(build_forecast(windows, timing.train_s)),
+        **msgspec.structs.asdict(build_forecast(schedule, windows, timing.train_s)),
         best_case=best_case,
         total_steps=length.total_steps,
         epoch_s=timing.train_s * length.pool_size / (length.total_steps * length.batch_size),
@@ -120,6 +124,7 @@ def _describe_schedule(pipeline: PipelineSettings, windows: list[WindowPlan]) ->
     if pipeline.is_automatic:
         step_count, delay_windows = max(window[:2] for window in windows if window.trains_client)
         text = f"automatic, up to {step_count} x {delay_windows + 1}"
+        text += pipeline.limit_reason and f" ({pipeline.limit_reason})"
     forward_only_steps = sum(window.step_count for window in windows if not window.trains_client)
     return f"{text}; {forward_only_steps:,} steps without a backward phase" if forward_only_steps else text
 

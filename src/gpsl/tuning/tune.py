@@ -94,8 +94,11 @@ def tune_schedule(
     for candidate in candidates[: max(0, job_count - len(futures))]:
         submit_rehearsal(candidate.settings, seeds[0])
     with contextlib.suppress(GpslError):  # The automatic schedule's time is known only after a rehearsal.
-        runs = filter(None, (automatic.result().abandoned_windows, automatic.result().windows))
-        candidates.append(Candidate({}, sum(estimate_train_s(workload, windows, costs) for windows in runs)))
+        rehearsal = automatic.result()
+        automatic_s = estimate_train_s(workload, rehearsal.abandoned_windows + rehearsal.windows, costs)
+        candidates.append(Candidate({}, automatic_s))
+        if (no_trial := build_candidate(workload, {"trial": False}, measurement)).train_s != automatic_s:
+            candidates.append(no_trial)
     candidates = [candidate for candidate in candidates if candidate.train_s * MIN_SPEEDUP < exact.train_s]
     candidates.sort(key=lambda candidate: candidate.train_s)
     for verdict in search_candidates(candidates, submit_rehearsal, seeds, goals, tolerance, job_count):
