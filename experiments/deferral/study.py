@@ -1,4 +1,4 @@
-"""The time, bias and accuracy of one reference epoch with outages, deferring or waiting.
+"""The time, bias and accuracy of one epoch with outages, deferring or waiting.
 
 `python -m experiments.deferral.study {defer,wait} OUTAGES [--seed N]` prints one JSON line. It drives the
 replicated state at the step rate of a 5-hour epoch. No client departs. journal/deferral.md has the results.
@@ -25,8 +25,10 @@ from gpsl.simulation.stalls import LinkProfile, build_link_profiles
 from gpsl.simulation.synthetic import build_task_config, evaluate_accuracy
 from gpsl.simulation.workload import StallSettings, Workload
 
-PIPELINE = PipelineSettings(window_steps=64, pipeline_depth=16)
-STEP_S, TICK_S = 5 * 3600 / 117_188, 3.0
+POPULATION = {"total_samples": 7_500_000, "min_samples": 75, "max_samples": 100_000}
+"""A quarter of the reference."""
+PIPELINE = PipelineSettings(window_steps=16, pipeline_depth=16)
+STEP_S, TICK_S = 5 * 3600 / 29_297, 3.0
 OUTAGES = {  # The 180 smallest clients hold the whole rare class.
     name: StallSettings(clients, fraction=fraction, median_ms=120_000, sigma=1.0, max_ms=1_800_000)
     for name, clients, fraction in [
@@ -117,7 +119,8 @@ def main() -> None:
     parser.add_argument("--train", action="store_true", help="also train on the committed batches")
     options = parser.parse_args()
     torch.set_num_threads(1)
-    workload = load_toml(REFERENCE_WORKLOAD, Workload, [f"training.seed={options.seed}"])
+    overrides = [f"population.{key}={value}" for key, value in POPULATION.items()]
+    workload = load_toml(REFERENCE_WORKLOAD, Workload, [f"training.seed={options.seed}", *overrides])
     workload = msgspec.structs.replace(workload, stalls=(OUTAGES[options.outages],))
     task = load_task(RunSettings(task=build_task_config(workload)))
     links = build_link_profiles(workload, task.population)

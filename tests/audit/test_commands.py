@@ -102,7 +102,9 @@ def test_report_groups_a_clinics_unreadable_samples_below_the_departures(tmp_pat
     run.drop_samples(1, [20])
     run.commit_windows(1).drop_samples(1, [21, 22])
     run.depart_client(2)
-    drops = render_page(run.commit_windows(), tmp_path).text.partition("Departures and returns (2)")[2]
+    drops = render_page(run.commit_windows(), tmp_path).text.partition(
+        "Departures, deferrals and returns (2)"
+    )[2]
     assert drops.partition("Builds\n")[0].endswith("clinic-1\n0\n3\nOSError\n0, 4 (2)\n")
 
 

@@ -3,10 +3,11 @@
 Each directory here is named after a released commit, and holds a workload and the output that `gpsl simulate`
 wrote at that commit, without its logs and bundles. Add one whenever a release changes a stored format.
 In a directory with the suffix `-unfinished`, the simulation was killed in mid-run, and `continued/` holds the
-result with which that release finished a copy of it. `-trial-unfinished` was killed during the automatic
-schedule's trial, so the current schedule decides its result.
+result with which that release finished a copy of it, with `GPSL_TEST_REPAIRED_SAMPLES` set: this release
+substitutes an unreadable sample. Without `continued/`, the current schedule decides the result.
 """
 
+import itertools
 import json
 import shutil
 from collections import OrderedDict
@@ -20,6 +21,7 @@ from gpsl.audit.run import audit_run
 from gpsl.client.sample_list import read_sample_ids
 from gpsl.deployment.bundle import read_bundle_file
 from gpsl.deployment.provision import reissue_cluster
+from gpsl.ledger.commands import DropSamples
 from gpsl.ledger.replica_files import ReplicaFiles
 from tests.end_to_end.command import Simulation
 from tests.training.tasks import CLASSES, FEATURES, build_task
@@ -62,6 +64,15 @@ def continue_run(release, directory):
     return summary, result
 
 
+def measure_accuracy(weights, config):
+    task = build_task(config)
+    halves = OrderedDict(client=task.build_client_model(), server=task.build_server_model())
+    model = torch.nn.Sequential(halves)
+    model.load_state_dict(weights)
+    features = torch.randn(2000, FEATURES, generator=torch.Generator().manual_seed(0))
+    return (model(features).argmax(1) == features[:, :CLASSES].argmax(1)).float().mean()
+
+
 @parametrize_releases(RELEASES)
 def test_released_simulation_exports_the_same_model_and_passes_its_audit(release, tmp_path):
     simulation = Simulation(tmp_path)
@@ -85,7 +96,8 @@ def test_released_simulation_exports_the_same_model_and_passes_its_audit(release
 
 
 @parametrize_releases(UNFINISHED_RUNS)
-def test_unfinished_run_continues_as_its_release_would(release, tmp_path):
+def test_unfinished_run_continues_as_its_release_would(release, tmp_path, monkeypatch):
+    monkeypatch.setenv("GPSL_TEST_REPAIRED_SAMPLES", "1")
     summary, result = continue_run(release, tmp_path)
     expected_summary = json.loads((release / "continued" / "summary.json").read_text())
     assert_same_summary(summary, expected_summary, (*PRESERVED_KEYS, "max_staleness_steps"))
@@ -95,13 +107,24 @@ def test_unfinished_run_continues_as_its_release_would(release, tmp_path):
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize(
+    ("name", "sample_counts", "epochs", "released_accuracy"),
+    [("77b8ade-unfinished", [205, 150, 30], 2, 0.854), ("263f9ca-unfinished", [820, 600, 121], 4, 0.928)],
+)
+def test_unfinished_run_with_skipped_samples_goes_on_with_substitutes(
+    name, sample_counts, epochs, released_accuracy, tmp_path
+):
+    summary, result = continue_run(DIRECTORY / name, tmp_path)
+    assert summary["dropped_samples"] == 2 * epochs
+    assert measure_accuracy(result.weights, {}) > released_accuracy - 0.02
+    assert {command.is_substituted for command in result.list_commands(DropSamples)} == {False, True}
+    for epoch, (client, count) in itertools.product(range(epochs), enumerate(sample_counts)):
+        assert result.list_indices(epoch, client) == [i for i in range(count) if client or i not in (3, 17)]
+
+
+@pytest.mark.slow
 @pytest.mark.timeout(CONTINUATION_TIMEOUT_S)
 def test_run_that_was_killed_during_its_trial_finishes(tmp_path):
     summary, result = continue_run(DIRECTORY / "77b8ade-trial-unfinished", tmp_path)
     assert (summary["committed_steps"], summary["dropped_samples"]) == (10_002, 0)
-    task = build_task({"variant": "wide_server"})
-    halves = OrderedDict(client=task.build_client_model(), server=task.build_server_model())
-    model = torch.nn.Sequential(halves)
-    model.load_state_dict(result.weights)
-    features = torch.randn(2000, FEATURES, generator=torch.Generator().manual_seed(0))
-    assert (model(features).argmax(1) == features[:, :CLASSES].argmax(1)).float().mean() > 0.9
+    assert measure_accuracy(result.weights, {"variant": "wide_server"}) > 0.9

@@ -33,15 +33,17 @@ class Leader:
 
     gateway_count = 1
 
-    def __init__(self, depth, weights_bytes=4):
+    def __init__(self, depth, weights_bytes=4, slots=CLIENTS * STEP_COUNT):
         self.now, self.trainer_requests, self.weights = 0.0, [], bytes(weights_bytes)
         self.run = RunState(b"run", RunSettings(TrainingSettings(len(CLIENTS))), 1, None, None, b"run")
         for command in (
             commands.InitializeRun(
                 FINGERPRINT, LAYOUT, PipelineSettings(1, depth), STEP_COUNT, 4, DIGEST, DIGEST
             ),
-            commands.OpenEpoch(0, [Allocation(0, STEP_COUNT, DIGEST) for _ in CLIENTS], b""),
-            commands.DrawBlock(0, 0, np.array(CLIENTS * STEP_COUNT, SLOT_DTYPE).tobytes()),
+            commands.OpenEpoch(
+                0, [Allocation(0, count, DIGEST) for count in np.bincount(slots).tolist()], b""
+            ),
+            commands.DrawBlock(0, 0, np.array(slots, SLOT_DTYPE).tobytes()),
         ):
             self.run.apply_command(command, b"")
         self.spans = Spans(self)
@@ -192,3 +194,18 @@ def test_trained_window_keeps_its_activations_if_the_arena_has_room(max_in_fligh
     window = leader.pipeline.windows[0]
     assert (window.phase, window.missing_clients, leader.pipeline.training_pass) == (Phase.FORWARD, {1}, 2)
     assert len(CLIENTS) - window.get_request(1, needs_rows=True).first_row == row_count
+
+
+def test_no_sum_can_complete_before_that_of_an_earlier_window():
+    leader = Leader(depth=3, slots=[2, 3, 1, 2, 0, 1])
+    pipeline = leader.pipeline
+    for window in leader.advance_pipeline():
+        leader.answer_forward(window, range(4))
+        leader.advance_pipeline()
+        pipeline.handle_window_trained(trainer.WindowTrained(1, window))
+    leader.advance_pipeline()
+    assert pipeline.requests.withheld_clients == {1: {1}, 2: {1}}
+    assert pipeline.get_awaited_clients() == {0, 2, 3}
+    pipeline.windows[0].add_gradient(3, 0)
+    leader.advance_pipeline()
+    assert pipeline.requests.withheld_clients == {2: {1}}

@@ -9,6 +9,7 @@ sample's load reads: it maps a client id to a key of `STORAGE_ERRORS` and the in
 
 import errno
 import json
+import os
 import random
 import sys
 from collections.abc import Callable
@@ -273,6 +274,8 @@ class ConfigurableTask(gpsl.Task):
     def load_dataset(self, client):
         self.raise_if_failing("load_dataset")
         config, index = self.config, int(client.client_id)
+        if "GPSL_TEST_REPAIRED_SAMPLES" in os.environ:
+            config = config | {"unreadable": {}}
         if "overrides_path" in config:
             config = config | json.loads(Path(config["overrides_path"]).read_text())
         dataset = ClientDataset(

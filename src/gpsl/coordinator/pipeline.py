@@ -117,7 +117,7 @@ class Pipeline:
     def get_awaited_clients(self) -> set[int]:
         withheld = self.requests.withheld_clients
         client_sets = (
-            window.missing_clients - {withheld[index]} if index in withheld else window.missing_clients
+            window.missing_clients - withheld[index] if index in withheld else window.missing_clients
             for index, window in self.windows.items()
         )
         return self.find_overdue_clients().union(*client_sets)

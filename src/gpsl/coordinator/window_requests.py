@@ -26,8 +26,8 @@ class WindowRequests:
         spans: Spans,
     ) -> None:
         self.training_pass = training_pass
-        self.withheld_clients: dict[int, int] = {}
-        """By window, in order."""
+        self.withheld_clients: dict[int, set[int]] = {}
+        """By window, in order. A client's later requests are withheld too, so that it gets them in order."""
         self.is_held = False
         """While set, no withheld request is released and none is repeated."""
         self._windows = windows
@@ -78,10 +78,9 @@ class WindowRequests:
         if other_clients or self.withheld_clients or self.is_held:
             # The largest is the least likely to be absent from the next window, and to delay that too.
             largest = max(window.assignments.values(), key=lambda assignment: len(assignment.positions))
-            self.withheld_clients[index], self._predecessors[index] = (
-                largest.client,
-                (previous, other_clients),
-            )
+            clients = window.missing_clients & set().union(*self.withheld_clients.values())
+            self.withheld_clients[index] = clients or {largest.client}
+            self._predecessors[index] = previous, other_clients
         self._send_backward(window, window.missing_clients)
 
     def send_due_requests(self) -> None:
@@ -103,7 +102,7 @@ class WindowRequests:
             if not other_clients.isdisjoint(previous.missing_clients):
                 break
             del self._predecessors[index]
-            self._send_backward(self._windows[index], {self.withheld_clients.pop(index)})
+            self._send_backward(self._windows[index], self.withheld_clients.pop(index))
 
     def _send_window(self, window: Window, clients: set[int]) -> None:
         """A client may have lost a request whose rows the span holds, and needs it for the backward pass."""
@@ -134,7 +133,7 @@ class WindowRequests:
             self._environment.send_to_gateway(gateway, batch)
 
     def _send_backward(self, window: Window, clients: set[int]) -> None:
-        clients = clients - self._new_sessions - {self.withheld_clients.get(window.spec.window)}
+        clients = clients.difference(self._new_sessions, self.withheld_clients.get(window.spec.window, ()))
         self._sessions.publish_masking_keys()
         for gateway, group in self._sessions.group_by_gateway(clients).items():
             batch = local.BackwardBatch(
