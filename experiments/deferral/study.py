@@ -43,6 +43,7 @@ class EpochModel:
     def __init__(self, settings: RunSettings, sample_counts: list[int], links: list[LinkProfile]) -> None:
         self.now_s, self.deferral_count = 0.0, 0
         self._links = links
+        self._outage_starts: dict[int, float] = {}
         self._run = RunState(b"run", settings, 1, None, None, b"run")
         layout = Layout(RowType("float32", (1,)), RowType("int64", ()), "float32")
         self._apply_command(commands.InitializeRun(b"", layout, PIPELINE, 1, 4, b"", b""))
@@ -100,12 +101,10 @@ class EpochModel:
         return True
 
     def _get_outage_age(self, client: int) -> float:
-        link = self._links[client]
-        return (
-            self.now_s - link.find_stall_start(self.now_s)
-            if link.get_resume_time(self.now_s) > self.now_s
-            else 0.0
-        )
+        if self._links[client].get_resume_time(self.now_s) == self.now_s:
+            self._outage_starts.pop(client, None)
+            return 0.0
+        return self.now_s - self._outage_starts.setdefault(client, self.now_s - TICK_S)
 
     def _apply_command(self, command: commands.Command) -> None:
         self._run.apply_command(command, b"")

@@ -77,9 +77,10 @@ class SumHistory:
         elif run.epoch:
             schedule, batch_size = run.epoch.schedule, run.settings.training.batch_size
             for start, stop in itertools.pairwise(run.list_planned_steps()):
+                stop = min(stop, run.settings.training.max_steps or stop)
                 step_count = min(stop - start, int(schedule.get_remaining_counts(cursor).sum()) // batch_size)
                 if (
-                    not step_count
+                    step_count <= 0
                     or (selection := schedule.select_samples(step_count * batch_size, cursor)) is None
                 ):
                     return
