@@ -61,6 +61,14 @@ class SyntheticSgdTask(SyntheticTask):
         return torch.optim.SGD(parameters, 0.03, momentum=0.9)
 
 
+class SyntheticWarmupTask(SyntheticTask):
+    def build_scheduler(self, optimizer, total_steps):
+        return LambdaLR(
+            optimizer,
+            lambda step: min(20 * step / total_steps, (1 + math.cos(math.pi * step / total_steps)) / 2),
+        )
+
+
 class AugmentedFashionTask(FashionTask):
     """Each sample is a random training image, shifted by up to 2 pixels and mirrored half of the time."""
 
