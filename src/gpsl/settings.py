@@ -120,6 +120,8 @@ class WindowSchedule(Table, frozen=True):
     reason: str = ""
     abandons_run: bool = False
     """The trial has failed, for `reason`. A new run without a trial starts instead of the commit."""
+    awaits_verdict: bool = False
+    """A trial has not passed yet, so the run is abandoned if departures exhaust its samples."""
 
     def __str__(self) -> str:
         kind = "" if self.trains_client else ", without a backward phase"
@@ -147,6 +149,7 @@ class PipelineSettings(Table, frozen=True):
     """Whether the trainer may abandon the run. Only then are an operator's initial weights kept."""
     round_factor: float = 16.0
     """The automatic schedule has this many times the rounds that it gives a small client half."""
+    trial_round_factor: float = 1.0
     limit_reason: str = ""
     """Why the limits are below the staleness that the automatic schedule would reach, if they are."""
     client_optimizer_steps: int = 1

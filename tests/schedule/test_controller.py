@@ -29,7 +29,7 @@ def run_trial(measurement):
     controller = ScheduleController(TRIAL, TOTAL_STEPS)
     for step in range(0, TOTAL_STEPS, 100):
         if (trial := controller.open_trial).is_segment_complete(step):
-            failure = trial.finish_segment(measurement)
+            failure = trial.finish_segment(measurement._replace(mean_loss=2) if step < 1000 else measurement)
             if failure or trial.has_passed:
                 return controller, step, failure
 
@@ -57,7 +57,9 @@ def test_only_the_best_case_counts_on_the_trial():
 def test_limit_of_the_settings_applies_with_its_own_reason(pipeline):
     controller = ScheduleController(replace(pipeline, window_steps=50, limit_reason="memory"), TOTAL_STEPS)
     assert controller.get_schedule(0).reason != "memory"
-    assert controller.get_schedule(50_000) == WindowSchedule(50, pipeline.pipeline_depth, True, "memory")
+    assert controller.get_schedule(50_000) == WindowSchedule(
+        50, pipeline.pipeline_depth, True, "memory", awaits_verdict=pipeline.trial
+    )
 
 
 def test_staleness_shrinks_when_a_parameter_group_begins_to_train():
@@ -76,6 +78,7 @@ def test_staleness_shrinks_when_a_parameter_group_begins_to_train():
         ({"residual": 0.02}, "residual", 30_000),
         ({"residual": float("nan")}, "residual", 30_000),
         ({"mean_loss": 0.01}, "residual", 30_000),
+        ({"mean_loss": 1.9}, "trial's loss", 30_000),
         ({"movement": 1.0}, "movement", 45_000),
         ({"drift": 0.15}, "drift", 65_000),
     ],

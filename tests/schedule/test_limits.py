@@ -148,6 +148,24 @@ def test_update_that_cannot_be_used_is_refused(options):
         choose_settings(**options)
 
 
+def test_exact_training_needs_no_memory_for_the_integrated_update():
+    sizes = replace(MLP_SIZES, state_bytes=5 * 2**30, integrator_state_bytes=3 * 2**30)
+    assert choose_settings(sizes=sizes).max_staleness_steps == 1
+    with pytest.raises(ConfigurationError, match="above the limit"):
+        choose_settings(sizes=sizes, window_steps=2)
+
+
+def test_large_client_half_trains_exactly_where_little_staleness_is_safe():
+    sizes = replace(MLP_SIZES, client_gradient_bytes=10**6)
+    assert "too short" in choose_settings(20_000, sizes).limit_reason
+    assert choose_settings(40_000, sizes).max_staleness_steps == 12
+
+
+def test_trial_keeps_its_depth_under_a_memory_limit():
+    settings = choose_settings(max_in_flight_bytes=2**29)
+    assert (settings.trial, settings.pipeline_depth) == (True, 8)
+
+
 def test_no_staleness_is_spent_beyond_the_longest_stall():
     sizes = TensorSizes(2**20, 1000, 1000, 1000, 1000)  # A step takes at least 0.2 s at 10 Gbit/s.
     assert 100 < choose_settings(sizes=sizes, max_in_flight_bytes=2**50).max_staleness_steps <= 140

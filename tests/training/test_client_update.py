@@ -102,7 +102,9 @@ def run_trial(get_seed, is_restored=False):
             snapshot.add_tree("updater", updater.save_state())
             updater = ClientUpdater(half, TRIAL, 10_000, TrainingSettings(8))
             updater.load_state(decode_state(snapshot.encode_state())["updater"])
-        window = build_window(100 * index, 100, 7)._replace(loss_curvature=LossCurvature(1000, 1))
+        window = build_window(100 * index, 100, 7)._replace(
+            mean_loss=1 if index else 2, loss_curvature=LossCurvature(1000, 1)
+        )
         if schedule := updater.apply_window(window, draw_gradients(half, get_seed(index))):
             schedules.append(schedule)
             if schedule.abandons_run:

@@ -123,6 +123,17 @@ def test_long_window_is_clipped_like_its_steps():
     )
 
 
+def test_unused_rows_with_a_penalty_do_not_slow_the_others():
+    movements = []
+    for row_count in (10, 100):
+        model = nn.Embedding(row_count, 4)
+        model.weight.data[:10], model.weight.data[10:] = 1, 0
+        update = IntegratedUpdate(model, optim.Adam(model.parameters(), weight_decay=1e-4), None)
+        update.apply_gradients({model.weight: model.weight.detach() / 100}, WindowStep(0, 20, 2, [0.005], 1))
+        movements.append(1 - model.weight[0, 0].item())
+    assert movements[0] / 2 < movements[1] < 2 * movements[0]
+
+
 def test_weights_without_a_gradient_stay_small():
     model = nn.Linear(16, 16)
     update = IntegratedUpdate(model, optim.Adam(model.parameters()), None)

@@ -38,9 +38,10 @@ def test_sequence_model_keeps_the_accuracy_that_a_fixed_staleness_loses():
 
 
 @pytest.mark.slow
+@pytest.mark.timeout(900)
 @pytest.mark.parametrize(
     ("index", "is_abandoned", "max_round_count"),
-    [(555, False, 20), (531, True, 200)],
+    [(1139, False, 20), (513, True, 200)],
     ids=["passed", "failed"],
 )
 def test_trial_keeps_the_accuracy_of_exact_training(index, is_abandoned, max_round_count):

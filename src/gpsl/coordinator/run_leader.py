@@ -296,6 +296,10 @@ class RunLeader:
                     self._prepared,
                 )
                 self.pipeline.send_ready_requests()
+            elif self._run.needs_verdict_in_epoch:
+                reason = "the samples ran out before the trial's verdict"
+                self._proposer.propose(plan_successor(self._run, reason))
+                return
             else:
                 self.opener.begin_round(None)
                 self.opener.complete_round()
@@ -304,6 +308,7 @@ class RunLeader:
             if (
                 self.pipeline.remaining_samples < self._run.settings.training.batch_size
                 and not self._run.deferrals
+                and not self._run.needs_verdict_in_epoch
             ):
                 self.opener.begin_round(self.pipeline)
         self.activity.set_training(phase is not LeaderPhase.IDLE)

@@ -122,7 +122,7 @@ class RunState(msgspec.Struct):
         training = self.settings.training
         if self.is_stopped or self.is_stopped_early or self.step_count == training.max_steps:
             return True
-        if self.epoch is None:
+        if self.epoch is None or self.needs_verdict_in_epoch:
             return False
         return self.epoch.index >= training.epochs or (
             self.epoch.index == training.epochs - 1
@@ -130,6 +130,12 @@ class RunState(msgspec.Struct):
             and not self.deferrals
             and self.get_pool_size() >= training.batch_size
         )
+
+    @property
+    def needs_verdict_in_epoch(self) -> bool:
+        """Whether this is the last epoch, and the run's trial has not passed yet."""
+        is_last_epoch = self.epoch is not None and self.epoch.index == self.settings.training.epochs - 1
+        return is_last_epoch and self.schedule is not None and self.schedule.awaits_verdict
 
     @property
     def is_paused(self) -> bool:

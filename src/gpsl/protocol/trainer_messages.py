@@ -113,6 +113,9 @@ class Prepared(Message):
     server_parameter_count: int = 0
     """The trainable elements of the server half."""
     has_plain_client_optimizer: bool = True
+    has_sgd_client_optimizer: bool = False
+    integrator_state_bytes: int = 0
+    """The part of `state_bytes` that only the integrated update needs."""
 
     def get_tensor_sizes(self, layout: Layout) -> TensorSizes:
         row_bytes = layout.activation.row_bytes + layout.label.row_bytes
@@ -123,7 +126,9 @@ class Prepared(Message):
             self.state_bytes,
             self.server_parameter_count,
             self.has_plain_client_optimizer,
-            cut_value_count=math.prod(layout.activation.shape),
+            math.prod(layout.activation.shape),
+            self.has_sgd_client_optimizer,
+            self.integrator_state_bytes,
         )
 
 

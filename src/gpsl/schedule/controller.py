@@ -8,6 +8,7 @@ have no backward phase.
 from collections.abc import Sequence
 
 import msgspec
+from msgspec.structs import replace
 
 from gpsl.schedule.staleness import compute_max_staleness, compute_staleness
 from gpsl.schedule.trial import Trial
@@ -32,7 +33,11 @@ class ScheduleController:
     def __init__(self, pipeline: PipelineSettings, total_steps: int) -> None:
         self._pipeline = pipeline
         self._total_steps = total_steps
-        trial = Trial(total_steps) if pipeline.trial and pipeline.is_automatic else None
+        trial = (
+            Trial(total_steps, pipeline.trial_round_factor)
+            if pipeline.trial and pipeline.is_automatic
+            else None
+        )
         self.state = ControllerState(pipeline.client_training_steps, trial)
 
     @property
@@ -77,7 +82,7 @@ class ScheduleController:
         return 1.0 if last_step is None else min(1.0, max(0.0, 2 * (1 - step / last_step)))
 
     def get_schedule(self, completed_steps: int) -> WindowSchedule:
-        schedule = self.get_training_schedule(completed_steps)
+        schedule = replace(self.get_training_schedule(completed_steps), awaits_verdict=bool(self.open_trial))
         window_steps, depth = schedule.window_steps, schedule.pipeline_depth
         last_step = (self.state.trial or self.state).client_training_steps
         # The first schedule plans all windows in flight, and a later one only the last.
@@ -86,9 +91,8 @@ class ScheduleController:
             return schedule
         if completed_steps >= last_step:  # Before, a deeper prefetch would run on weights that are not final.
             depth = max(depth, self._pipeline.prefetch_depth)
-        return WindowSchedule(
-            window_steps, depth, False, f"the client layers finish training at step {last_step:,}"
-        )
+        reason = f"the client layers finish training at step {last_step:,}"
+        return replace(schedule, pipeline_depth=depth, trains_client=False, reason=reason)
 
     def get_training_schedule(self, completed_steps: int) -> WindowSchedule:
         """Return the schedule that applies while the client layers train."""

@@ -8,8 +8,8 @@ import bisect
 import math
 from collections.abc import Callable
 
-import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from gpsl.errors import ConfigurationError
 from gpsl.schedule import trial
@@ -22,6 +22,9 @@ MIN_ROUNDS_PER_EPOCH = 2
 """The pipeline drains after each epoch, so more staleness would save little time."""
 WIDE_STEP_BYTES = 2**20
 """From this many bytes of activations in a step, transfers take a relevant part of each round."""
+MIN_STALENESS = 8
+PARAMETERS_PER_STALE_STEP = 20_000
+"""Below both limits, the integrated update and its state would cost more time than the staleness saves."""
 
 LONGEST_STALL_S = 30.0
 LEADER_BYTES_PER_S = 1.25e9
@@ -42,7 +45,7 @@ def choose_pipeline_settings(
         return describe_memory_excess(window_steps, depth, training, sample_counts, sizes) is None
 
     def find_prefetch_depth(window_steps: int) -> int:
-        frozen_sizes = msgspec.structs.replace(sizes, client_gradient_bytes=0)
+        frozen_sizes = replace(sizes, client_gradient_bytes=0)
         return _find_largest(
             -(-epoch_steps // window_steps), lambda depth: is_within_limit(window_steps, depth, frozen_sizes)
         )
@@ -53,7 +56,10 @@ def choose_pipeline_settings(
             "to get the integrated update"
         )
     window_steps, depth = training.window_steps or 1, training.pipeline_depth or 1
-    if excess := describe_memory_excess(window_steps, depth, training, sample_counts, sizes):
+    obstacle, required_sizes = _find_integration_obstacle(training, sizes), sizes
+    if obstacle or window_steps * depth == 1:
+        required_sizes = replace(sizes, state_bytes=sizes.state_bytes - sizes.integrator_state_bytes)
+    if excess := describe_memory_excess(window_steps, depth, training, sample_counts, required_sizes):
         raise ConfigurationError(excess)
     epoch_steps = min(total_steps, int(sample_counts.sum()) // training.batch_size)
     ramp_steps = training.window_ramp_steps or 0
@@ -67,7 +73,6 @@ def choose_pipeline_settings(
             window_steps, training.pipeline_depth or find_prefetch_depth(window_steps), ramp_steps
         )
 
-    obstacle = _find_integration_obstacle(training, sizes)
     if obstacle and training.client_update == "integrated":
         raise ConfigurationError(f'training.client_update cannot be "integrated", because {obstacle}')
     if training.window_steps or training.pipeline_depth:
@@ -77,7 +82,7 @@ def choose_pipeline_settings(
     else:
         pipeline = _choose_automatic_limits(training, total_steps, epoch_steps, sizes, is_within_limit)
     fraction, lr_power = training.client_training_fraction, training.client_lr_power
-    return msgspec.structs.replace(
+    return replace(
         pipeline,
         window_ramp_steps=ramp_steps,
         client_lr_power=_choose_lr_power(window_steps, depth) if lr_power is None else lr_power,
@@ -114,11 +119,11 @@ def _choose_automatic_limits(
         ),
     )
 
-    def fit_limits(staleness: int, max_depth: int) -> PipelineSettings:
-        """Depth beyond 2 yields to window length, because every window sends the client-side weights."""
+    def fit_limits(staleness: int, max_depth: int, min_depth: int) -> PipelineSettings:
+        """Depth beyond `min_depth` yields to window length, because every window sends the client weights."""
         reason = useful_reason if useful_staleness < staleness else ""
         max_steps, max_depth = divide_staleness(min(staleness, useful_staleness), max_depth)
-        min_depth = _find_largest(min(max_depth, DEPTH), lambda depth: is_within_limit(1, depth))
+        min_depth = _find_largest(min(max_depth, min_depth), lambda depth: is_within_limit(1, depth))
         window_steps = _find_largest(max_steps, lambda steps: is_within_limit(steps, min_depth))
         depth = _find_largest(max_depth, lambda depth: is_within_limit(window_steps, depth))
         if (window_steps, depth) != (max_steps, max_depth):
@@ -129,15 +134,22 @@ def _choose_automatic_limits(
 
     is_wide = training.batch_size * sizes.sample_bytes >= WIDE_STEP_BYTES
     pipeline = fit_limits(
-        compute_max_staleness(total_steps, round_factor), OVERLAPPING_DEPTH if is_wide else DEPTH
+        compute_max_staleness(total_steps, round_factor), OVERLAPPING_DEPTH if is_wide else DEPTH, DEPTH
     )
-    trial_pipeline = fit_limits(trial.Trial(total_steps).compute_staleness(total_steps), trial.DEPTH)
+    if pipeline.max_staleness_steps < min(
+        MIN_STALENESS, sizes.client_parameter_count / PARAMETERS_PER_STALE_STEP
+    ):
+        reason = pipeline.limit_reason or "the run is too short for the size of the client half"
+        return PipelineSettings(is_automatic=True, limit_reason=f"exact training, because {reason}")
+    trial_factor = trial.SGD_ROUND_FACTOR if sizes.has_sgd_client_optimizer else 1.0
+    trial_staleness = trial.Trial(total_steps, trial_factor).compute_staleness(total_steps)
+    trial_pipeline = fit_limits(trial_staleness, trial.DEPTH, trial.DEPTH)
     if (
         training.trial
         and not (training.early_stopping_metric or training.client_training_fraction)  # Before the verdict.
         and trial.is_trial_possible(total_steps, trial_pipeline.max_staleness_steps, sizes)
     ):
-        return msgspec.structs.replace(trial_pipeline, trial=True)
+        return replace(trial_pipeline, trial=True, trial_round_factor=trial_factor)
     return pipeline
 
 

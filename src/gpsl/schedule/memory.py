@@ -26,6 +26,9 @@ class TensorSizes(msgspec.Struct, frozen=True):
     """Whether the client-side update of a stale window supports the Task's optimizer."""
     cut_value_count: int = 1
     """The number of values in one sample's activations."""
+    has_sgd_client_optimizer: bool = False
+    integrator_state_bytes: int = 0
+    """The part of `state_bytes` that only the integrated update needs."""
 
     @property
     def client_parameter_count(self) -> int:

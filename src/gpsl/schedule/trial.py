@@ -27,8 +27,11 @@ UPDATE_SCALE_PLAN = (
     (CLIENT_TRAINING_FRACTION, 0),
 )
 """The same for the factor on the client-side update."""
+SGD_ROUND_FACTOR = 1.5
 VERDICT_FRACTION = 0.62
 SEGMENT_RATIO = 1.47
+MIN_LOSS_DECREASE = 0.1
+"""Relative to the first segment. Gradients also vanish on a plateau, and in a model whose units have died."""
 
 MIN_STEPS = 10_000
 MIN_STALENESS_FRACTION = 0.08
@@ -66,6 +69,8 @@ def is_trial_possible(total_steps: int, max_staleness: int, sizes: TensorSizes) 
 
 class Trial(msgspec.Struct):
     total_steps: int
+    round_factor: float = 1.0
+    initial_loss: float | None = None
     segment: int = -14
     """The current one. The last has index 0."""
 
@@ -78,7 +83,8 @@ class Trial(msgspec.Struct):
         return round(CLIENT_TRAINING_FRACTION * self.total_steps)
 
     def compute_staleness(self, completed_steps: int) -> int:
-        return math.ceil(self._interpolate_plan(STALENESS_PLAN, completed_steps) * self.total_steps)
+        share = self._interpolate_plan(STALENESS_PLAN, completed_steps)
+        return math.ceil(share * self.total_steps / self.round_factor)
 
     def get_update_scale(self, step: float) -> float:
         return self._interpolate_plan(UPDATE_SCALE_PLAN, step)
@@ -88,15 +94,18 @@ class Trial(msgspec.Struct):
 
     def finish_segment(self, measured: Convergence) -> str | None:
         """Return why the trial has failed, if it has."""
+        if self.initial_loss is None:
+            self.initial_loss = measured.mean_loss
         if limit := LIMITS.get(self.segment):
             loss_factor = min(1.0, abs(measured.mean_loss) / limit.mean_loss)
             for name, value, max_value in (
                 ("residual loss", measured.residual, limit.residual * loss_factor),
                 ("drift", measured.drift, limit.drift),
                 ("movement", measured.movement, limit.movement),
+                ("loss", measured.mean_loss, self.initial_loss - MIN_LOSS_DECREASE * abs(self.initial_loss)),
             ):
                 if not value <= max_value:
-                    return f"the client layers' {name} is {value:.3g}, above {max_value:.3g}"
+                    return f"the trial's {name} is {value:.3g}, above {max_value:.3g}"
         self.segment += 1
         return None
 

@@ -4,6 +4,7 @@ Windows use disjoint samples, so whatever the whitened gradients of two windows 
 """
 
 import dataclasses
+import math
 from collections.abc import Mapping
 
 import torch
@@ -42,7 +43,7 @@ class ConvergenceMeter:
             earlier_mean = self.earlier_means.get(index, torch.zeros_like(score_sum))
             product_sum += _multiply_flat(score_sum, earlier_mean)
             self.earlier_means[index] = earlier_mean.lerp(score_sum / self.step_count, 1 - DRIFT_DECAY)
-        drift = product_sum / self.square_sum if self.square_sum else 0.0
+        drift = product_sum / self.square_sum if self.square_sum else math.nan
         convergence = Convergence(
             self.residual_sum / self.step_count, drift, self.max_movement, self.loss_sum / self.step_count
         )

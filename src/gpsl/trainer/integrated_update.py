@@ -171,16 +171,18 @@ class IntegratedUpdate:
         if not is_decoupled:
             gradient = gradient + group["weight_decay"] * weights
         preconditioner = _update_preconditioner(state, group, gradient, noise, window, block.has_related_rows)
+        round_rate = rate_sum * window.depth * window.correction
+        if not is_decoupled:  # The penalty's curvature is diagonal, so its implicit step needs no basis.
+            preconditioner = 1 / (1 / preconditioner + round_rate * group["weight_decay"])
         root, covariance = preconditioner.sqrt(), state.covariance
         deviation = (gradient - state.gradient_mean) * math.sqrt(step_count)
         covariance.add_window(root * noise, root * deviation, step_count, window.min_weight)
 
         direction = root * _update_momentum(state, group, gradient, window)
-        decay_direction, decay_rate = 0.0, group["weight_decay"] * preconditioner.median()
-        if is_decoupled:
-            decay_direction, decay_rate = group["weight_decay"] * weights / root, group["weight_decay"]
+        decay_rate = group["weight_decay"] if is_decoupled else 0.0
+        decay_direction = decay_rate * weights / root
         curvature = window.curvature_ratio * covariance.get_eigenvalues()
-        stiffness = (state.damping * curvature + decay_rate) * (rate_sum * window.depth * window.correction)
+        stiffness = (state.damping * curvature + decay_rate) * round_rate
         rotated = covariance.rotate_into_basis(direction + decay_direction)
         drift = covariance.rotate_into_basis(state.velocity / root) * (window.settings.inertia * step_count)
         step = root * covariance.rotate_from_basis((rate_sum * rotated + stiffness * drift) / (1 + stiffness))

@@ -21,6 +21,7 @@ def describe_model(model: SplitModel, run_id: bytes = b"") -> Prepared:
     parameter_bytes = sum(parameter.nbytes for half in halves for parameter in half.parameters)
     gradient_bytes = 4 * sum(parameter.numel() for parameter in model.client.parameters)
     factor_bytes = 4 * sum(count_factor_elements(parameter.shape) for parameter in model.client.parameters)
+    integrator_bytes = _UPDATE_COPIES_PER_CLIENT_PARAMETER * gradient_bytes + factor_bytes
     return Prepared(
         run_id,
         compute_fingerprint(training.task, model.client.model),
@@ -28,8 +29,9 @@ def describe_model(model: SplitModel, run_id: bytes = b"") -> Prepared:
         gradient_bytes=gradient_bytes,
         state_bytes=(2 if training.ema_decay else 1) * model_bytes
         + _STATE_COPIES_PER_PARAMETER * parameter_bytes
-        + _UPDATE_COPIES_PER_CLIENT_PARAMETER * gradient_bytes
-        + factor_bytes,
+        + integrator_bytes,
+        integrator_state_bytes=integrator_bytes,
+        has_sgd_client_optimizer=isinstance(model.client.optimizer, torch.optim.SGD),
         server_parameter_count=sum(map(torch.numel, model.server.parameters)),
         has_plain_client_optimizer=model.client.has_plain_optimizer,
         gradient_sizes=tuple(filter(None, map(torch.numel, model.client.parameters))),

@@ -13,6 +13,7 @@ import torch
 from torch.utils._pytree import tree_map_only
 
 from gpsl.client.engine import ClientEngine
+from gpsl.errors import DivergenceError
 from gpsl.ledger.layout import Layout, RowType
 from gpsl.model.export import read_state_dicts
 from gpsl.model.loading import (
@@ -109,11 +110,16 @@ class LocalRun:
                 Window(index, completed_steps, plan.weights_version, weights),
                 WindowBatches(plan.step_count, client, client.read_labels, plan.trains_client),
             )
-            trained = _run_to_completion(steps)
-            gradients = client.compute_mean_gradients(plan.step_count) if plan.trains_client else None
-            schedule = engine.update_client_half(trained, gradients)
-            if schedule and schedule.abandons_run:
+            try:
+                trained = _run_to_completion(steps)
+                gradients = client.compute_mean_gradients(plan.step_count) if plan.trains_client else None
+                schedule = engine.update_client_half(trained, gradients)
+                self.is_abandoned = bool(schedule and schedule.abandons_run)
+            except DivergenceError:
+                if not engine.is_in_trial:
+                    raise
                 self.is_abandoned = True
+            if self.is_abandoned:
                 return
             versions[index + 1] = engine.model.encode_client_weights()
             completed_steps += plan.step_count
