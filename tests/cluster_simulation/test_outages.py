@@ -120,3 +120,17 @@ def test_client_that_hangs_after_each_return_departs():
     simulation = run_with_event(hang_on_every_request, max_steps=100)
     assert simulation.coverage["entries: DeferClients"] == 1
     assert simulation.history.run.ever_departed_clients == {3}
+
+
+def test_no_client_times_out_while_its_drop_of_a_sample_cannot_commit():
+    def delay_first_drop(faults, _):
+        def handle_proposal(payload):
+            if isinstance(commands.decode_record(payload).command, commands.DropSamples):
+                faults.handle_proposal = lambda _: None
+                faults._cluster.get_leader().process.application.consensus_outputs.hold_for(4.0)
+
+        faults._corrupt_samples()
+        faults.handle_proposal = handle_proposal
+
+    simulation = run_with_event(delay_first_drop)
+    assert simulation.coverage["entries: DropSamples"] and not simulation.history.run.ever_departed_clients

@@ -209,3 +209,16 @@ def test_no_sum_can_complete_before_that_of_an_earlier_window():
     pipeline.windows[0].add_gradient(3, 0)
     leader.advance_pipeline()
     assert pipeline.requests.withheld_clients == {2: {1}}
+
+
+def test_departed_client_is_not_awaited_for_an_empty_request():
+    leader = Leader(depth=1, slots=[0, 1, 1, 1])
+    leader.advance_pipeline()
+    departure = commands.Departure(0, "no_contact", 0, 0, True)
+    for command, awaited_clients in [
+        (commands.DropSamples(0, 0, [0], "", is_substituted=True), {0, 1}),
+        (commands.DepartClients([departure], commands.Withdrawal(0, 1, 1)), {1}),
+    ]:
+        leader.run.apply_command(command, b"")
+        leader.pipeline.revise_windows()
+        assert leader.pipeline.get_awaited_clients() == awaited_clients

@@ -429,6 +429,7 @@ class ClientProtocol:
         messages: Sequence[wire.ClientMessage] = (
             wire.split_forward_reply(reply, omitted_rows) if isinstance(reply, wire.ForwardReply) else [reply]
         )
+        is_paced = is_paced or (isinstance(reply, wire.BackwardReply) and self.uploads.has_gradient())
         for message in self.uploads.add_reply(messages) if is_paced else messages:
             self._send(message)
 

@@ -53,10 +53,20 @@ class RowChanges:
         self._uncommitted_count = 0
         self._closed_client: int | None = None
         self._is_closing = False
+        self._proposed_at = 0.0
 
     @property
     def is_idle(self) -> bool:
         return not (self._queue or self._uncommitted_count)
+
+    def is_delaying_requests(self) -> bool:
+        """Return whether an awaited client may lack its request for longer than a commit normally takes."""
+        if (pipeline := self._leader.pipeline) is None:
+            return False
+        is_pending = self._uncommitted_count > 0 or pipeline.requests.has_pending_barrier
+        return pipeline.requests.is_held or (
+            is_pending and self._get_time() > self._proposed_at + self._get_wait_s()
+        )
 
     def build_withdrawal(self) -> commands.Withdrawal:
         return build_withdrawal(self._run, self._leader.pipeline.attempt if self._leader.pipeline else 0)
@@ -103,6 +113,7 @@ class RowChanges:
         else:
             pipeline.suspend_windows(first_window)
             self._uncommitted_count += 1
+            self._proposed_at = self._get_time()
             self._proposer.call_when_committed(functools.partial(self._handle_commit, pipeline))
         self._proposer.call_when_committed(functools.partial(self._notify_clients, command))
 
@@ -124,16 +135,19 @@ class RowChanges:
         window = next(iter(pipeline.list_summable_windows()), None)
         if window is None or any(map(self._is_stopped, window.missing_clients)):
             return True
-        sessions, cluster = self._leader.sessions, self._run.settings.cluster
+        sessions = self._leader.sessions
         changed_clients = {client for clients, _, _ in self._queue for client in clients}
         candidates = {c for c in window.missing_clients if c in changed_clients or c not in sessions}
-        wait_s = min(MAX_REPLY_WAIT_S, wire.get_heartbeat_interval_s(cluster.departure_timeout_s))
-        if not candidates and self._get_time() >= self._queue[0][2] + wait_s:
+        if not candidates and self._get_time() >= self._queue[0][2] + self._get_wait_s():
             candidates = window.missing_clients
         if candidates:
             self._closed_client, self._is_closing = min(candidates), True
             sessions.abort_session(self._closed_client, self._handle_session_aborted)
         return False
+
+    def _get_wait_s(self) -> float:
+        timeout_s = self._run.settings.cluster.departure_timeout_s
+        return min(MAX_REPLY_WAIT_S, wire.get_heartbeat_interval_s(timeout_s))
 
     def _is_stopped(self, client: int) -> bool:
         return client in self.leaving_clients or (client == self._closed_client and not self._is_closing)

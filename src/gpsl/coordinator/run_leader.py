@@ -263,7 +263,8 @@ class RunLeader:
         operations = (self.pipeline, self.opener.inventory, self._get_blocking_evaluation())
         client_sets = [work.get_awaited_clients() for work in operations if work]
         deferred_clients = self._get_last_deferred_clients()
-        awaited_clients = deferred_clients.union(*client_sets) if client_sets or deferred_clients else None
+        is_waiting = (client_sets or deferred_clients) and not self.changes.is_delaying_requests()
+        awaited_clients = deferred_clients.union(*client_sets) if is_waiting else None
         self.opener.handle_tick(now, self.membership.check_timeouts(now, awaited_clients))
         if self.pipeline:
             self._deferrals.defer_silent_clients(self.pipeline, self.membership.timers)

@@ -128,13 +128,13 @@ class Window:
         """Adopt `selection`. Return the clients whose requests are void, or None if no row has changed."""
         is_unchanged = has_same_rows(self.selection, selection)
         self.start, self.selection = start, selection
+        absent_clients = self._requests.keys() & np.flatnonzero(~is_active).tolist()
+        for clients in (self.missing_clients, self.revised_clients, self._postponed_clients):
+            clients -= absent_clients  # One with an empty request has no row that could change.
         if is_unchanged:
             return None
         assert self.phase is Phase.FORWARD, "the rows of a trained window do not change"
         previous, self.assignments = self.assignments, _assign_rows(selection)
-        absent_clients = {client for client in self._requests if not is_active[client]}
-        for clients in (self.missing_clients, self.revised_clients, self._postponed_clients):
-            clients -= absent_clients
         for client in (previous.keys() | self.assignments.keys()) - absent_clients:
             if (old := _get_assignment(previous, client)) == (
                 new := _get_assignment(self.assignments, client)
