@@ -167,3 +167,11 @@ def test_run_of_another_task_is_refused_before_the_task_is_imported(monkeypatch,
     assert "'other:Task'" in str(failure) and "'clinic:Task'" in str(failure)
     send.assert_called_once_with(LEADER, wire.Problem(str(failure)))
     resources.get_engine.assert_not_called()
+
+
+def test_gradient_of_an_unpaced_window_does_not_overtake_a_paced_one():
+    client = Client()
+    for window, is_paced in enumerate([True, False]):
+        reply = wire.BackwardReply(wire.RequestKey(1, window, bytes(32), EMPTY), memoryview(bytes(2**16)))
+        client.protocol._send_reply(reply, is_paced, 0)
+    assert list(map(type, client.sent_messages)) == [wire.Join, wire.UploadOffer, wire.UploadOffer]

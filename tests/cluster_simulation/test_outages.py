@@ -5,6 +5,7 @@ from dataclasses import replace
 
 import pytest
 
+from gpsl.coordinator.row_changes import RowChanges
 from gpsl.ledger import commands
 from gpsl.settings import ClusterSettings, RunSettings, TrainingSettings
 from tests.cluster_simulation import model, planted_bugs
@@ -122,15 +123,14 @@ def test_client_that_hangs_after_each_return_departs():
     assert simulation.history.run.ever_departed_clients == {3}
 
 
-def test_no_client_times_out_while_its_drop_of_a_sample_cannot_commit():
+def test_no_client_times_out_while_the_drop_of_its_sample_is_pending(monkeypatch):
     def delay_first_drop(faults, _):
-        def handle_proposal(payload):
-            if isinstance(commands.decode_record(payload).command, commands.DropSamples):
-                faults.handle_proposal = lambda _: None
-                faults._cluster.get_leader().process.application.consensus_outputs.hold_for(4.0)
+        def handle_commit_later(*arguments):
+            monkeypatch.undo()
+            faults._scheduler.schedule(6.0, RowChanges._handle_commit, *arguments)
 
         faults._corrupt_samples()
-        faults.handle_proposal = handle_proposal
+        monkeypatch.setattr(RowChanges, "_handle_commit", handle_commit_later)
 
     simulation = run_with_event(delay_first_drop)
     assert simulation.coverage["entries: DropSamples"] and not simulation.history.run.ever_departed_clients
