@@ -1,6 +1,7 @@
 """`gpsl replicas change`, and a client behind a proxy with a bandwidth cap."""
 
 import os
+import re
 import shutil
 from unittest import mock
 
@@ -110,3 +111,25 @@ def test_a_removed_leader_neither_locks_out_the_operator_nor_is_trusted_at_its_a
         assert problems[3] == f"it runs with the bundle of replica {leader_id} instead of replica 3"
         deployment.start_client("North")
         wait_until(lambda: "does not have the certificate of replica 3" in deployment.read_log("North"))
+
+
+@pytest.mark.slow
+def test_a_client_without_a_current_address_reports_it_and_rejoins_with_a_renewed_bundle(tmp_path):
+    with ChangingDeployment(tmp_path, 1, ["North"]) as deployment:
+        write_clinic(deployment.get_data_directory("North"), 40, 4, 0)
+        deployment.start_replica(0)
+        assert "no client needs a new one" in deployment.run_operator("replicas", "wait").stdout
+        deployment.begin_change(1)
+        deployment.start_replica(1)
+        assert "gpsl clients renew" in deployment.run_operator("replicas", "wait").stdout
+        deployment.terminate_nodes(0)
+
+        deployment.start_client("North")
+        pattern = "ERROR.* no replica is reachable .*gpsl clients renew"
+        wait_until(lambda: re.search(pattern, deployment.read_log("North")))
+
+        deployment.terminate_nodes("North")
+        shutil.rmtree(bundle := deployment.bundles / "clients/North")
+        deployment.run_operator("clients", "renew", "North", "--output-dir", bundle)
+        deployment.start_client("North")
+        deployment.run_operator("run", "start", deployment.cluster_file, "--wait")

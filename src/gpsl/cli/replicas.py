@@ -63,7 +63,8 @@ def run_change(
         "",
         "1. Start each added replica with its bundle and an empty state directory.",
         "2. Run `gpsl replicas wait`. Keep every old replica running until it returns.",
-        "3. Stop the removed replicas for good. The kept ones and the clients need no new bundle.",
+        "3. Stop the removed replicas for good. The kept ones need no new bundle.",
+        _describe_client_bundles(replicas),
     )
 
 
@@ -79,7 +80,10 @@ def run_wait(
 
     operator = load_operator(bundle_dir, timeout_s)
     replicas = _wait_for_replicas(operator, api.GetStatus(), lambda found: found.phase == "stable", timeout_s)
-    print_lines(f"The cluster has the replicas {replicas.describe_voters()}. Stop any other for good.")
+    print_lines(
+        f"The cluster has the replicas {replicas.describe_voters()}. Stop any other for good.",
+        _describe_client_bundles(replicas),
+    )
 
 
 @app.command("accept-build")
@@ -99,6 +103,19 @@ def accept_build(
         raise GpslError(f"cannot read the build of replica {replica}: {cause}")
     call_leader(operator, api.AcceptBuild(replica, status.build), api.Done)
     print_lines(f"From now on, only replicas with this build train the run: {status.build}")
+
+
+def _describe_client_bundles(replicas: "ReplicaSet") -> str:
+    """Ids increase, so a bundle that lists any current replica lists the one with the lowest id."""
+    if (oldest_id := min(replicas.target_ids)) == 0:
+        return "Every client's bundle lists replica 0, so no client needs a new one."
+    address = replicas.addresses[oldest_id]
+    return (
+        f"The oldest replica is now {oldest_id} ({address.host}:{address.client_port}). If a change added "
+        "it, run `gpsl clients renew NAME` for each client whose bundle is older than that change. Such a "
+        "bundle lists no current replica, so its client cannot rejoin if it is offline now or loses its "
+        "state directory."
+    )
 
 
 def _wait_for_replicas(

@@ -23,6 +23,8 @@ logger = logging.getLogger(__name__)
 
 PROGRESS_LOG_INTERVAL_S = 60.0
 EXPIRY_LOG_INTERVAL_S = 3600.0
+MIN_OUTAGE_LOG_INTERVAL_S = 15.0
+MAX_OUTAGE_LOG_INTERVAL_S = 600.0
 
 
 class _LoggingRunner(ClientRunner):
@@ -46,6 +48,23 @@ class _LoggingRunner(ClientRunner):
             case wire.ForwardReply() if time.monotonic() >= self._next_progress_at:
                 self._next_progress_at = time.monotonic() + PROGRESS_LOG_INTERVAL_S
                 logger.info("sent the activations of window %d", message.request_key.window)
+
+    async def report_outages(self) -> None:
+        """A client cannot distinguish an outage from a cluster whose replicas have all been replaced."""
+        had_link, next_report_at = False, 0.0
+        while True:
+            await asyncio.sleep(MIN_OUTAGE_LOG_INTERVAL_S)
+            if self._links:
+                next_report_at = 0.0
+            elif not had_link and time.monotonic() >= next_report_at:
+                next_report_at = time.monotonic() + MAX_OUTAGE_LOG_INTERVAL_S
+                addresses = self._addresses.replicas.get_client_addresses().values()
+                logger.error(
+                    "no replica is reachable at %s, so a run will drop this client; check the network, or if "
+                    "these replicas were removed, ask the operator for a bundle from `gpsl clients renew`",
+                    ", ".join(f"{host}:{port}" for host, port in addresses),
+                )
+            had_link = bool(self._links)
 
 
 async def serve_client(config: ClientConfig, device: torch.device, expires_at: datetime) -> None:
@@ -112,4 +131,5 @@ def _start_runner(config: ClientConfig, device: torch.device, stack: ExitStack) 
     dialer = Dialer(Connector(uses_proxy=True, limiter=limiter))
     runner = _LoggingRunner(config, ComputeResources(device, has_own_host=True), dialer)
     stack.callback(runner.stop)
+    stack.callback(asyncio.create_task(runner.report_outages()).cancel)
     return runner
