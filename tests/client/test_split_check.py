@@ -72,6 +72,20 @@ class Detached(Plain):
         return self.head(self.body(inputs).detach())
 
 
+class FullBatch(Plain):
+    def forward(self, inputs):
+        return super().forward(inputs).unflatten(0, (-1, 4))
+
+
+class FullBatchSkipConnection(FullBatch, HiddenSkipConnection):
+    pass
+
+
+class Failing(Plain):
+    def forward(self, inputs):
+        return super().forward(inputs).unflatten(0, (-1, 7))
+
+
 class WrappingTask(SplitTask):
     def build_client_model(self):
         return nn.Sequential(nn.Flatten(), super().build_client_model())
@@ -95,6 +109,8 @@ def test_equal_halves_are_accepted(caplog, model_class):
     ("model_class", "message"),
     [
         (HiddenSkipConnection, "in step 1, the output 0 differs"),
+        (FullBatchSkipConnection, "in step 1, the output 0 differs"),
+        (Failing, "the halves cannot be compared .* with 4 samples: RuntimeError"),
         (MissingSkipConnection, "the halves fail, unlike the unsplit model: AttributeError"),
         (HiddenSharedWeight, "in step 1, the gradient of 'body.0.bias' differs"),
         (ExtraState, "the exported tensor '_extra_state' differs"),
@@ -106,6 +122,10 @@ def test_equal_halves_are_accepted(caplog, model_class):
 def test_different_halves_are_refused(model_class, message):
     with pytest.raises(TaskError, match=f"split_model: {message}"):
         check_model(model_class)
+
+
+def test_model_that_needs_a_full_batch_is_accepted():
+    check_model(FullBatch)
 
 
 def test_wrapped_half_is_checked():

@@ -76,6 +76,30 @@ def build_hooked_layer(hook):
     return layer
 
 
+def build_activation_hook_model(hook):
+    """The hook is on a residual branch, so most of the gradient bypasses it."""
+
+    def add_branch(layer, inputs):
+        branch = layer.branch(inputs)
+        if branch.requires_grad:
+            branch.register_hook(hook)
+        return inputs + branch
+
+    model = Layer(add_branch)
+    model.branch = nn.Linear(FEATURES, FEATURES)
+    return model
+
+
+def clip_norm(gradient, max_norm):
+    return gradient * (max_norm / gradient.norm()).clamp(max=1)
+
+
+def build_backward_hook_model():
+    model = nn.Sequential(nn.Linear(FEATURES, CUT), nn.Tanh())
+    model[1].register_full_backward_hook(lambda module, gradients, _: (clip_norm(gradients[0], 1),))
+    return model
+
+
 def build_converting_layer():
     layer = nn.Linear(FEATURES, CUT)
     layer.register_state_dict_post_hook(lambda _, state, *__: state.update(bias=state["bias"].half()))
@@ -98,6 +122,8 @@ def start_engine(monkeypatch):
     [
         lambda: build_max_norm_layer(100.0),
         lambda: build_hooked_layer(lambda gradient: 0.1 * gradient.triu()),
+        lambda: build_activation_hook_model(lambda gradient: gradient.clamp(-0.1, 0.1)),
+        lambda: build_activation_hook_model(nn.functional.normalize),
         CheckpointedModel,
         lambda: Layer(fill_cache, cache=None),
         lambda: ExtraStateLayer(FEATURES, CUT),
@@ -105,7 +131,18 @@ def start_engine(monkeypatch):
         lambda: nn.utils.parametrizations.orthogonal(nn.Linear(FEATURES, CUT)),
         lambda: nn.Sequential(nn.Unflatten(1, (4, 4)), nn.LSTM(4, 4, batch_first=True), SelectOutputs()),
     ],
-    ids=["rebound_data", "hook", "checkpoint", "cache", "extra_state", "weight_norm", "orthogonal", "lstm"],
+    ids=[
+        "rebound_data",
+        "hook",
+        "elementwise_activation_hook",
+        "rowwise_activation_hook",
+        "checkpoint",
+        "cache",
+        "extra_state",
+        "weight_norm",
+        "orthogonal",
+        "lstm",
+    ],
 )
 def test_passes_with_new_weights_equal_plain_pytorch(start_engine, build_model):
     engine, layout = start_engine(build_model)
@@ -134,6 +171,11 @@ class SelectOutputs(nn.Module):
         (lambda: nn.LazyLinear(CUT), "lazy module"),
         (lambda: build_hooked_layer(lambda gradient: gradient.clamp(-5, 5)), "'weight' has a gradient hook"),
         (lambda: build_hooked_layer(lambda gradient: gradient / gradient.norm()), "hook that is not linear"),
+        (lambda: build_activation_hook_model(lambda x: clip_norm(x, 0.001)), "one client's share"),
+        (lambda: build_activation_hook_model(lambda x: clip_norm(x, 5)), "one client's share"),
+        (lambda: build_activation_hook_model(lambda x: x / x.abs().max()), "one client's share"),
+        (lambda: build_activation_hook_model(lambda x: x - x.mean(0)), "one client's share"),
+        (build_backward_hook_model, "one client's share"),
         (lambda: Layer(store_auxiliary_loss), r"differentiable scalar in Layer\.losses"),
         (build_converting_layer, "converts the trainable parameter 'bias'"),
         (lambda: Layer(lambda layer, x: x - x.mean(0)), "depends on the other samples"),

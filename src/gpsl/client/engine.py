@@ -15,6 +15,7 @@ import torch
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from torch.utils._pytree import tree_map_only
 
+from gpsl.client.backward_check import check_backward_independence
 from gpsl.client.graph_retention import is_graph_reusable, measure_graph_bytes
 from gpsl.client.model_check import (
     build_mutation_error,
@@ -132,6 +133,8 @@ class ClientEngine:
         with torch.enable_grad():
             self._run_model(self._initial_weights, inputs, (0, 0, 0))
         check_auxiliary_losses(self._model)
+        run_pass = functools.partial(self._run_model, self._initial_weights, key=(0, 0, 0))
+        check_backward_independence(run_pass, self._parameters, inputs, other_inputs)
         if list_model_parts(self._model):
             check_split_model(self._settings, other_inputs)
         self.is_model_checked = True

@@ -35,8 +35,7 @@ def check_repeatability(model: torch.nn.Module, run_pass: RunPass, inputs: Any) 
 
 def check_sample_independence(run_pass: RunPass, inputs: Any, other_inputs: Any) -> None:
     """Refuse a model whose first output row differs between two batches that share their first sample."""
-    leaves, other_leaves = tree_leaves(inputs), tree_leaves(other_inputs)
-    if len(leaves) != len(other_leaves) or not all(map(_share_first_row, leaves, other_leaves)):
+    if not share_first_sample(inputs, other_inputs):
         return  # `load_batch` pads or mixes the samples itself.
     row, other_row = (run_pass(batch)[0].detach().float() for batch in (inputs, other_inputs))
     if (row - other_row).norm() > _MAX_RELATIVE_DIFFERENCE * row.norm():
@@ -78,6 +77,11 @@ def build_mutation_error(name: str) -> TaskError:
         "move that layer to the server model, or apply a constraint in the optimizer's "
         "register_step_post_hook"
     )
+
+
+def share_first_sample(inputs: Any, other_inputs: Any) -> bool:
+    leaves, other_leaves = tree_leaves(inputs), tree_leaves(other_inputs)
+    return len(leaves) == len(other_leaves) and all(map(_share_first_row, leaves, other_leaves))
 
 
 def _share_first_row(leaf: Any, other_leaf: Any) -> bool:

@@ -5,12 +5,12 @@ gradients pass between them. The check runs on the CPU.
 """
 
 import copy
-import logging
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 import torch
 from torch import nn
+from torch.utils._pytree import tree_map
 
 from gpsl.client.split_state_check import check_state_independence
 from gpsl.model.cut_search import isolate_state
@@ -24,9 +24,9 @@ from gpsl.model.task import Task
 from gpsl.model.tensors import get_state_tensors
 from gpsl.settings import RunSettings
 
-logger = logging.getLogger(__name__)
-
 STEP_COUNT = 3
+_MEDIUM_ROW_COUNT = 16
+"""Tried before `batch_size`, which may exceed a client's memory."""
 _STEP_NORM = 0.01
 _RELATIVE_TOLERANCE = 1e-4
 _EXPORT = "the exported tensor"
@@ -36,8 +36,41 @@ _Results = dict[str, dict[str, torch.Tensor]]
 """By a description and a key, a tensor's norm and sum. Copies would take too much of a client's memory."""
 
 
+class _UnsplitModelError(Exception):
+    pass
+
+
 def check_split_model(settings: RunSettings, inputs: Any) -> None:
     """Raise `CutError` unless `STEP_COUNT` steps, a validation pass and the export equal the model's."""
+    batch_size = settings.training.batch_size
+    row_counts = 2, min(_MEDIUM_ROW_COUNT, batch_size), batch_size
+    for row_count in dict.fromkeys(row_counts):  # The server half may need a full batch.
+        try:
+            return _check_batch(settings, _repeat_rows(inputs, row_count))
+        except _UnsplitModelError as error:
+            cause = str(error)
+    raise CutError(
+        f"the halves cannot be compared with the unsplit model, which fails on the CPU with 2 and with "
+        f"{batch_size} samples: {cause}"
+    )
+
+
+def _repeat_rows(inputs: Any, row_count: int) -> Any:
+    """`inputs` has two samples. `default_collate` keeps their strings in a sequence."""
+    rows = [row % 2 for row in range(row_count)]
+
+    def is_strings(value: Any) -> bool:
+        return type(value) in (list, tuple) and [type(item) for item in value] == [str, str]
+
+    def repeat_value(value: Any) -> Any:
+        if isinstance(value, torch.Tensor) and value.shape[:1] == (2,):
+            return value.index_select(0, torch.tensor(rows))
+        return type(value)(value[row] for row in rows) if is_strings(value) else value
+
+    return inputs if row_count == 2 else tree_map(repeat_value, inputs, is_leaf=is_strings)
+
+
+def _check_batch(settings: RunSettings, inputs: Any) -> None:
     task = load_task(settings)
     model = build_client_model(task, settings.training.seed, _CPU)
     other_parts = list_model_parts(build_client_model(load_task(settings), settings.training.seed, _CPU))
@@ -78,9 +111,8 @@ def _compare_training(task: Task, client: ModelPart, server: ModelPart, inputs: 
         actual = error
     try:
         expected = _train_models((model,), (model,), model, inputs)
-    except Exception as error:  # The server half may need a full batch. Otherwise the first step reports it.
-        logger.warning("the unsplit model fails on 2 samples: %s", describe_exception(error))
-        return
+    except Exception as error:
+        raise _UnsplitModelError(describe_exception(error)) from error
     if isinstance(actual, Exception):
         raise CutError(
             f"the halves fail, unlike the unsplit model: {describe_exception(actual)}; the code after "
