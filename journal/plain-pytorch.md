@@ -104,13 +104,17 @@ opens its log file when its step counter is 0: the counter was restored, and the
   not saved, because it may be a process id or a pointer.
 - Globals and class attributes are found by following names from `compute_loss`, `forward` and the optimizers' builders, so a cache of
   the data loader is not copied. The evaluator and the check run another instance of the Task, and their changes are undone.
-- A closure's constants are not saved: `total_steps` differs in a continued run. For the same reason a scheduler's closures are not
-  searched at all, since they may hold a table of rates.
+- A closure's constants are not saved: `total_steps` differs in a continued run. A scheduler's closure may hold a table of rates, so it
+  has a store of its own, whose initial values are those of the new scheduler. A continued run advances that scheduler instead.
 - A new leader that lacks a log file runs one step on zeros from the initial attributes, keeps the files that it opened, and then loads
   the state. Not restoring the counter would be wrong whenever the loss uses it too.
 - The server half's state is saved before its window's client-side update. So a counter that a client-side hook kept in the Task was one
   update behind after a failover. **Wrong guess: that the check covered this.** It saved both halves at the same moment. It now saves them
   in the real order, and runs the server half ahead if the pipeline can.
 
-Still invisible after step 4: the state inside an extension module's object, a scheduler's closure, and a value that one half's code
-changes and the other half's hook reads.
+An extension's object and a library's object with a file have no attributes that could be restored. Refusing every change would refuse
+each TensorBoard writer, and refusing every unpicklable object would refuse an OpenCV filter that only the dataset uses. So the syntax
+trees of the training code decide: only an object from which it obtains a value is observed, by its pickle.
+
+Still invisible after step 4: a value that one half's code changes and the other half's hook reads, an object that the code reads only
+under another name, and an extension's static variables.

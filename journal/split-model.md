@@ -42,6 +42,23 @@ Server-side forward and backward pass, medians of three alternating runs on a he
 
 An earlier series of the second row gave 459, 478, 452 against 388, 714, 597 µs. An eager step does pay for the placeholder's pass.
 
+## Flags that are first set late
+
+Extrapolation finds counters, but not a flag that a loss threshold or an optimizer hook sets.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse a change of any attribute that is read before the cut | It refuses `self.step += 1` at the top of `forward`. |
+| Repeat the search for the cut after each window | The additional passes would advance the Task's iterators. |
+| Give each placeholder a checksum of its operations, and compare that of the cut's input in every step | Chosen. The reference is in the saved state; otherwise a new leader would take the changed value as its reference. |
+
+The client's layers do not run on the leader, so the values that their code names are compared too. The reference is the first two
+passes and not the constructor's state, because many models call `self.backbone.eval()` in `forward`. A flag that an enclosing
+`forward` reads only in evaluation mode, or inside a branch on the input's values that the placeholder does not take, is not seen.
+
+A client gets its rows of the true activation gradient, so a hook that clamps each element is exact. Refusing every nonlinear hook would
+have been wrong. The check refuses a backward pass in which the effect of one row depends on the other.
+
 ## An environment for timm
 
 timm imports torchvision, whose PyPI builds link against `libtorch_cuda.so`. So it does not import beside the CPU build of the

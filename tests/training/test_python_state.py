@@ -1,19 +1,24 @@
 """State outside a Task's plain attributes is restored or refused, and its log files keep working."""
 
 import csv
+import ctypes
 import dataclasses
 import fractions
 import functools
+import hashlib
 import importlib
+import io
 import itertools
 import logging
 import random
 import sys
+import types
 
 import numpy as np
 import pytest
 import torch
 from torch import nn
+from torch.optim.lr_scheduler import ChainedScheduler, LambdaLR
 
 from gpsl.model import object_kinds
 from gpsl.model.change_guard import MAX_COPIED_BYTES
@@ -35,7 +40,7 @@ FIRST_STEP = 7
 """The loss depends on the state from this step on, which is after the Task's check."""
 WINDOW_LENGTHS = [3] * 4
 LIBRARY_SOURCE = """
-import itertools
+import io, itertools, struct
 handles = itertools.count()
 
 class Meter:
@@ -45,6 +50,20 @@ class Meter:
     def add_one(self):
         self.total += 1
         return self.total
+
+class FileMeter(Meter):
+    def __init__(self):
+        super().__init__()
+        self.file = io.StringIO()
+
+    def log_value(self, value):
+        print(self.add_one(), value, file=self.file)
+
+class NativeMeter(struct.Struct):
+    # It has fields in C and no pickle, like most classes from pybind11.
+
+    def __reduce_ex__(self, protocol):
+        raise TypeError
 """
 global_count = 0
 GLOBAL_HISTORY = []
@@ -78,8 +97,8 @@ class Counter:
         return self.total
 
 
-def build_library_meter():
-    return importlib.import_module("installed_meters").Meter()
+def build_library_meter(class_name="Meter", *arguments):
+    return getattr(importlib.import_module("installed_meters"), class_name)(*arguments)
 
 
 def build_closure():
@@ -121,6 +140,22 @@ def step_optimizer(task):
     return parameter.item()
 
 
+def add_to_native_number(task):
+    task.value.value += 1
+    return task.value.value
+
+
+def update_hash(task):
+    task.value.update(b"step")
+    return task.value.digest()[0]
+
+
+def read_total_through_alias(task):
+    meter = task.value
+    meter.add_one()
+    return meter.total
+
+
 def call_value(task):
     return task.value()
 
@@ -143,6 +178,7 @@ RESTORED_CASES = {
     "global_number": (int, add_to_global),
     "global_list": (int, lambda _: GLOBAL_HISTORY.append(1) or len(GLOBAL_HISTORY)),
     "class_attribute": (int, add_to_class),
+    "constant_extension_object": (hashlib.sha256, lambda task: task.value.digest()[0]),
 }
 REFUSED_CASES = {
     "count": (itertools.count, advance_iterator),
@@ -155,6 +191,11 @@ REFUSED_CASES = {
     "fraction": (fractions.Fraction, add_to_fraction),
     "teacher": (lambda: nn.Linear(MAX_COPIED_BYTES, 1), add_to_teacher),
     "optimizer": (lambda: torch.optim.Adam([torch.zeros(())]), step_optimizer),
+    "ctypes": (ctypes.c_double, add_to_native_number),
+    "hash": (hashlib.sha256, update_hash),
+    "library_file_method": (lambda: build_library_meter("FileMeter"), lambda task: task.value.add_one()),
+    "library_file_attribute": (lambda: build_library_meter("FileMeter"), read_total_through_alias),
+    "input_file": (lambda: io.BytesIO(bytes(range(99))), lambda task: task.value.read(1)[0]),
 }
 
 
@@ -184,6 +225,18 @@ class SavedTeacherTask(LateStateTask):
 
     def load_state_dict(self, state):
         self.value.load_state_dict(state)
+
+
+class LateScheduleTask(ConfigurableTask):
+    def build_scheduler(self, optimizer, total_steps):
+        build_value, update_value = (RESTORED_CASES | REFUSED_CASES)[self.config["case"]]
+        owner = types.SimpleNamespace(value=build_value())
+
+        def compute_factor(step):
+            factor = update_value(owner) % 1.7
+            return factor if step >= FIRST_STEP else 1
+
+        return ChainedScheduler([LambdaLR(optimizer, compute_factor)])
 
 
 class UnloadedTask(LateStateTask):
@@ -226,6 +279,21 @@ class LoggingTask(ConfigurableTask):
             self.log = self.build_log(open(self.config["log_path"], "a", buffering=1))  # noqa: SIM115
         self.step_count += 1
         self.write_line(self.log, f"step {self.step_count}")
+        return super().compute_loss(outputs, labels)
+
+
+class LibraryLogTask(ConfigurableTask):
+    def __init__(self):
+        super().__init__()
+        self.meter = build_library_meter("FileMeter")
+        self.unused = build_library_meter("NativeMeter", "i")
+
+    def write_log(self):
+        return self.meter.log_value(self.meter.handle)
+
+    def compute_loss(self, outputs, labels):
+        self.meter.add_one()
+        self.write_log()
         return super().compute_loss(outputs, labels)
 
 
@@ -283,9 +351,33 @@ def test_state_that_cannot_be_restored_is_refused_before_it_matters(case):
     assert run.completed_steps < FIRST_STEP
 
 
+@pytest.mark.parametrize("case", ["closure", "library_object", "partial", "default_argument"])
+def test_state_in_the_closure_of_a_scheduler_is_restored(case):
+    assert_restored(LateScheduleTask, case=case)
+
+
+@pytest.mark.parametrize("case", ["count", "generator", "ctypes"])
+def test_state_in_the_closure_of_a_scheduler_that_cannot_be_restored_is_refused(case):
+    run = start_run(LateScheduleTask, case=case)
+    with pytest.raises(TrainerFailedError, match=r"the attribute 'scheduler.*value"):
+        run.train_windows(WINDOW_LENGTHS)
+    assert run.completed_steps < FIRST_STEP
+
+
 @pytest.mark.parametrize(("task_class", "case"), [(SavedCounterTask, "count"), (SavedTeacherTask, "teacher")])
 def test_state_dict_restores_what_would_be_refused(task_class, case):
     assert_restored(task_class, case=case)
+
+
+def test_extension_object_that_hides_its_state_is_refused_if_a_step_reads_it(monkeypatch):
+    case = (lambda: build_library_meter("NativeMeter", "i"), lambda task: task.value.size)
+    monkeypatch.setitem(REFUSED_CASES, "native", case)
+    with pytest.raises(TrainerFailedError, match=r"'value' is a NativeMeter .* not accessible"):
+        start_run(LateStateTask, case="native")
+
+
+def test_library_log_may_change_and_have_constants_that_a_step_reads():
+    assert_restored(LibraryLogTask)
 
 
 def test_state_dict_without_load_state_dict_is_refused():

@@ -269,8 +269,8 @@ VALID_CASES = {
     ),
 }
 INVALID_CASES = {
-    "differs from plain PyTorch": describe_case(scheduler=build_scheduler_with_iterator),
-    "the loss of step 3 differs": describe_case(build_head_with_hash),
+    "counter' is a count whose state has changed": describe_case(scheduler=build_scheduler_with_iterator),
+    "the loss of step 3 differs from plain PyTorch": describe_case(build_head_with_hash),
     "the loss of step 4 differs": describe_case(optimizer=build_momentum_in_closure),
     "client-side tensor '0.weight' differs": describe_case(
         optimizer=build_momentum_in_closure, variant=VARIANTS["frozen_server"]

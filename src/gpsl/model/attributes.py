@@ -15,10 +15,11 @@ import torch
 from torch.utils._pytree import tree_leaves, tree_map_only
 
 from gpsl.model.change_guard import MAX_COPIED_BYTES, ChangeGuard, Objects
+from gpsl.model.hidden_state import Queries
 from gpsl.model.namespaces import AttributePath, IndexedItems, Namespaces, is_plain_data
 from gpsl.model.object_kinds import is_process_local
 from gpsl.model.state_codec import decode_tree, encode_tree
-from gpsl.model.task import Task, list_declared_names
+from gpsl.model.task import Task
 
 _MISSING = object()
 _EMPTY_DICT = encode_tree({})
@@ -55,6 +56,7 @@ class AttributeStore:
         task: Task,
         model_tensors: Iterable[object],
         device: torch.device,
+        queries: Queries | None = None,
     ) -> None:
         """Take the present values as the initial ones. An alias of `model_tensors` is restored with them.
 
@@ -67,7 +69,7 @@ class AttributeStore:
         }
         self._initial_values = _flatten_namespaces(namespaces)
         self._initial_objects = _select_objects(self._initial_values)
-        self._guard = ChangeGuard(self._initial_objects, lambda: list_declared_names(task))
+        self._guard = ChangeGuard(self._initial_objects, task, queries or {})
         self._copies: dict[AttributePath, bytes] = {}
         self._uncopied_paths: set[AttributePath] = set()
         for path, value in self._initial_values.items():
@@ -83,6 +85,15 @@ class AttributeStore:
         self._initial_checkpoint = _Checkpoint(namespaces, self._copies, device)
         self._restored_keys: set[str] | None = None
         self._local_objects: Objects = {}
+
+    def list_mutable_ids(self) -> set[int]:
+        """Return the ids of the namespaces, their owners and their mutable values."""
+        values = (
+            value
+            for space in self._list_namespaces().values()
+            for value in (getattr(space.values, "owner", space.values), *space.values.values())
+        )
+        return {id(value) for value in values if not isinstance(value, int | float | str | tuple | None)}
 
     def reset_attributes(self) -> None:
         """Undo every change since construction, so that a restore has the same result as in a new process."""
@@ -129,6 +140,7 @@ class AttributeStore:
         self._guard.check_changes(
             {p: v for p, v in objects.items() if not _format_prefix(p).startswith(prefixes)}
         )
+        self._guard.check_hidden_states(objects, local_paths)
         name = self._name
         return {name: saved, f"{name}_objects": self._guard.assigned_objects, f"{name}_local": local_paths}
 
@@ -141,7 +153,8 @@ class AttributeStore:
         self._restored_keys = set(self._list_namespaces())
         # Format 2 classified the objects differently.
         assigned_objects = tree[f"{self._name}_objects"] if f"{self._name}_local" in tree else None
-        self._guard.begin_attempt(self._list_objects(), assigned_objects)
+        self._guard.begin_attempt(objects := self._list_objects(), assigned_objects)
+        self._guard.check_hidden_states(objects, self._select_local_objects(objects))
 
     @contextlib.contextmanager
     def preserve_attributes(self) -> Iterator[None]:

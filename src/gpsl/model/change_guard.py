@@ -4,16 +4,18 @@ import enum
 import numbers
 import zlib
 from collections import deque
-from collections.abc import Callable, Set
+from collections.abc import Container
 from typing import Any, NamedTuple
 
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from gpsl.errors import TaskError
-from gpsl.model.namespaces import AttributePath
+from gpsl.model.hidden_state import ARGUMENT, Queries, encode_hidden_state, has_hidden_state
+from gpsl.model.namespaces import AttributePath, is_searched_object
 from gpsl.model.object_kinds import read_opaque_state
 from gpsl.model.state_codec import encode_tree
+from gpsl.model.task import Task, list_declared_names
 
 MAX_COPIED_BYTES = 2**16
 """A larger initial value is a constant: it is not copied, so it must not be changed in place."""
@@ -29,11 +31,13 @@ class _Observation(NamedTuple):
 
 
 class ChangeGuard:
-    def __init__(self, initial_objects: Objects, list_declared_names: Callable[[], Set[str]]) -> None:
+    def __init__(self, initial_objects: Objects, task: Task, queries: Queries) -> None:
         """The Task itself restores the attributes of `list_declared_names`, and all that they hold."""
         self._constants: dict[AttributePath, _Observation] = {}
         self.assigned_objects: dict[AttributePath, str] | None = None
-        self._list_declared_names = list_declared_names
+        self._task, self._queries = task, queries
+        self._hidden_states: dict[AttributePath, tuple[object, int, int]] = {}
+        """Each object with the checksum and the size of its state."""
         self._constant_bytes = self._save_count = 0
         self._restored_objects: dict[AttributePath, _Observation] | None = None
         self._late_namespaces: dict[str, _Observation] = {}
@@ -68,6 +72,30 @@ class ChangeGuard:
                 self._refuse_change(path, f"is an additional {type(value).__name__} and has stepped")
         self._check_opaque_objects(objects)
         self._check_assigned_objects(objects)
+
+    def check_hidden_states(self, objects: Objects, local_paths: Container[AttributePath]) -> None:
+        """A step has created the objects at `local_paths`, so none of their attributes is saved."""
+        for path, value in objects.items():
+            key = ".".join(filter(None, path))
+            *owner_names, name = key.removesuffix(".cell_contents").split(".")
+            members = self._queries.get(name, set())
+            if not members and not self._queries.keys().isdisjoint(owner_names[-1:]):
+                members = {ARGUMENT}  # A library's wrapper passes it to its own code.
+            if not members:
+                continue
+            is_searched = path not in local_paths and is_searched_object(value, self._task)
+            if not has_hidden_state(value, members, self._task, is_searched):
+                continue
+            previous, checksum, size = self._hidden_states.get(path, (None, 0, 0))
+            if previous is value and self._save_count % (1 + size // CHECKED_BYTES_PER_SAVE):
+                continue
+            change = f"is a {type(value).__name__} from which the steps read, and its state"
+            if (content := encode_hidden_state(value, members, self._task)) is None:
+                self._refuse_change(path, f"{change} is not accessible")
+                continue
+            if previous is value and checksum != zlib.crc32(content):
+                self._refuse_change(path, f"{change} has changed")
+            self._hidden_states[path] = value, zlib.crc32(content), len(content)
 
     def check_late_namespace(self, key: str, owner: object, values: dict[str, Any]) -> None:
         """An object that a step has created may be replaced, but must not accumulate state."""
@@ -117,7 +145,7 @@ class ChangeGuard:
 
     def _refuse_change(self, path: AttributePath, change: str, advice: str = "") -> None:
         name = ".".join(filter(None, path)).removesuffix(".cell_contents")
-        if self._list_declared_names().isdisjoint(name.split(".")):
+        if list_declared_names(self._task).isdisjoint(name.split(".")):
             raise TaskError(
                 f"the attribute {name!r} {change}, which a failover could not restore; "
                 f"{advice and advice + ', or '}save it in Task.state_dict and load_state_dict"

@@ -8,14 +8,17 @@ import contextlib
 import functools
 import operator
 from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import torch
 from torch import nn
 
 from gpsl.model.placeholders import Condition, CutError, Placeholder, SymbolicPass, flatten_values
+from gpsl.model.read_values import ReadValues
 
+_REFERENCE_PASS_COUNT = 2
+"""The first pass may fill a cache. The clients compare these passes with the unsplit model's."""
 _REGISTRY_NAMES = ("_modules", "_parameters", "_buffers")
 
 
@@ -29,12 +32,18 @@ class Cut:
     """The paths of the tensors of the `state_dict` that are used before the cut, outside those modules."""
     true_conditions: dict[bool, frozenset[Condition]]
     """By training mode, the assumptions with which a placeholder reaches the cut."""
+    watched_values: list[ReadValues] = field(default_factory=list)
 
     def list_ancestors(self) -> dict[str, nn.Module]:
         return list_ancestors(self.model, self.name)
 
     def list_skipped_modules(self) -> list[nn.Module]:
         return list(map(self.model.get_submodule, (*self.client_modules, self.name)))
+
+    def list_client_changes(self) -> dict[str, Any]:
+        return {
+            path: value for values in self.watched_values for path, value in values.list_changes().items()
+        }
 
 
 class _CutReached(BaseException):
@@ -51,11 +60,37 @@ class ModelPart(nn.Module):
         self.container_paths = [""]
         self.aliases: dict[str, str] = {}
         """Maps each further key that the unsplit model has for a tensor to the key at which it is held."""
+        self.client_traces: dict[str, list[dict[str, Any]]] = {}
+        """By batch size and autograd mode, what the first passes did before the cut. A restore loads it."""
         self.register_state_dict_post_hook(_add_aliases)  # type: ignore[no-untyped-call]
 
     def forward(self, inputs: Any) -> Any:
         with self._install_members():
-            return (run_until_cut if self.is_client else _run_from_cut)(self.cut, inputs)
+            if self.is_client:
+                return run_until_cut(self.cut, inputs)
+            return _run_from_cut(self.cut, inputs, self._check_client_trace)
+
+    def watch_client_code(self) -> None:
+        """Make this server half refuse a step in which the code before the cut would behave differently."""
+        modules = {
+            path: module
+            for root in (*self.cut.client_modules, self.cut.name)
+            for path, module in self.cut.model.get_submodule(root).named_modules(prefix=root)
+        }
+        self.cut.watched_values[:] = [ReadValues(modules)]
+
+    def _check_client_trace(self, context: str, checksum: int) -> None:
+        if not (self.cut.watched_values and self.training):
+            return
+        trace = self.cut.list_client_changes() | {"an operation in forward": checksum}
+        if len(references := self.client_traces.setdefault(context, [])) < _REFERENCE_PASS_COUNT:
+            references.append(trace)
+        elif trace not in references:
+            paths = sorted({path for path, _ in trace.items() ^ references[-1].items()})
+            raise CutError(
+                f"the code before {self.cut.name!r} depends on state that training has changed "
+                f"({', '.join(paths)}), but the clients keep none; use it only after the cut"
+            )
 
     def train(self, mode: bool = True) -> "ModelPart":
         """Call the unsplit model's `train`, which may be overridden, and keep the other half's mode."""
@@ -172,24 +207,27 @@ def run_until_cut(cut: Cut, inputs: Any) -> Any:
     raise build_call_count_error(cut.name, 0)
 
 
-def _run_from_cut(cut: Cut, activations: torch.Tensor) -> Any:
+def _run_from_cut(cut: Cut, activations: torch.Tensor, check_trace: Callable[[str, int], None]) -> Any:
     client_tensors = (operator.attrgetter(path)(cut.model) for path in cut.client_tensors)
     symbolic_pass = SymbolicPass(activations, cut.true_conditions[cut.model.training], client_tensors)
     skipped_modules = cut.list_skipped_modules()
+    context = f"{len(activations)} {symbolic_pass.describe_modes()}"
 
     def handle_call(module: nn.Module, /, *args: Any, **kwargs: Any) -> Any:
+        operands = list(flatten_values((args, kwargs)))
         if module is skipped_modules[-1]:
             if not symbolic_pass.is_before_cut:
                 raise build_call_count_error(cut.name, 2)
             symbolic_pass.is_before_cut = False
             symbolic_pass.stop_intercepting()
+            check_trace(context, symbolic_pass.compute_checksum("call", operands))
             return activations
-        if is_constant_call(module, operands := list(flatten_values((args, kwargs)))):
+        if is_constant_call(module, operands):
             return call_intercepted_module(module, *args, **kwargs)
         if not symbolic_pass.is_before_cut and has_state(module):
             path = cut.client_modules[skipped_modules.index(module)]
             raise CutError(f"the model uses {path!r} both before and after {cut.name!r}")
-        return symbolic_pass.build_result("call", operands)
+        return symbolic_pass.build_result("call", [*operands, skipped_modules.index(module)])
 
     with intercept_calls(skipped_modules, handle_call):
         outputs = symbolic_pass.run_model(cut.model)

@@ -1,6 +1,5 @@
 """Finds the attribute dictionaries of modules, optimizers, a Task, and the helper objects that they hold."""
 
-import dis
 import functools
 import gc
 import types
@@ -22,6 +21,7 @@ from gpsl.model.object_kinds import (
     is_searched_module,
     is_user_module,
 )
+from gpsl.model.read_values import list_instructions
 
 _WATCHED_MODULE_NAMES = {"training", "_forward_hooks", "_forward_pre_hooks", "_backward_hooks"}
 _MODULE_NAMES = frozenset(vars(torch.nn.Module())) - _WATCHED_MODULE_NAMES
@@ -127,7 +127,7 @@ def list_namespaces(roots: dict[str, object], task: object, halves: Iterable[tor
                 _get_attributes(owner), is_library_object=_is_library_object(owner, task)
             )
         for name, child in _iterate_children(owner, namespaces[path]):
-            if id(child) not in visited and _is_searched(child, task):
+            if id(child) not in visited and is_searched_object(child, task):
                 visited.add(id(child))
                 queue.append((f"{path}.{name}" if path else str(name), child))
     return namespaces
@@ -141,14 +141,6 @@ def list_model_namespaces(model: torch.nn.Module, task: object) -> Namespaces:
         if not part.is_client:
             roots |= {f"{path}<unsplit>{key}": module for key, module in part.cut.list_ancestors().items()}
     return list_namespaces(roots, task, [model, *(part.cut.model for part in parts.values())])
-
-
-def list_instructions(code: types.CodeType) -> Iterator[dis.Instruction]:
-    """Include those of nested functions."""
-    yield from dis.get_instructions(code)
-    for constant in code.co_consts:
-        if isinstance(constant, types.CodeType):
-            yield from list_instructions(constant)
 
 
 def _get_attributes(owner: Any) -> MutableMapping[str, Any]:
@@ -205,7 +197,7 @@ def _list_slot_names(kind: type) -> list[str]:
     return [name for name, member in members if isinstance(member, types.MemberDescriptorType)]
 
 
-def _is_searched(value: object, task: object) -> bool:
+def is_searched_object(value: object, task: object) -> bool:
     if isinstance(value, _SEARCHED_CONTAINER_TYPES):
         return 0 < len(value) <= MAX_SEARCHED_ITEMS and not is_plain_data(value)
     if isinstance(value, types.FunctionType):

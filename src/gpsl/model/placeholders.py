@@ -6,6 +6,7 @@ the pass makes an assumption. Every tensor is assumed to have the activations' d
 
 import functools
 import inspect
+import zlib
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextvars import ContextVar
@@ -16,6 +17,7 @@ import torch
 from torch.overrides import TorchFunctionMode
 
 from gpsl.errors import TaskError
+from gpsl.model.read_values import describe_value
 
 MAX_CONDITION_COUNT = 10_000
 """Ends a loop whose exit condition is assumed to be false."""
@@ -34,6 +36,7 @@ _METADATA_NAMES = frozenset(
     size stride
     """.split()  # noqa: SIM905
 )
+_WRITING_NAMES = ("__setitem__", "register_hook")
 _DEVICE_NAMES = ("device", "is_cpu", "is_cuda", "is_meta")
 _RANDOM_FUNCTION_NAMES = frozenset(
     "bernoulli bernoulli_ multinomial normal normal_ rand randint randn randperm uniform_".split()  # noqa: SIM905
@@ -63,6 +66,8 @@ class Placeholder:
     is_before_cut = True
     batch_size: int | None = None
     """Set for a shape that starts with the batch dimension."""
+    checksum = 0
+    """Of the operations and the real values from which it results."""
 
     __hash__ = object.__hash__
 
@@ -141,12 +146,15 @@ class SymbolicPass(TorchFunctionMode):
     ) -> None:
         super().__init__()
         self.batch_size = len(activations)
-        self._activations = activations
+        self._activations, self._device_type = activations, activations.device.type
         self.is_before_cut = True
         self._true_conditions = true_conditions
         self._unknown_ids = set(map(id, unknown_tensors))
         self._test_counts: Counter[object] = Counter()
         self._root_frame: FrameType | None = None
+        self._write_checksum = 0
+        """Of the operations that have changed an operand in place."""
+        self._written_tensors: dict[int, torch.Tensor] = {}
 
     def run_model(self, model: torch.nn.Module) -> Any:
         token, self._root_frame = _active_pass.set(self), inspect.currentframe()
@@ -168,10 +176,11 @@ class SymbolicPass(TorchFunctionMode):
     def run_function(self, function: Callable[..., Any], args: Any, kwargs: dict[str, Any]) -> Any:
         name, operands = get_function_name(function), list(flatten_values((args, kwargs)))
         is_metadata = name in _METADATA_NAMES
+        reads_written_tensor = not (is_metadata or self._written_tensors.keys().isdisjoint(map(id, operands)))
         if not (
             any(isinstance(operand, Placeholder) for operand in operands)
             or (not is_metadata and not self._unknown_ids.isdisjoint(map(id, operands)))
-            or (self.is_before_cut and name in _RANDOM_FUNCTION_NAMES)
+            or (self.is_before_cut and (name in _RANDOM_FUNCTION_NAMES or reads_written_tensor))
         ):
             self.record_operation(name, operands, is_metadata)
             return function(*args, **kwargs)
@@ -187,7 +196,28 @@ class SymbolicPass(TorchFunctionMode):
         self.record_operation(name, operands)
         result = TensorPlaceholder() if is_tensor else Placeholder()
         result.is_before_cut = self.is_before_cut
+        result.checksum = self.compute_checksum(name, operands)
         return result
+
+    def compute_checksum(self, name: str, operands: list[Any]) -> int:
+        is_write = name in _WRITING_NAMES or (name.endswith("_") and not name.endswith("__"))
+        values: list[object] = [name, self._write_checksum, self.describe_modes()]
+        for index, operand in enumerate(operands):
+            if type(operand) is torch.Tensor:  # One that the skipped operation fills may be uninitialized.
+                with torch._C.DisableTorchFunction():
+                    base = operand if operand._base is None else operand._base
+                if is_write and index == 0:
+                    self._written_tensors[id(base)] = base
+                if id(base) in self._written_tensors or id(base) in self._unknown_ids:
+                    continue
+            values.append(operand.checksum if isinstance(operand, Placeholder) else describe_value(operand))
+        checksum = zlib.crc32(repr(values).encode())
+        if is_write:
+            self._write_checksum = checksum
+        return checksum
+
+    def describe_modes(self) -> str:
+        return f"{torch.is_grad_enabled()} {torch.is_autocast_enabled(self._device_type)}"
 
     def record_operation(self, name: str, operands: list[Any], is_metadata: bool = False) -> None:
         if not self.is_before_cut and any(isinstance(x, Placeholder) and x.is_before_cut for x in operands):

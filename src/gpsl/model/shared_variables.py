@@ -13,11 +13,13 @@ from typing import Any
 
 import torch
 
-from gpsl.model.namespaces import ObjectAttributes, list_instructions
+from gpsl.model.hidden_state import Queries, find_queries
+from gpsl.model.namespaces import ObjectAttributes
 from gpsl.model.object_kinds import MAX_SEARCHED_ITEMS, WRAPPER_TYPES, is_user_module
+from gpsl.model.read_values import list_instructions
 
 _ENTRY_NAMES = frozenset(
-    {"__call__", "__next__", "forward", "backward", "step", "compute_loss"}
+    {"__call__", "__next__", "forward", "backward", "step", "compute_loss", "build_scheduler", "get_lr"}
     | {"build_optimizer", "build_client_optimizer"}  # Their nested functions are the step hooks.
 )
 _CONSTANT_TYPES = (int, float, str, bytes, types.NoneType, type, types.ModuleType)
@@ -27,8 +29,11 @@ _TRAVERSED_TYPES = (
 )
 
 
-def find_shared_variables(task: object, model: torch.nn.Module) -> dict[str, object]:
-    """Return the `ObjectAttributes` of each module and class, without the constants that no code assigns."""
+def find_shared_variables(task: object, model: torch.nn.Module) -> tuple[dict[str, object], Queries]:
+    """Return the `ObjectAttributes` of each module and class, without the constants that no code assigns.
+
+    Also return the queries of the code that was searched.
+    """
     search = _NameSearch(type(task))
     pending: list[object] = [task, model]
     while pending:
@@ -41,13 +46,14 @@ def find_shared_variables(task: object, model: torch.nn.Module) -> dict[str, obj
         names = {name for name in search.names if _can_hold_state(vars(owner).get(name))}
         names = {name for name in names | search.assigned_names if not name.startswith("__")}
         variables[_get_qualified_name(owner)] = ObjectAttributes(owner, names)
-    return variables
+    return variables, find_queries(search.codes)
 
 
 class _NameSearch:
     def __init__(self, task_class: type) -> None:
         self.names = set(_ENTRY_NAMES)
         self.assigned_names: set[str] = set()
+        self.codes: set[types.CodeType] = set()
         self.owners: set[type | types.ModuleType] = set()
         self.visited: dict[int, object] = {}
         self._task_class = task_class
@@ -69,6 +75,7 @@ class _NameSearch:
 
     def _visit_function(self, function: types.FunctionType) -> Iterable[object]:
         if self._is_user_module(module_name := function.__globals__.get("__name__", "builtins")):
+            self.codes.add(function.__code__)
             for instruction in list_instructions(function.__code__):
                 if instruction.opcode in dis.hasname:
                     self.names.add(instruction.argval)

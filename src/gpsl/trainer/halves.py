@@ -11,6 +11,7 @@ from torch.utils._pytree import tree_leaves
 from gpsl.errors import DivergenceError, TaskError
 from gpsl.ledger.layout import Layout
 from gpsl.model.attributes import AttributeStore
+from gpsl.model.hidden_state import Queries
 from gpsl.model.initial_weights import load_weights_file
 from gpsl.model.loading import (
     build_client_model,
@@ -19,10 +20,12 @@ from gpsl.model.loading import (
     find_shared_tensor,
     get_trainable_parameters,
 )
+from gpsl.model.model_part import list_model_parts
 from gpsl.model.module_state import load_model_state, save_model_state
 from gpsl.model.namespaces import Namespaces, list_model_namespaces, list_namespaces
 from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import preserve_generators, seed_generators
+from gpsl.model.read_values import ReadValues
 from gpsl.model.shared_variables import find_shared_variables
 from gpsl.model.state_codec import Snapshot
 from gpsl.model.stored_aliases import renumber_optimizer_state
@@ -37,6 +40,7 @@ from gpsl.trainer.optimizers import (
     load_optimizer_state,
 )
 from gpsl.trainer.scheduled_keys import find_scheduled_keys
+from gpsl.trainer.scheduler_state import list_scheduler_functions, list_scheduler_namespaces
 from gpsl.trainer.task_state import TaskState, create_local_objects
 
 OptimizerBuilder = Callable[[Iterable[torch.nn.Parameter]], torch.optim.Optimizer]
@@ -53,6 +57,7 @@ class ModelHalf:
         build_optimizer: OptimizerBuilder,
         device: torch.device,
         halves: Sequence[torch.nn.Module],
+        queries: Queries,
     ) -> None:
         self.name = name
         self.model = model
@@ -68,13 +73,16 @@ class ModelHalf:
         self._build_optimizer = build_optimizer
         self._device = device
         self._halves = halves
+        self._queries = queries
+        self._other_stores: list[AttributeStore] = []
         tensors = _list_tensors(halves)
         self.model_attributes = AttributeStore(
-            "attributes", lambda: list_model_namespaces(model, task), task, tensors, device
+            "attributes", lambda: list_model_namespaces(model, task), task, tensors, device, queries
         )
         self.other_attributes = AttributeStore(
-            "other_attributes", self._list_other_namespaces, task, tensors, device
+            "other_attributes", self._list_other_namespaces, task, tensors, device, queries
         )
+        self.scheduler_attributes: AttributeStore | None = None
         self._has_moving_average = bool(task.training_settings.ema_decay and self.parameters)
         self._average = MovingAverage(task.training_settings.ema_decay)
 
@@ -91,6 +99,20 @@ class ModelHalf:
                 self.scheduler = self._task.build_scheduler(self.optimizer, total_steps)
             if self.scheduler is not None:
                 check_scheduler(self.scheduler)
+
+    def watch_scheduler(self, other_stores: Iterable[AttributeStore]) -> None:
+        """Call this for a new scheduler. Its `state_dict` omits the state of its functions."""
+        self.scheduler_attributes, self._other_stores = None, list(other_stores)
+        if functions := list_scheduler_functions(self.scheduler):
+            shared_ids = {value_id for store in self._other_stores for value_id in store.list_mutable_ids()}
+            self.scheduler_attributes = AttributeStore(
+                "scheduler_attributes",
+                lambda: list_scheduler_namespaces(functions, self._task, self._halves, shared_ids),
+                self._task,
+                _list_tensors(self._halves),
+                self._device,
+                self._queries,
+            )
 
     def build_checked_optimizer(self) -> torch.optim.Optimizer:
         optimizer = self._build_optimizer(list(self.parameters))
@@ -151,6 +173,7 @@ class ModelHalf:
             "average_steps": self._average.step_count,
             **self.model_attributes.save_attributes(),
             **self.other_attributes.save_attributes(),
+            **(self.scheduler_attributes.save_attributes() if self.scheduler_attributes else {}),
         }
         snapshot.add_tree(self.name, tree)
 
@@ -171,6 +194,9 @@ class ModelHalf:
             )
         if self.scheduler:
             self.scheduler.load_state_dict(tree["scheduler"])
+        if self.scheduler_attributes:
+            self.scheduler_attributes.load_attributes(tree)
+            self.scheduler_attributes.begin_attempt(tree)
         if tree.get("lost_steps") and replanned_steps is None:  # In state format 2, a scheduler may lag.
             self.advance_scheduler(tree["lost_steps"] * self._scheduler_steps_left // self._total_steps)
         self.other_attributes.load_attributes(tree)
@@ -183,6 +209,7 @@ class ModelHalf:
             return tree
         keys = find_scheduled_keys(self._task, self.optimizer, self._total_steps)
         self.reset_optimizer(self._total_steps)
+        self.watch_scheduler(self._other_stores)
         self._scale_rates(self._rate_factor)
         self.advance_scheduler(completed_steps)
         groups = zip(tree["optimizer"]["param_groups"], self.optimizer.param_groups, strict=True)
@@ -191,6 +218,7 @@ class ModelHalf:
             | {"param_groups": [old | {k: v for k, v in new.items() if k in keys} for old, new in groups]},
             "scheduler": self.scheduler.state_dict() if self.scheduler else None,
             "scheduler_steps_left": self._scheduler_steps_left,
+            "scheduler_attributes": {},
         }
 
     def _list_other_namespaces(self) -> Namespaces:
@@ -210,12 +238,22 @@ class SplitModel:
             raise TaskError(
                 f"the client model's {name!r} is also in the server model; the halves cannot share it"
             )
-        self.client = ModelHalf("client", models[0], task, task.build_client_optimizer, device, models)
-        self.server = ModelHalf("server", models[1], task, task.build_optimizer, device, models)
+        for part in list_model_parts(models[1]).values():
+            part.watch_client_code()
+        roots, queries = find_shared_variables(task, models[1])
+        self.client = ModelHalf(
+            "client", models[0], task, task.build_client_optimizer, device, models, queries
+        )
+        self.server = ModelHalf("server", models[1], task, task.build_optimizer, device, models, queries)
+        self._client_values = ReadValues({})
         self.weights_codec = WeightsCodec(self.client.model)
-        roots = find_shared_variables(task, self.server.model)
         variables = AttributeStore(
-            "variables", lambda: list_namespaces(roots, task, models), task, _list_tensors(models), device
+            "variables",
+            lambda: list_namespaces(roots, task, models),
+            task,
+            _list_tensors(models),
+            device,
+            queries,
         )
         self.task_state = TaskState(task, variables, self.server.other_attributes)
         self._stores = [("task", variables)] + [
@@ -231,7 +269,8 @@ class SplitModel:
     @contextlib.contextmanager
     def isolate_client_update(self, window: int) -> Iterator[None]:
         """The block runs between any two server-side steps, so it has random numbers of its own."""
-        is_plain = self.client.has_plain_optimizer or not self.client.optimizer
+        client = self.client
+        is_plain = not client.optimizer or (client.has_plain_optimizer and not client.scheduler_attributes)
         tracking = contextlib.nullcontext() if is_plain else self.task_state.track_client_changes()
         with tracking, preserve_generators(), self._generators.preserve_states():
             seed_generators(self._device, self._seed, "client update", window)
@@ -252,6 +291,8 @@ class SplitModel:
         self.task.pipeline = pipeline
         self.client.reset_optimizer(total_steps)
         self.server.reset_optimizer(total_steps)
+        for half in (self.client, self.server):
+            half.watch_scheduler(store for _, store in self._stores)
         optimizers = self.server.optimizer, self.client.optimizer
         self._generators = PrivateGenerators((self.server.model, self.task, *optimizers))
 
@@ -275,6 +316,11 @@ class SplitModel:
         snapshot.add_tree("task", self.task_state.save_state())
 
     def save_client_state(self, snapshot: Snapshot) -> None:
+        if changes := self._client_values.list_changes():
+            raise TaskError(
+                f"the client model reads state that training has changed ({', '.join(changes)}), but the "
+                "clients receive only its state_dict; use that state only in the server model"
+            )
         self.client.save_state(snapshot)
         snapshot.add_tree("task_changes", self.task_state.save_client_changes())
 
@@ -309,6 +355,9 @@ class SplitModel:
         self.client.load_state(trees["client"], rate_factor, replanned_steps)
         for name, store in self._stores:
             store.begin_attempt(trees.get(name, {}))
+        parts = list_model_parts(self.server.model).values()
+        watched_modules = {module for part in parts for module in part.cut.model.modules()}
+        self._client_values = ReadValues(dict(self.client.model.named_modules(memo=watched_modules)))
 
 
 def _list_tensors(halves: Sequence[torch.nn.Module]) -> list[object]:

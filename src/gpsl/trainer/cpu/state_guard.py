@@ -21,8 +21,8 @@ from typing import Any
 import torch
 from torch import nn
 
-from gpsl.model.model_part import ModelPart, has_state
-from gpsl.model.namespaces import list_instructions
+from gpsl.model.model_part import Cut, ModelPart, has_state
+from gpsl.model.read_values import list_instructions
 
 
 class CaptureError(Exception):
@@ -72,6 +72,7 @@ class StateGuard:
         self._keys: list[str] = []
         self._containers: list[Collection[object]] = []
         self._cells: list[types.CellType] = []
+        self._client_changes: dict[Cut, object] = {}
 
         global_hooks = [v for key, v in vars(nn.modules.module).items() if key.startswith("_global_")]
         pending = deque([*roots, *global_hooks])
@@ -100,6 +101,7 @@ class StateGuard:
             and all(map(operator.is_, self._read_values(), self._values))
             and all(map(torch.Tensor.is_set_to, self.tensors, self._aliases))
             and self._tensor_states == list(map(_get_tensor_state, self.tensors))
+            and all(cut.list_client_changes() == changes for cut, changes in self._client_changes.items())
         )
 
     def _read_values(self) -> Iterator[object]:
@@ -164,6 +166,7 @@ class StateGuard:
 
     def _visit_server_half(self, part: ModelPart) -> Iterable[object]:
         """A server half only calls its unsplit model, and passes no input to the client-side layers."""
+        self._client_changes[part.cut] = part.cut.list_client_changes()
         layers = filter(has_state, part.cut.list_skipped_modules())
         ignored = (*layers, part.cut, part.aliases, part._state_dict_hooks)
         self._visited |= {id(value): value for value in ignored}

@@ -1,0 +1,174 @@
+"""Observes the objects whose state no restore reaches: those of extension modules, and those with a file.
+
+Such state is harmless while the training code only writes to the object, as to a log. So only the objects
+from which that code obtains a value are observed. Their pickles are compared, and are never loaded.
+"""
+
+import ast
+import contextlib
+import dis
+import functools
+import io
+import itertools
+import linecache
+import logging
+import pickle
+import queue
+import random
+import struct
+import types
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Set
+from typing import Any
+
+import numpy as np
+import torch
+
+from gpsl.model.object_kinds import WRAPPER_TYPES, is_process_local, is_searched_module
+
+Queries = dict[str, set[str]]
+"""By the name of an attribute or a variable, those of its members whose value the code uses."""
+
+_WHOLE_OBJECT, ARGUMENT = "<object>", "<argument>"
+_QUERY_FUNCTIONS = frozenset({"next", "len", "int", "float", "sum", "min", "max", "list", "tuple", "sorted"})
+_OUTPUT_MEMBERS = frozenset({ARGUMENT, "closed", "write", "writerow", "isEnabledFor"})
+_IGNORED_TYPES = (
+    *(type, types.ModuleType, types.FunctionType, types.BuiltinFunctionType, logging.Logger),
+    *(torch.nn.Module, torch.nn.Parameter, torch.utils.data.Dataset),
+    *(random.Random, np.random.Generator, np.random.RandomState, np.random.BitGenerator),  # They are seeded.
+)
+_SEARCHED_TYPES = (dict, list, tuple, types.CellType, *WRAPPER_TYPES)
+
+
+def find_queries(codes: Iterable[types.CodeType]) -> Queries:
+    queries: Queries = defaultdict(set)
+    for code in codes:
+        for function in _parse_functions(code.co_filename).get(code.co_firstlineno, ()):
+            for name, member in _iterate_queries(function):
+                queries[name].add(member)
+    return queries
+
+
+def has_hidden_state(value: object, members: Set[str], task: object, is_searched: bool) -> bool:
+    """Return whether `members` can return state of `value` that is in no searched attribute."""
+    if value is task or isinstance(value, (*_IGNORED_TYPES, *_SEARCHED_TYPES)) or _is_internal(value):
+        return False
+    if is_searched:
+        return _is_extension_object(value)
+    return bool(_list_input_members(value, members)) or not is_process_local(value, task)
+
+
+def encode_hidden_state(value: object, members: Set[str], task: object) -> bytes | None:
+    """Return bytes that change with what `members` can return, or None if `value` does not reveal that."""
+    attributes, names = getattr(value, "__dict__", {}), _list_input_members(value, members)
+    if names and all(name in attributes for name in names):
+        value = [attributes[name] for name in names]
+    try:
+        _StatePickler(content := io.BytesIO(), task).dump(value)
+    except Exception:
+        return None
+    return content.getvalue()
+
+
+class _StatePickler(pickle.Pickler):
+    def __init__(self, file: io.BytesIO, task: object) -> None:
+        super().__init__(file)
+        self._task = task
+
+    def persistent_id(self, value: Any) -> str | None:
+        is_ignored = value is self._task or isinstance(value, _IGNORED_TYPES)
+        return "" if is_ignored or (_is_internal(value) and type(value) is not torch.Tensor) else None
+
+    def reducer_override(self, value: Any) -> Any:
+        if type(value) is torch.Tensor:  # Its pickle holds an address.
+            return list, (value.to_dense().tolist(),)
+        if isinstance(value, io.IOBase):
+            # `tell` raises during the iteration of a text file.
+            return int, (not value.closed and value.readable() and value.seekable() and value.tell(),)
+        with contextlib.suppress(Exception):
+            return value.__reduce_ex__(pickle.DEFAULT_PROTOCOL)
+        with contextlib.suppress(TypeError):
+            return bytes, (bytes(memoryview(value)),)
+        if hasattr(value, "hexdigest"):
+            return str, (value.hexdigest(),)
+        if is_searched_module(type(value).__module__):
+            raise pickle.PicklingError(type(value).__name__)
+        return int, (value.qsize() if isinstance(value, queue.SimpleQueue) else 0,)  # A lock, for example.
+
+
+def _list_input_members(value: object, members: Set[str]) -> list[str]:
+    return [
+        name
+        for name in sorted(members - _OUTPUT_MEMBERS)
+        if not _is_procedure(getattr(type(value), name, None))
+    ]
+
+
+def _is_procedure(method: object) -> bool:
+    return isinstance(method, types.FunctionType) and _returns_only_none(method.__code__)
+
+
+@functools.lru_cache(1024)
+def _returns_only_none(code: types.CodeType) -> bool:
+    return all(
+        instruction.argval is None
+        if instruction.opname == "RETURN_CONST"
+        else (previous.opname, previous.argval) == ("LOAD_CONST", None)
+        for previous, instruction in itertools.pairwise(dis.get_instructions(code))
+        if instruction.opname in ("RETURN_VALUE", "RETURN_CONST", "YIELD_VALUE")
+    )
+
+
+def _is_internal(value: object) -> bool:
+    return type(value).__module__.partition(".")[0] in ("gpsl", "torch")
+
+
+def _is_extension_object(value: object) -> bool:
+    """Return whether `value` has more fields than its slots, its `__dict__` and its weak references."""
+    kind = type(value)
+    slot_count = sum(
+        isinstance(member, types.MemberDescriptorType)
+        for cls in kind.__mro__
+        if "__slots__" in vars(cls)
+        for member in vars(cls).values()
+    )
+    pointer_count = slot_count + (kind.__dictoffset__ > 0) + (kind.__weakrefoffset__ > 0)
+    return kind.__basicsize__ > object.__basicsize__ + pointer_count * struct.calcsize("P")
+
+
+@functools.lru_cache(64)
+def _parse_functions(file_name: str) -> dict[int, list[ast.AST]]:
+    """Return the functions by their first line."""
+    functions = defaultdict[int, list[ast.AST]](list)
+    with contextlib.suppress(SyntaxError):  # The file may have been edited since its import.
+        for node in ast.walk(ast.parse("".join(linecache.getlines(file_name)))):
+            if isinstance(node, ast.FunctionDef | ast.Lambda):
+                functions[min(x.lineno for x in (node, *getattr(node, "decorator_list", ())))].append(node)
+    return functions
+
+
+def _iterate_queries(function: ast.AST) -> Iterator[tuple[str, str]]:
+    aliases: dict[str, str] = {}
+    discarded: set[ast.AST] = set()
+    uses: list[tuple[ast.expr, str]] = []
+    for node in ast.walk(function):  # A node precedes its children.
+        match node:
+            case ast.Expr(value) | ast.withitem(value) | ast.Attribute(value, _, ast.Store()):
+                discarded.add(value)
+            case ast.Assign([ast.Name(alias)], ast.Attribute(_, name)):
+                aliases[alias] = name
+            case ast.Attribute(value) | ast.Subscript(value) | ast.Call(value) if node in discarded:
+                discarded.add(value)
+            case ast.Attribute(value, member):
+                uses.append((value, member))
+            case ast.Subscript(value, _, ast.Load()) | ast.For(_, value) | ast.comprehension(_, value):
+                uses.append((value, _WHOLE_OBJECT))
+            case ast.Call(value, args, keywords):
+                member = _WHOLE_OBJECT if getattr(value, "id", None) in _QUERY_FUNCTIONS else ARGUMENT
+                arguments = [*args, *(keyword.value for keyword in keywords)]
+                uses += [(value, _WHOLE_OBJECT), *((argument, member) for argument in arguments)]
+    for value, member in uses:
+        if isinstance(value, ast.Attribute):
+            yield value.attr, member
+        elif isinstance(value, ast.Name):
+            yield aliases.get(value.id, value.id), member

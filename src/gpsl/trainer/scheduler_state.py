@@ -1,0 +1,40 @@
+"""Finds the state of a scheduler's functions, such as a counter in the closure of a `LambdaLR`."""
+
+from collections.abc import Iterable, Set
+
+import torch
+from torch.optim.lr_scheduler import LRScheduler
+from torch.utils._pytree import tree_leaves
+
+from gpsl.model.namespaces import Namespaces, list_namespaces
+from gpsl.model.object_kinds import WRAPPER_TYPES, is_searched_module
+
+
+def list_scheduler_functions(scheduler: object, path: str = "scheduler") -> dict[str, object]:
+    """Return them by path, with those of nested schedulers."""
+    functions: dict[str, object] = {}
+    for name, attribute in getattr(scheduler, "__dict__", {}).items():
+        for index, value in enumerate(tree_leaves(attribute)):
+            if isinstance(value, LRScheduler):
+                functions |= list_scheduler_functions(value, f"{path}.{name}.{index}")
+            elif isinstance(value, WRAPPER_TYPES) or (
+                callable(value) and not isinstance(value, type) and _is_searched_callable(value)
+            ):
+                functions[f"{path}.{name}.{index}"] = value
+    return functions
+
+
+def list_scheduler_namespaces(
+    functions: dict[str, object], task: object, halves: Iterable[torch.nn.Module], shared_ids: Set[int]
+) -> Namespaces:
+    """Omit the objects of `shared_ids`, which another store saves at another time."""
+    namespaces: Namespaces = {}
+    for path, namespace in list_namespaces(functions, task, halves).items():
+        if id(getattr(namespace.values, "owner", namespace.values)) not in shared_ids:
+            shared_names = {name for name, value in namespace.list_items() if id(value) in shared_ids}
+            namespaces[path] = namespace._replace(internal_names=namespace.internal_names | shared_names)
+    return namespaces
+
+
+def _is_searched_callable(value: object) -> bool:
+    return is_searched_module(getattr(value, "__module__", None) or "builtins")
