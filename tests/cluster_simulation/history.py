@@ -75,9 +75,8 @@ class History:
                     self._coverage["requests without weights"] += not message.weights
                     weights = message.weights or weights
                     key = message.spec.window, message.spec.weights_digest
-                    self._check_weights(
-                        run_id, message.spec.weights_version, window_weights.setdefault(key, weights)
-                    )
+                    window_weights[key] = message.weights or window_weights.get(key, weights)
+                    self._check_weights(run_id, message.spec.weights_version, window_weights[key])
                     self.replies[run_id].record_request(client, message)
                 case wire.GradientRows() | wire.BackwardRequest():
                     self.replies[run_id].record_request(client, message)

@@ -147,10 +147,6 @@ def test_random_faults_detect_an_acknowledgment_before_the_blob_write(monkeypatc
     ("plant_bug", "message"),
     [
         (planted_bugs.fill_holes_with_moved_samples, "differs from the reference|two different"),
-        (
-            planted_bugs.keep_sample_errors_after_their_drop,
-            "readable, used or already dropped|_are_runs_finished",
-        ),
         (planted_bugs.commit_window_with_unreadable_backward_pass, "without the gradients"),
         (planted_bugs.await_client_with_unreadable_samples, "but its last fault ended|_are_runs_finished"),
     ],
@@ -160,6 +156,14 @@ def test_unreadable_samples_detect_a_planted_bug(plant_bug, message, monkeypatch
     with pytest.raises((SafetyViolation, LivenessViolation), match=message):
         for seed in range(MAX_SEEDS_PER_BUG):
             run_with_changing_samples(seed)
+
+
+def test_second_drop_of_a_sample_is_a_safety_violation(monkeypatch):
+    planted_bugs.keep_sample_errors_after_their_drop(monkeypatch)
+    with pytest.raises(SafetyViolation, match="readable, used or already dropped"):
+        for seed in range(MAX_SEEDS_PER_BUG):
+            with contextlib.suppress(LivenessViolation):  # In some seeds, the bug blocks the run first.
+                run_with_changing_samples(seed)
 
 
 @pytest.mark.parametrize(

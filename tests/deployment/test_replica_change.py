@@ -63,7 +63,7 @@ def test_a_run_has_the_same_result_across_changes_of_the_replicas(tmp_path):
             deployment.get_data_directory("North"),
         )
         check_output = run_gpsl("client", "--check", *options).stdout
-        assert "Replica 5" in check_output
+        assert re.search(r"Replica 5 \(.*\): connected", check_output)
         deployment.terminate_nodes(0, 1, 2, 3, "South")
         shutil.rmtree(deployment.get_state_directory(3))
         deployment.start_replica(3)
@@ -125,7 +125,7 @@ def test_a_client_without_a_current_address_reports_it_and_rejoins_with_a_renewe
         deployment.terminate_nodes(0)
 
         deployment.start_client("North")
-        pattern = "ERROR.* no replica is reachable .*gpsl clients renew"
+        pattern = '"level": "error".*no replica is reachable .*gpsl clients renew'
         wait_until(lambda: re.search(pattern, deployment.read_log("North")))
 
         deployment.terminate_nodes("North")

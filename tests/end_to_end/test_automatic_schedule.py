@@ -58,6 +58,11 @@ def stop_paused_run(cluster):
     return result, schedules
 
 
+def get_last_checkpoint(cluster):
+    """Its digest also covers the state of the optimizers and of the schedule."""
+    return cluster.call_leader(api.ListRuns(), api.RunList).runs[-1].checkpoints[-1]
+
+
 def test_long_run_starts_with_a_trial_and_says_so(cluster):
     schedule = cluster.start_run(SLOW_TASK, pause_step=4, **AUTOMATIC).run.schedule
     cluster.call_leader(api.StopRun())
@@ -96,6 +101,7 @@ def test_trial_that_diverges_is_abandoned(cluster):
 def test_faults_through_a_failed_trial_and_the_ramp_give_the_weights_of_a_run_without_it(cluster, tmp_path):
     last_step = cluster.start_run(SLOW_TASK, pause_step=7500, trial=False, **AUTOMATIC).run.committed_steps
     expected, expected_schedules = stop_paused_run(cluster)
+    expected_checkpoint = get_last_checkpoint(cluster)
     assert len(expected_schedules) > 15
     targets = itertools.cycle(("leader", "replicas", "clients"))
     with Cluster(tmp_path, replica_count=3, round_trip_ms=20) as disturbed:
@@ -111,5 +117,6 @@ def test_faults_through_a_failed_trial_and_the_ramp_give_the_weights_of_a_run_wi
             assert disturbed.run(disturbed.operator.wait_for_step(step)).run.phase == "training"
             restart_processes(disturbed, target)
         result, schedules = stop_paused_run(disturbed)
+        assert get_last_checkpoint(disturbed) == expected_checkpoint
     assert schedules == expected_schedules
     assert_same_result(result, expected)
