@@ -161,6 +161,14 @@ def test_large_client_half_trains_exactly_where_little_staleness_is_safe():
     assert choose_settings(40_000, sizes).max_staleness_steps == 12
 
 
+def test_high_rate_gets_more_rounds_only_with_adam():
+    adam, sgd = (
+        choose_settings(sizes=replace(MLP_SIZES, client_learning_rate=0.012, has_sgd_client_optimizer=is_sgd))
+        for is_sgd in (False, True)
+    )
+    assert (adam.round_factor, adam.trial, sgd.round_factor) == (2, True, 1)
+
+
 def test_trial_keeps_its_depth_under_a_memory_limit():
     settings = choose_settings(max_in_flight_bytes=2**29)
     assert (settings.trial, settings.pipeline_depth) == (True, 8)

@@ -116,6 +116,8 @@ class Prepared(Message):
     has_sgd_client_optimizer: bool = False
     integrator_state_bytes: int = 0
     """The part of `state_bytes` that only the integrated update needs."""
+    client_learning_rate: float = 0.0
+    """The highest rate with which the client-side optimizer was built."""
 
     def get_tensor_sizes(self, layout: Layout) -> TensorSizes:
         row_bytes = layout.activation.row_bytes + layout.label.row_bytes
@@ -129,6 +131,7 @@ class Prepared(Message):
             math.prod(layout.activation.shape),
             self.has_sgd_client_optimizer,
             self.integrator_state_bytes,
+            self.client_learning_rate,
         )
 
 

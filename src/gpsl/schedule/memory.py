@@ -29,6 +29,8 @@ class TensorSizes(msgspec.Struct, frozen=True):
     has_sgd_client_optimizer: bool = False
     integrator_state_bytes: int = 0
     """The part of `state_bytes` that only the integrated update needs."""
+    client_learning_rate: float = 0.0
+    """The highest rate with which the client-side optimizer was built."""
 
     @property
     def client_parameter_count(self) -> int:

@@ -17,17 +17,25 @@ MAX_ROUND_FACTOR = 56.0
 SMALL_SHARE_ROUND_FACTOR = 3.5
 SMALL_CLIENT_SIZE = 200_000
 """In trainable parameters times values at the cut."""
+HIGH_ADAM_RATE = 0.003
+MAX_RATE_ROUND_FACTOR = 3.0
 LEVELS_PER_DOUBLING = 4
+
+
+def compute_size_factor(sizes: TensorSizes) -> float:
+    return sizes.client_parameter_count * sizes.cut_value_count / SMALL_CLIENT_SIZE
 
 
 def choose_round_factor(sizes: TensorSizes) -> float:
     """Return how many times more rounds than a small client half this one gets.
 
     A larger one has more features to learn, but a much larger server half makes up for its lag.
+    At a high rate, Adam moves further in a round than the curvature predicts.
     """
-    size_factor = sizes.client_parameter_count * sizes.cut_value_count / SMALL_CLIENT_SIZE
     share_factor = max(SMALL_SHARE_ROUND_FACTOR, MAX_ROUND_FACTOR * sizes.client_parameter_share)
-    return round(max(1.0, min(size_factor, share_factor)), 2)
+    adam_rate = 0.0 if sizes.has_sgd_client_optimizer else sizes.client_learning_rate
+    rate_factor = min(math.sqrt(adam_rate / HIGH_ADAM_RATE), MAX_RATE_ROUND_FACTOR)
+    return round(max(1.0, rate_factor, min(compute_size_factor(sizes), share_factor)), 2)
 
 
 def compute_max_staleness(total_steps: int, round_factor: float) -> int:

@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 
 from gpsl.schedule.memory import TensorSizes
-from gpsl.schedule.staleness import choose_round_factor
+from gpsl.schedule.staleness import compute_size_factor
 
 DEPTH = 8
 STALENESS_PLAN = ((0, 0.003), (0.1, 0.04), (0.3, 0.2))
@@ -62,7 +62,7 @@ def is_trial_possible(total_steps: int, max_staleness: int, sizes: TensorSizes) 
     return (
         total_steps >= MIN_STEPS
         and max_staleness >= MIN_STALENESS_FRACTION * total_steps
-        and choose_round_factor(sizes) == 1
+        and compute_size_factor(sizes) <= 1
         and sizes.client_parameter_share <= MAX_PARAMETER_SHARE
     )
 

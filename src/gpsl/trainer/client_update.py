@@ -13,7 +13,12 @@ from gpsl.schedule.controller import ControllerState, ScheduleController
 from gpsl.settings import PipelineSettings, RateChange, TrainingSettings, WindowSchedule
 from gpsl.trainer.convergence_meter import ConvergenceMeter
 from gpsl.trainer.halves import ModelHalf
-from gpsl.trainer.integrated_update import DEFAULT_SETTINGS, TRIAL_SETTINGS, IntegratedUpdate, WindowStep
+from gpsl.trainer.integrated_update import (
+    TRIAL_SETTINGS,
+    IntegratedUpdate,
+    WindowStep,
+    choose_update_settings,
+)
 from gpsl.trainer.loss_curvature import LossCurvature
 from gpsl.trainer.parameter_blocks import Gradients
 
@@ -135,13 +140,14 @@ class ClientUpdater:
             self._loss_curvature.add_sample(window.loss_curvature),
             controller.open_trial,
         )
+        round_factor = self._pipeline.round_factor if self._pipeline.is_automatic else 1.0
         step = WindowStep(
             completed_steps - controller.state.ramp_start_step,
             step_count,
             max(delay_windows + 1, controller.get_training_schedule(completed_steps).pipeline_depth),
             rate_sums,
             self._loss_curvature.get_ratio(self._batch_size, window.mean_loss),
-            TRIAL_SETTINGS if self.is_in_trial else DEFAULT_SETTINGS,
+            TRIAL_SETTINGS if self.is_in_trial else choose_update_settings(round_factor),
             controller.get_update_scale(completed_steps + step_count / 2),
             needs_reports=trial is not None,
         )

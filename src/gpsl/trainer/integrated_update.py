@@ -52,6 +52,11 @@ TRIAL_SETTINGS = UpdateSettings(8.0, 0.25, 0.25, 0.25, max_movement=1.0, inertia
 """These converge in few rounds where they are stable, which only the trial's verdict shows."""
 
 
+def choose_update_settings(round_factor: float) -> UpdateSettings:
+    """With many rounds, less damping is stable, and its fluctuations help to find rare features."""
+    return DEFAULT_SETTINGS._replace(min_damping=min(1.0, max(0.25, 4 / round_factor)))
+
+
 class BlockReport(NamedTuple):
     score: torch.Tensor
     """The gradient, whitened by the curvature."""

@@ -22,6 +22,7 @@ def describe_model(model: SplitModel, run_id: bytes = b"") -> Prepared:
     gradient_bytes = 4 * sum(parameter.numel() for parameter in model.client.parameters)
     factor_bytes = 4 * sum(count_factor_elements(parameter.shape) for parameter in model.client.parameters)
     integrator_bytes = _UPDATE_COPIES_PER_CLIENT_PARAMETER * gradient_bytes + factor_bytes
+    groups = model.client.optimizer.param_groups if model.client.optimizer else []
     return Prepared(
         run_id,
         compute_fingerprint(training.task, model.client.model),
@@ -31,6 +32,7 @@ def describe_model(model: SplitModel, run_id: bytes = b"") -> Prepared:
         + _STATE_COPIES_PER_PARAMETER * parameter_bytes
         + integrator_bytes,
         integrator_state_bytes=integrator_bytes,
+        client_learning_rate=max((float(group.get("lr") or 0) for group in groups), default=0.0),
         has_sgd_client_optimizer=isinstance(model.client.optimizer, torch.optim.SGD),
         server_parameter_count=sum(map(torch.numel, model.server.parameters)),
         has_plain_client_optimizer=model.client.has_plain_optimizer,
