@@ -124,13 +124,18 @@ def test_client_that_hangs_after_each_return_departs():
 
 
 def test_no_client_times_out_while_the_drop_of_its_sample_is_pending(monkeypatch):
+    def check_timers(changes, pipeline):
+        timeouts.append(changes._leader.membership.timers.find_timeouts(range(4), 3.0))
+        changes._handle_commit(pipeline)
+
     def delay_first_drop(faults, _):
         def handle_commit_later(*arguments):
             monkeypatch.undo()
-            faults._scheduler.schedule(6.0, RowChanges._handle_commit, *arguments)
+            faults._scheduler.schedule(6.0, check_timers, *arguments)
 
         faults._corrupt_samples()
         monkeypatch.setattr(RowChanges, "_handle_commit", handle_commit_later)
 
-    simulation = run_with_event(delay_first_drop)
-    assert simulation.coverage["entries: DropSamples"] and not simulation.history.run.ever_departed_clients
+    timeouts = []
+    run_with_event(delay_first_drop)
+    assert timeouts == [{}]
