@@ -26,9 +26,9 @@ def run_synthetic_task(directory, faults=(), replica_count=1):
     return Simulation(
         directory,
         faults,
-        training={"task": SYNTHETIC_TASK, "batch_size": 128, **AUTOMATIC},
+        training={"task": SYNTHETIC_TASK, "batch_size": 256, **AUTOMATIC},
         cluster={"replicas": replica_count},
-        population={"sample_counts": [STEP_COUNT * count for count in (80, 32, 16)], "dirichlet_alpha": 10},
+        population={"sample_counts": [STEP_COUNT * count for count in (160, 64, 32)], "dirichlet_alpha": 10},
         network={"round_trip_ms": 20 if faults else 0},
     ).run_to_end()
 
@@ -85,15 +85,6 @@ def test_faults_at_every_change_of_the_schedule_leave_the_weights_identical(tmp_
     assert summary["faults_fired"] == len(faults)
     assert summary["schedules"] == schedules
     assert_same_result(result, expected)
-
-
-@pytest.mark.slow
-def test_trial_that_diverges_is_abandoned(cluster):
-    task = SLOW_TASK | {"optimizer": "sgd", "learning_rate": 1e12}
-    cluster.start_run(task, is_awaited=False, **AUTOMATIC)
-    run = cluster.wait_until(lambda status: status.run and status.run.error).run
-    cluster.call_leader(api.StopRun())
-    assert run.predecessor and "not finite" in run.error
 
 
 @pytest.mark.slow

@@ -134,15 +134,21 @@ def test_unused_rows_with_a_penalty_do_not_slow_the_others():
     assert movements[0] / 2 < movements[1] < 2 * movements[0]
 
 
-def test_weights_without_a_gradient_stay_small():
+@pytest.mark.parametrize(("gradient_scale", "max_ratio"), [(0, 0), (1e-9, 5)])
+def test_weights_without_a_gradient_stay_small(gradient_scale, max_ratio):
     model = nn.Linear(16, 16)
     update = IntegratedUpdate(model, optim.Adam(model.parameters()), None)
     initial_bias, initial_weight = model.bias.detach().clone(), model.weight.detach().clone()
     for index in range(40):
         gradient = torch.randn(16, 1) * (1 + torch.randn(17) / 4)
-        gradients = {model.weight: gradient[:, :16], model.bias: gradient[:, 16] * (torch.arange(16) < 8)}
+        gradients = {
+            model.weight: gradient[:, :16],
+            model.bias: gradient[:, 16] * (torch.arange(16) < 8).clamp(min=float(gradient_scale)),
+        }
         update.apply_gradients(gradients, WindowStep(50 * index, 50, 2, [0.05], 64))
-    assert (model.bias - initial_bias)[8:].abs().max() < 5 * (model.weight - initial_weight).abs().max()
+    assert (model.bias - initial_bias)[8:].abs().max() <= max_ratio * (
+        model.weight - initial_weight
+    ).abs().max()
 
 
 @pytest.mark.parametrize("magnitude", [0.0, 1e-25, 1e-12, 1e12])
@@ -167,8 +173,12 @@ def test_extreme_gradients_leave_everything_finite(name, magnitude):
         ),
         (lambda outputs: mse_loss(outputs, torch.normal(outputs.detach(), 0.1)), 5 / (2 * 0.01)),
         (lambda outputs: l1_loss(outputs, outputs.detach() + 0.25), 4),
+        (
+            lambda outputs: l1_loss(outputs, outputs.detach() + 0.25) + 1e-9 * outputs.square().mean(),
+            4 / 4096,
+        ),
     ],
-    ids=["classes", "findings", "squared_error", "absolute_error"],
+    ids=["classes", "findings", "squared_error", "absolute_error", "mixed"],
 )
 def test_curvature_ratio_follows_the_scale_of_the_loss(compute_loss, expected_ratio):
     outputs = torch.randn(4096, 5, requires_grad=True)

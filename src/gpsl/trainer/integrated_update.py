@@ -171,7 +171,9 @@ class IntegratedUpdate:
     ) -> BlockReport | None:
         block, state, step_count = self._blocks[index], self._states[index], window.step_count
         group, weights = self._optimizer.param_groups[block.group_index], block.join_tensors()
-        rate_sum = window.rate_sums[block.group_index] * window.settings.rate_gain**window.correction
+        rate_sum = window.rate_sums[block.group_index]
+        if block.has_related_rows or gradient.shape[1] == 1:  # An embedding's rare rows are hardly damped.
+            rate_sum *= window.settings.rate_gain**window.correction
         is_decoupled = isinstance(self._optimizer, AdamW) or group.get("decoupled_weight_decay")
         if not is_decoupled:
             gradient = gradient + group["weight_decay"] * weights
@@ -191,6 +193,9 @@ class IntegratedUpdate:
         rotated = covariance.rotate_into_basis(direction + decay_direction)
         drift = covariance.rotate_into_basis(state.velocity / root) * (window.settings.inertia * step_count)
         step = root * covariance.rotate_from_basis((rate_sum * rotated + stiffness * drift) / (1 + stiffness))
+        # The change of basis must not move weights that are pruned or unused.
+        is_unused = (gradient == 0) & (state.gradient_mean == 0)
+        step = torch.where(is_unused, weights * (rate_sum * decay_rate / (1 + round_rate * decay_rate)), step)
         max_movement = window.settings.max_movement * max(_compute_rms(weights), MIN_WEIGHT_MAGNITUDE)
         movement = _compute_rms(step) * window.depth * window.correction / max_movement
         step *= window.scale / max(1.0, movement)

@@ -24,10 +24,14 @@ class LossCurvature(NamedTuple):
         return LossCurvature(*(DECAY * total + value for total, value in zip(self, sample, strict=True)))
 
     def get_ratio(self, batch_size: int, mean_loss: float) -> float:
-        """A loss without a second derivative, such as the absolute error, counts as a Laplace likelihood."""
+        """A loss without a second derivative, such as the absolute error, counts as a Laplace likelihood.
+
+        A small smooth term beside it would give a ratio near 0, so the ratio has a floor.
+        """
+        inverse_loss = 1 / (abs(mean_loss) or 1)
         if self.hessian_trace > 0 and self.gradient_square > 0:
-            return self.hessian_trace / self.gradient_square
-        return batch_size / (abs(mean_loss) or 1)
+            return max(self.hessian_trace / self.gradient_square, min(inverse_loss, batch_size))
+        return batch_size * inverse_loss
 
 
 def measure_loss_curvature(loss: torch.Tensor, outputs: Any) -> LossCurvature:
