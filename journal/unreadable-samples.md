@@ -1,5 +1,7 @@
 # What an unreadable sample costs a run
 
+[Substitution](substitution.md) has since replaced the void windows chosen here. The head draw is unchanged.
+
 ## Problem
 
 An archive of 30 million X-rays has corrupt files; at 0.01%, that is 3,000. Dropping one shifts every later step, so

@@ -125,7 +125,7 @@ def test_client_that_hangs_after_each_return_departs():
 
 def test_no_client_times_out_while_the_drop_of_its_sample_is_pending(monkeypatch):
     def check_timers(changes, pipeline):
-        timeouts.append(changes._leader.membership.timers.find_timeouts(range(4), 3.0))
+        timeouts.append(changes._leader.membership.timers.find_timeouts(range(4), 2.0))
         changes._handle_commit(pipeline)
 
     def delay_first_drop(faults, _):
