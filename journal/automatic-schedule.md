@@ -1,5 +1,7 @@
 # An automatic schedule that earns its staleness
 
+This describes release 0.2.0. [A staleness ramp](staleness-ramp.md) has replaced it.
+
 ## The problem
 
 Release 263f9ca [chose the staleness](automatic-settings.md) from the run's length and the optimizer. That lost 2.4 points on the

@@ -1,5 +1,7 @@
 # The client-side update of a long, delayed window
 
+This describes release 0.2.0. [The integrated update](integrated-update.md) has replaced it.
+
 ## The problem
 
 Under the reference's stalls, one round of feedback through all clients takes 7 to 10 s. An epoch of 180 s therefore has about 14
