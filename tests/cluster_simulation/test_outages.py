@@ -137,5 +137,6 @@ def test_no_client_times_out_while_the_drop_of_its_sample_is_pending(monkeypatch
         monkeypatch.setattr(RowChanges, "_handle_commit", handle_commit_later)
 
     timeouts = []
-    run_with_event(delay_first_drop)
+    simulation = run_with_event(delay_first_drop)
+    assert simulation.coverage["entries: DropSamples"] and not simulation.history.run.ever_departed_clients
     assert timeouts == [{}]

@@ -26,10 +26,15 @@ class ScheduledTask(ConfigurableTask):
     def build_scheduler(self, optimizer, total_steps):
         if self.config["name"] == "AdamW":
             return LateDecayScheduler(optimizer, total_iters=total_steps - 2)
+        if self.config["name"] == "RMSprop":
+            factors = torch.linspace(1, 0, total_steps).tolist()
+            return torch.optim.lr_scheduler.LambdaLR(optimizer, lambda _: factors.pop(0))
         return torch.optim.lr_scheduler.OneCycleLR(optimizer, 0.3, total_steps)
 
 
-@pytest.mark.parametrize(("name", "key"), [("SGD", "momentum"), ("Adam", "betas"), ("AdamW", "weight_decay")])
+@pytest.mark.parametrize(
+    ("name", "key"), [("SGD", "momentum"), ("Adam", "betas"), ("AdamW", "weight_decay"), ("RMSprop", "lr")]
+)
 def test_continued_optimizer_has_the_values_of_the_longer_schedule(name, key):
     def build_model(total_steps, completed_steps):
         task = load_task(RunSettings(TrainingSettings(task=f"{__name__}:ScheduledTask"), task={"name": name}))
