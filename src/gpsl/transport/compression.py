@@ -19,7 +19,8 @@ from gpsl.transport.framing import DEFAULT_ENCODER, LARGE_FRAME_BYTES, FrameErro
 MIN_PAYLOAD_BYTES = 2**10
 MAX_PAYLOAD_BYTES = LARGE_FRAME_BYTES
 """A larger payload would block the event loop."""
-MAX_SIZE_RATIO = 0.9
+MAX_SIZE_RATIO = 0.97
+MAX_SAMPLED_SIZE_RATIO = 0.9
 """Dense float32 values save less, and each client's copy of the weights would use up a gateway's budget."""
 MIN_SAMPLED_BYTES = 2**19
 SAMPLE_COUNT, SAMPLE_BYTES = 16, 2**10
@@ -40,10 +41,11 @@ _contexts = _Contexts()
 
 
 def _compress_payload(payload: bytes | memoryview) -> bytes | None:
-    """Return None if the result exceeds `MAX_SIZE_RATIO`. Samples of a large `payload` show that first."""
+    """Return None if `payload` shrinks too little. A large one is judged by samples first."""
     if len(payload) >= MIN_SAMPLED_BYTES:
         starts = range(0, len(payload), len(payload) // SAMPLE_COUNT)
-        if not _compress_payload(b"".join(payload[start : start + SAMPLE_BYTES] for start in starts)):
+        samples = b"".join(payload[start : start + SAMPLE_BYTES] for start in starts)
+        if len(_contexts.compressor.compress(samples)) > MAX_SAMPLED_SIZE_RATIO * len(samples):
             return None
     compressed = _contexts.compressor.compress(payload)
     return compressed if len(compressed) <= MAX_SIZE_RATIO * len(payload) else None
