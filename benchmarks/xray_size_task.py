@@ -1,7 +1,7 @@
 """The tensor sizes of the X-ray example, with almost none of its arithmetic.
 
 Rows are correlated noise, fitted so that their codes compress as those of real radiographs do. The values are
-in journal/xray-bytes.md. `[task]` takes `cut`, `trains_layer2` and `unreadable_fraction`.
+in journal/xray-bytes.md. `[task]` takes `cut` and `unreadable_fraction`.
 """
 
 import functools
@@ -18,8 +18,7 @@ import gpsl
 CLASS_COUNT = 4
 MODEL_PARAMETER_COUNT = 11_178_564
 LAYER1_SHAPES = [(64, 3, 7, 7), *[(64, 64, 3, 3)] * 4, *[(64,)] * 10]
-LAYER2_SHAPES = [(128, 64, 1, 1), *[(128,)] * 10]
-LAYER2_FROZEN_SHAPES = [(128, 64, 3, 3), *[(128, 128, 3, 3)] * 3]
+LAYER2_SHAPES = [(128, 64, 1, 1), (128, 64, 3, 3), *[(128, 128, 3, 3)] * 3, *[(128,)] * 10]
 PATTERN_COUNT = 64
 GRADIENT_SCALE = 0.05
 """It suits the initial fixed-point units. A full epoch finds its units while its windows are still short."""
@@ -27,17 +26,17 @@ GRADIENT_SCALE = 0.05
 
 class Cut(NamedTuple):
     row_shape: tuple[int, int, int]
-    trainable_shapes: list[tuple[int, ...]]
-    frozen_shapes: list[tuple[int, ...]]
-    activation_mean: float
-    """Before the ReLU, in standard deviations."""
+    parameter_shapes: list[tuple[int, ...]]
+    min_activation: float
+    """In standard deviations. It stands for a ReLU."""
     activation_correlation: float
     gradient_correlation: float
 
 
 CUTS = {
-    "layer1": Cut((64, 56, 56), LAYER1_SHAPES, [], 0.65, 0.7, 0.96),
-    "layer2": Cut((128, 28, 28), LAYER1_SHAPES + LAYER2_SHAPES, LAYER2_FROZEN_SHAPES, 0.18, 0.75, 0.91),
+    "bottleneck": Cut((32, 28, 28), [*LAYER1_SHAPES, (32, 64, 2, 2)], -math.inf, 0.7, 0.89),
+    "layer1": Cut((64, 56, 56), LAYER1_SHAPES, -0.65, 0.7, 0.96),
+    "layer2": Cut((128, 28, 28), LAYER1_SHAPES + LAYER2_SHAPES, -0.18, 0.75, 0.91),
 }
 
 
@@ -50,19 +49,18 @@ def draw_rows(row_count, row_shape, correlation):
 
 
 class ClientModel(nn.Module):
-    def __init__(self, cut, trains_layer2):
+    def __init__(self, cut):
         super().__init__()
         self.cut = cut
-        self.weights = nn.ParameterList(map(torch.randn, cut.trainable_shapes))
-        self.layer2 = nn.ParameterList(map(torch.randn, cut.frozen_shapes)).requires_grad_(trains_layer2)
+        self.weights = nn.ParameterList(map(torch.randn, cut.parameter_shapes))
 
     def forward(self, inputs):
         """An input is a pattern's index, followed by each channel's offset."""
-        cut, total = self.cut, sum(weight.sum() for weight in self.parameters() if weight.requires_grad)
-        offsets = inputs[:, 1:] + cut.activation_mean + GRADIENT_SCALE * (total - total.detach())
+        cut, total = self.cut, sum(weight.sum() for weight in self.weights)
+        offsets = inputs[:, 1:] + GRADIENT_SCALE * (total - total.detach())
         patterns = draw_rows(PATTERN_COUNT, cut.row_shape, cut.activation_correlation)
         rows = patterns.index_select(0, inputs[:, 0].long()).add_(offsets[:, :, None, None])
-        rows.detach().relu_()
+        rows.detach().clamp_(min=cut.min_activation)
         return rows
 
 
@@ -83,7 +81,7 @@ class PoolCorner(torch.autograd.Function):
 class ServerModel(nn.Module):
     def __init__(self, cut):
         super().__init__()
-        value_count = MODEL_PARAMETER_COUNT - sum(map(math.prod, cut.trainable_shapes + cut.frozen_shapes))
+        value_count = MODEL_PARAMETER_COUNT - sum(map(math.prod, cut.parameter_shapes))
         self.cut = cut
         self.classifier = nn.Linear(cut.row_shape[0], CLASS_COUNT)
         self.unused_weight = nn.Parameter(torch.randn(value_count))
@@ -117,10 +115,10 @@ class GeneratedDataset(torch.utils.data.Dataset):
 class XraySizeTask(gpsl.Task):
     @property
     def cut(self):
-        return CUTS[self.config.get("cut", "layer2")]
+        return CUTS[self.config.get("cut", "bottleneck")]
 
     def build_client_model(self):
-        return ClientModel(self.cut, self.config.get("trains_layer2", False))
+        return ClientModel(self.cut)
 
     def build_server_model(self):
         return ServerModel(self.cut)

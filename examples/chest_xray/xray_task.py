@@ -1,5 +1,6 @@
 """Multi-label chest X-ray classification with a pretrained timm model that is split by name."""
 
+from collections import OrderedDict
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated
@@ -19,6 +20,7 @@ from gpsl.model.metrics import compute_default_metrics
 IMAGENET_MEAN = torch.tensor([0.485, 0.456, 0.406]).view(3, 1, 1)
 IMAGENET_STD = torch.tensor([0.229, 0.224, 0.225]).view(3, 1, 1)
 HUB_PREFIX = "hf:"
+PATCH_SIZE = 2
 
 
 class XraySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -36,6 +38,10 @@ class XraySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """`hf:REPOSITORY`, the path of a safetensors file, or `random`; by default timm's ImageNet weights."""
     cut: str = "layer1"
     """The last client-side module."""
+    bottleneck_channels: Annotated[int, msgspec.Meta(ge=0)] = 0
+    """The values that a clinic sends for each 2 x 2 patch at the cut. 32 are an eighth of layer1's.
+    Off by default because it adds two layers to timm's model, and costs a short run accuracy. Use it for
+    thousands of steps on slow links. See journal/xray-bytes.md."""
     image_size: Annotated[int, msgspec.Meta(ge=32, le=2048)] = 224
     learning_rate: Annotated[float, msgspec.Meta(gt=0)] = 1e-3
     dropout: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.0
@@ -45,6 +51,11 @@ class XraySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 def normalize_image(image: torch.Tensor) -> torch.Tensor:
     """Convert a (1, height, width) grey image to the three normalized channels of an ImageNet model."""
     return (image - IMAGENET_MEAN) / IMAGENET_STD
+
+
+def convert_to_channels_last(_: torch.nn.Module, arguments: tuple[torch.Tensor]) -> torch.Tensor:
+    """A forward pre-hook. A CPU's convolutions and pooling are much faster in this memory format."""
+    return arguments[0].contiguous(memory_format=torch.channels_last)
 
 
 def read_weights(source: str) -> dict[str, torch.Tensor]:
@@ -57,6 +68,43 @@ def read_weights(source: str) -> dict[str, torch.Tensor]:
         return safetensors.torch.load_file(Path(source).expanduser())
     except (OSError, safetensors.SafetensorError) as error:
         raise ConfigurationError(f"cannot load task.weights = {source!r}: {error}") from error
+
+
+def draw_noise_images(count: int = 16, size: int = 96) -> torch.Tensor:
+    """Return normalized images whose amplitude falls with the frequency, as that of a photograph does."""
+    noise = torch.randn(count, 1, size, size, generator=torch.Generator().manual_seed(0))
+    frequencies = torch.hypot(torch.fft.fftfreq(size)[:, None], torch.fft.rfftfreq(size)).clamp(min=1 / size)
+    images = torch.fft.irfft2(torch.fft.rfft2(noise) / frequencies**1.25)
+    return normalize_image(0.5 + 0.15 * images / images.std())
+
+
+@torch.no_grad()
+def insert_bottleneck(model: torch.nn.Module, cut: str, channel_count: int) -> None:
+    """Follow the module `cut` with a linear `encoder` and `decoder` of its output's patches.
+
+    They start as the principal components on noise, which needs no clinic's images, and then train.
+    """
+    client_half = gpsl.split_model(model.eval(), cut)[0]
+    try:
+        features = client_half(draw_noise_images())
+        patches = torch.nn.functional.unfold(features, PATCH_SIZE, stride=PATCH_SIZE)
+    except (AssertionError, RuntimeError) as error:
+        raise ConfigurationError(
+            f"task.bottleneck_channels needs a convolutional network; set it to 0 ({error})"
+        ) from error
+    if features.ndim != 4 or channel_count > patches.shape[1]:
+        raise ConfigurationError(
+            f"task.bottleneck_channels = {channel_count} needs a feature map with at least a quarter as many "
+            f"channels, but the output of {cut!r} has shape {list(features.shape[1:])}"
+        )
+    basis = torch.linalg.eigh(patches.transpose(0, 1).flatten(1).cov()).eigenvectors[:, -channel_count:]
+    encoder = torch.nn.Conv2d(features.shape[1], channel_count, PATCH_SIZE, PATCH_SIZE, bias=False)
+    decoder = torch.nn.ConvTranspose2d(channel_count, features.shape[1], PATCH_SIZE, PATCH_SIZE, bias=False)
+    for layer in (encoder, decoder):
+        layer.weight.copy_(basis.T.reshape(layer.weight.shape))
+    layers = OrderedDict(body=model.get_submodule(cut), encoder=encoder, decoder=decoder)
+    model.set_submodule(cut, torch.nn.Sequential(layers))
+    model.train()
 
 
 class ChestXrayTask(gpsl.Task):
@@ -94,10 +142,14 @@ class ChestXrayTask(gpsl.Task):
                     f"task.weights = {source!r} does not match task.architecture = "
                     f"{self.settings.architecture!r}: {' '.join(str(error).split())[:300]}"
                 ) from error
+        if self.settings.bottleneck_channels:
+            insert_bottleneck(model, self.settings.cut, self.settings.bottleneck_channels)
         return model
 
     def build_client_model(self) -> torch.nn.Module:
-        return gpsl.freeze_batch_norm(self._build_halves()[0])
+        model = gpsl.freeze_batch_norm(self._build_halves()[0])
+        model.register_forward_pre_hook(convert_to_channels_last)
+        return model
 
     def build_server_model(self) -> torch.nn.Module:
         return self._build_halves()[1]
@@ -123,7 +175,8 @@ class ChestXrayTask(gpsl.Task):
         return self._load_images(client, "validation.csv")
 
     def _build_halves(self) -> tuple[torch.nn.Module, torch.nn.Module]:
-        return gpsl.split_model(self.build_unsplit_model(), self.settings.cut)
+        suffix = ".encoder" if self.settings.bottleneck_channels else ""
+        return gpsl.split_model(self.build_unsplit_model(), self.settings.cut + suffix)
 
     def _load_images(self, client: gpsl.ClientContext, labels_file: str) -> ImageDataset:
         return ImageDataset(

@@ -1,4 +1,4 @@
-"""Fine-tunes the X-ray example's model with each wire format, and prints JSON lines."""
+"""Fine-tunes the X-ray example's model with each cut and wire format, and prints JSON lines."""
 
 import argparse
 import json
@@ -19,8 +19,12 @@ sys.path.append(str(Path(__file__).parents[2] / "examples" / "chest_xray"))
 
 from xray_task import normalize_image
 
-FORMATS = [("float32", "float32"), ("qint8", "qint8"), ("qint8", "qint4"), ("qint4", "qint4")]
-BATCH_SIZE, STEP_COUNT, TEST_BATCH_COUNT = 32, 400, 100
+CUTS = {
+    "layer1": {"cut": "layer1"},
+    "layer2": {"cut": "layer2"},
+    "bottleneck": {"cut": "layer1", "bottleneck_channels": 32},
+}
+BATCH_SIZE, TEST_BATCH_COUNT = 32, 100
 LEARNING_RATE = 3.5e-4
 """The example's rate, scaled from its batch size of 256 by the square root."""
 
@@ -36,20 +40,21 @@ def iterate_batches(radiographs, batch_count, seed):
         yield normalize_image(images), labels
 
 
-def train_model(weights, splits, seed, activation_dtype, gradient_dtype):
+def train_model(arguments, splits, seed):
     classes = list(map(str, range(findings.CLASS_COUNT)))
-    config = {"weights": weights, "classes": classes, "learning_rate": LEARNING_RATE}
+    config = {"weights": arguments.weights, "classes": classes, "learning_rate": LEARNING_RATE}
+    config |= CUTS[arguments.cut]
     task = load_task(RunSettings(TrainingSettings(task="xray_task:ChestXrayTask", seed=seed), task=config))
     client, server = task.build_client_model().train(), task.build_server_model().train()
     model = torch.nn.Sequential(client, server).to(memory_format=torch.channels_last)
     optimizer = task.build_optimizer([*client.parameters(), *server.parameters()])
-    scheduler = task.build_scheduler(optimizer, STEP_COUNT)
-    for images, labels in iterate_batches(splits[0], STEP_COUNT, seed):
+    scheduler = task.build_scheduler(optimizer, arguments.steps)
+    for images, labels in iterate_batches(splits[0], arguments.steps, seed):
         optimizer.zero_grad()
         activations = client(images)
-        received = transmit_rows(activations, activation_dtype).requires_grad_()
+        received = transmit_rows(activations, arguments.activations).requires_grad_()
         task.compute_loss(server(received), labels).backward()
-        activations.backward(transmit_rows(received.grad, gradient_dtype))
+        activations.backward(transmit_rows(received.grad, arguments.gradients))
         step_optimizer(optimizer)
         scheduler.step()
     # As the exported model runs: without quantization.
@@ -66,15 +71,19 @@ def main():
     parser.add_argument("radiograph_directory", type=Path)
     parser.add_argument("seeds", type=int, nargs="+")
     parser.add_argument("--weights", default="hf:timm/resnet18.a1_in1k")
+    parser.add_argument("--cut", choices=CUTS, default="bottleneck")
+    parser.add_argument("--activations", default="qint8")
+    parser.add_argument("--gradients", default="qint4")
+    parser.add_argument("--steps", type=int, default=400)
     arguments = parser.parse_args()
     torch.set_num_threads(1)
     torch.set_flush_denormal(True)
     splits = findings.read_radiographs(arguments.radiograph_directory)
     for seed in arguments.seeds:
-        for activations, gradients in FORMATS:
-            metrics = train_model(arguments.weights, splits, seed, activations, gradients)
-            result = {"seed": seed, "activations": activations, "gradients": gradients}
-            print(json.dumps(result | {name: round(value, 5) for name, value in metrics.items()}), flush=True)
+        metrics = train_model(arguments, splits, seed)
+        keys = ("cut", "steps", "activations", "gradients")
+        result = {"seed": seed} | {key: getattr(arguments, key) for key in keys}
+        print(json.dumps(result | {name: round(value, 5) for name, value in metrics.items()}), flush=True)
 
 
 if __name__ == "__main__":

@@ -10,12 +10,14 @@ import safetensors.torch
 import torch
 
 import gpsl
+from benchmarks.xray_size_task import CUTS
 from gpsl.deployment.cluster_file import load_cluster_file, read_client_names
 from gpsl.errors import GpslError
 from gpsl.model.export import export_weights
 from gpsl.model.loading import build_client_model, build_server_model, load_task
 from gpsl.model.state_codec import Snapshot
 from gpsl.settings import load_toml
+from gpsl.simulation.workload import Workload
 from gpsl.trainer.halves import SplitModel
 
 REPOSITORY_ROOT = Path(__file__).parents[2]
@@ -58,22 +60,23 @@ def test_workload_has_one_client_per_clinic():
 
 @pytest.mark.timm
 @pytest.mark.parametrize(
-    ("task_name", "architecture", "cut", "image_size"),
+    ("task_name", "architecture", "cut", "image_size", "bottleneck_channels"),
     [
-        (TIMM_TASK, "resnet18", "layer1", 64),
-        (TIMM_TASK, "densenet121", "features.transition1", 32),
-        (TIMM_TASK, "vit_tiny_patch16_224", "blocks.1", 224),
-        (TORCHVISION_TASK, "resnet18", "layer2.0", 64),
-        (TORCHVISION_TASK, "densenet121", "features.denseblock1", 32),
-        (TORCHVISION_TASK, "vit_tiny_patch16_224", "encoder.layers.encoder_layer_1", 64),
+        (TIMM_TASK, "resnet18", "layer1", 64, 32),
+        (TIMM_TASK, "densenet121", "features.transition1", 32, 128),
+        (TIMM_TASK, "vit_tiny_patch16_224", "blocks.1", 224, 0),
+        (TORCHVISION_TASK, "resnet18", "layer2.0", 64, 0),
+        (TORCHVISION_TASK, "densenet121", "features.denseblock1", 32, 0),
+        (TORCHVISION_TASK, "vit_tiny_patch16_224", "encoder.layers.encoder_layer_1", 64, 0),
     ],
 )
 def test_simulation_writes_weights_that_load_into_the_unsplit_model(
-    tmp_path, monkeypatch, task_name, architecture, cut, image_size
+    tmp_path, monkeypatch, task_name, architecture, cut, image_size, bottleneck_channels
 ):
     monkeypatch.setenv("PYTHONPATH", str(REPOSITORY_ROOT), prepend=os.pathsep)
     generate_clinics(tmp_path / "data", ["a", "b"], 64)
     config = {"architecture": architecture, "cut": cut, "image_size": image_size}
+    config["bottleneck_channels"] = bottleneck_channels
     overrides = [f"training.task={task_name}", "training.activation_dtype=float32", *format_overrides(config)]
     options = [*overrides, "population.clients=2", "cluster.replicas=1", "training.batch_size=16"]
     command = [sys.executable, "-m", "gpsl", "simulate", "workload.toml", *(f"--set={o}" for o in options)]
@@ -109,7 +112,8 @@ def test_exported_model_loads_as_initial_weights(tmp_path):
 def test_weights_file_keeps_its_classifier_only_if_it_fits(tmp_path, class_count):
     weights = importlib.import_module("timm").create_model("resnet18", num_classes=class_count).state_dict()
     safetensors.torch.save_file(weights, tmp_path / "weights")
-    state = load_task(load_settings(weights=str(tmp_path / "weights"))).build_unsplit_model().state_dict()
+    settings = load_settings(weights=str(tmp_path / "weights"), bottleneck_channels=0)
+    state = load_task(settings).build_unsplit_model().state_dict()
     changed_keys = {key for key in weights if not torch.equal(weights[key], state[key])}
     assert changed_keys == (set() if class_count == 4 else {"fc.weight", "fc.bias"})
 
@@ -120,6 +124,8 @@ def test_weights_file_keeps_its_classifier_only_if_it_fits(tmp_path, class_count
     [
         ({"cut": "layer5"}, "no module 'layer5'; its top-level modules are conv1"),
         ({"architecture": "resnet19"}, "task.architecture = 'resnet19' is not in timm"),
+        ({"bottleneck_channels": 257}, "257 needs a feature map with at least a quarter"),
+        ({"architecture": "vit_tiny_patch16_224", "cut": "blocks.1"}, "needs a convolutional network"),
         ({"weights": "absent"}, "cannot load task.weights"),
         ({"weights": str(EXAMPLE_DIR / "clinics.csv")}, "cannot load task.weights"),
         ({"weights": "other_model"}, "does not match task.architecture"),
@@ -164,6 +170,27 @@ def test_training_on_generated_dicom_and_png_files_reduces_the_loss(tmp_path):
     assert set(validation_ids).isdisjoint(task.load_dataset(clients[0]).sample_ids)
     (clients[0].data_dir / "validation.csv").unlink()
     assert task.load_validation_dataset(clients[0]) is None
+
+
+@pytest.mark.timm
+def test_bottleneck_of_full_rank_starts_as_the_identity():
+    images, outputs = torch.randn(2, 3, 64, 64), []
+    for channel_count in (0, 256):
+        torch.manual_seed(0)
+        outputs.append(
+            load_task(load_settings(bottleneck_channels=channel_count)).build_unsplit_model()(images)
+        )
+    torch.testing.assert_close(*outputs, rtol=1e-3, atol=1e-4)
+
+
+@pytest.mark.timm
+def test_benchmark_workload_has_the_tensor_sizes_of_the_example():
+    example, benchmark = load_settings(), load_toml(REPOSITORY_ROOT / "workloads" / "xray.toml", Workload)
+    for key in ("batch_size", "activation_dtype", "gradient_dtype", "max_in_flight_bytes"):
+        assert getattr(benchmark.training, key) == getattr(example.training, key)
+    model, cut = build_client_model(load_task(example), 1, CPU), CUTS["bottleneck"]
+    assert model(torch.zeros(1, 3, 224, 224)).shape[1:] == cut.row_shape
+    assert sorted(parameter.shape for parameter in model.parameters()) == sorted(cut.parameter_shapes)
 
 
 def test_cluster_file_does_not_train_on_one_thread():
