@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import os
 import time
-from collections import defaultdict
 from dataclasses import dataclass
 
 import msgspec
@@ -58,7 +57,7 @@ def read_run(entries, records_directory, run_id, weights):
     ledger = [commands.decode_record(entry.payload).command for entry in entries if entry.payload]
     start = next(i for i, c in enumerate(ledger) if isinstance(c, commands.StartRun) and c.run_id == run_id)
     result, batch_size = RunResult(weights, [], ledger[start:]), ledger[start].settings.training.batch_size
-    windows = defaultdict(dict)
+    windows = {(commit.window, commit.attempt): {} for commit in result.list_commands(commands.CommitWindow)}
     for directory in records_directory.glob(f"*/{run_id.hex()}"):
         client = int(directory.parent.name)
         withdrawals = [
@@ -67,7 +66,7 @@ def read_run(entries, records_directory, run_id, weights):
         for command in result.list_commands(commands.DepartClients):
             withdrawals += [command.withdrawal for d in command.departures if d.client == client]
         records = [record for _, file_records in read_sample_records(directory) for record in file_records]
-        for record in merge_revisions(records, withdrawals):
+        for record in merge_revisions((r for r in records if (r.window, r.attempt) in windows), withdrawals):
             epochs = [epoch for epoch, _, row_count in record.segments for _ in range(row_count)]
             offsets, indices = (np.frombuffer(b, "<u4").tolist() for b in (record.offsets, record.indices))
             for offset, epoch, index in zip(offsets, epochs, indices, strict=True):
