@@ -38,14 +38,14 @@ def test_staleness_grows_by_degrees_and_stays_a_small_share_of_the_completed_ste
     controller, steps = ScheduleController(AUTOMATIC, TOTAL_STEPS), range(0, TOTAL_STEPS, 50)
     stalenesses = [get_staleness(controller.get_schedule(step)) for step in steps]
     assert all(low <= high <= 1.4 * low for low, high in itertools.pairwise(stalenesses))
-    assert all(staleness <= 16 + step / 18 for step, staleness in zip(steps, stalenesses, strict=True))
+    assert all(staleness <= 45 + step / 18 for step, staleness in zip(steps, stalenesses, strict=True))
     assert stalenesses[-1] == TOTAL_STEPS / 80
 
 
 def test_rounds_grow_by_degrees_with_the_round_factor():
     counts = [count_rounds(replace(AUTOMATIC, round_factor=factor)) for factor in (1, 2, 4, 8, 16, 32, 56)]
     assert all(1.3 * low < high < 2 * low for low, high in itertools.pairwise(counts))
-    assert 150 < counts[0] < 170 and counts[-1] < 5500
+    assert 125 < counts[0] < 145 and counts[-1] < 5500
 
 
 def test_only_the_best_case_counts_on_the_trial():

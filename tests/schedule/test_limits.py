@@ -103,7 +103,14 @@ def test_larger_client_half_gets_more_rounds_unless_the_server_half_dominates():
         )
         return choose_settings(sizes=sizes).round_factor
 
-    assert choose_factor(32, 100) == 1 < choose_factor(64, 100) < choose_factor(512, 100) < 56
+    assert (
+        choose_factor(32, 10**4)
+        == 1
+        < choose_factor(32, 100)
+        < choose_factor(64, 100)
+        < choose_factor(512, 100)
+        < 56
+    )
     assert choose_factor(10**5, 10**7) == 3.5 < choose_factor(10**5, 10**4) < choose_factor(10**5, 100) < 56
 
 
@@ -158,7 +165,7 @@ def test_exact_training_needs_no_memory_for_the_integrated_update():
 def test_large_client_half_trains_exactly_where_little_staleness_is_safe():
     sizes = replace(MLP_SIZES, client_gradient_bytes=10**6)
     assert "too short" in choose_settings(20_000, sizes).limit_reason
-    assert choose_settings(40_000, sizes).max_staleness_steps == 12
+    assert choose_settings(40_000, sizes).max_staleness_steps == 10
 
 
 def test_high_rate_gets_more_rounds_only_with_adam():

@@ -23,8 +23,8 @@ MIN_ROUNDS_PER_EPOCH = 2
 WIDE_STEP_BYTES = 2**20
 """From this many bytes of activations in a step, transfers take a relevant part of each round."""
 MIN_STALENESS = 8
-PARAMETERS_PER_STALE_STEP = 20_000
-"""Below both limits, the integrated update and its state would cost more time than the staleness saves."""
+PARAMETERS_PER_STALE_STEP = 5000
+"""Below both limits, the staleness saves too little to pay for the integrated update and its state."""
 
 LONGEST_STALL_S = 30.0
 LEADER_BYTES_PER_S = 1.25e9

@@ -12,7 +12,7 @@ ROUND_COUNT = 80
 """The staleness of a small client half grows to the run's steps divided by this."""
 RAMP_ROUND_COUNT = 20
 """Until then, it is the completed steps divided by this, plus the initial staleness."""
-INITIAL_ROUND_COUNT = 7300
+INITIAL_ROUND_COUNT = 2500
 MAX_ROUND_FACTOR = 56.0
 SMALL_SHARE_ROUND_FACTOR = 3.5
 SMALL_CLIENT_SIZE = 200_000
@@ -23,7 +23,9 @@ LEVELS_PER_DOUBLING = 4
 
 
 def compute_size_factor(sizes: TensorSizes) -> float:
-    return sizes.client_parameter_count * sizes.cut_value_count / SMALL_CLIENT_SIZE
+    """A client half with more than half of the parameters counts up to three times."""
+    weight = max(1.0, 4 * sizes.client_parameter_share - 1)
+    return weight * sizes.client_parameter_count * sizes.cut_value_count / SMALL_CLIENT_SIZE
 
 
 def choose_round_factor(sizes: TensorSizes) -> float:
@@ -44,7 +46,7 @@ def compute_max_staleness(total_steps: int, round_factor: float) -> int:
 
 def compute_staleness(completed_steps: int, total_steps: int, round_factor: float) -> int:
     """The ramp has a few levels for each doubling, so that most commits leave the schedule unchanged."""
-    initial_staleness = max(1, total_steps / (INITIAL_ROUND_COUNT * round_factor))
+    initial_staleness = max(1, total_steps / (INITIAL_ROUND_COUNT * round_factor**2))
     ramp = initial_staleness + completed_steps / (RAMP_ROUND_COUNT * math.sqrt(round_factor))
     level = round(LEVELS_PER_DOUBLING * math.log2(ramp))
     return min(round(2 ** (level / LEVELS_PER_DOUBLING)), compute_max_staleness(total_steps, round_factor))

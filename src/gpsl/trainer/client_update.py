@@ -147,7 +147,7 @@ class ClientUpdater:
             max(delay_windows + 1, controller.get_training_schedule(completed_steps).pipeline_depth),
             rate_sums,
             self._loss_curvature.get_ratio(self._batch_size, window.mean_loss),
-            TRIAL_SETTINGS if self.is_in_trial else choose_update_settings(round_factor),
+            TRIAL_SETTINGS if self.is_in_trial else choose_update_settings(self._half.model, round_factor),
             controller.get_update_scale(completed_steps + step_count / 2),
             needs_reports=trial is not None,
         )

@@ -52,9 +52,14 @@ TRIAL_SETTINGS = UpdateSettings(8.0, 0.25, 0.25, 0.25, max_movement=1.0, inertia
 """These converge in few rounds where they are stable, which only the trial's verdict shows."""
 
 
-def choose_update_settings(round_factor: float) -> UpdateSettings:
-    """With many rounds, less damping is stable, and its fluctuations help to find rare features."""
-    return DEFAULT_SETTINGS._replace(min_damping=min(1.0, max(0.25, 4 / round_factor)))
+def choose_update_settings(model: nn.Module, round_factor: float) -> UpdateSettings:
+    """With many rounds, less damping is stable, and its fluctuations help to find rare features.
+
+    An embedding's rare rows are hardly damped, so a rate gain would only fit their noise.
+    """
+    settings = DEFAULT_SETTINGS._replace(min_damping=min(1.0, max(0.25, 4 / round_factor)))
+    has_embedding = any(isinstance(module, nn.Embedding | nn.EmbeddingBag) for module in model.modules())
+    return settings._replace(rate_gain=1.0) if has_embedding else settings
 
 
 class BlockReport(NamedTuple):
@@ -171,9 +176,7 @@ class IntegratedUpdate:
     ) -> BlockReport | None:
         block, state, step_count = self._blocks[index], self._states[index], window.step_count
         group, weights = self._optimizer.param_groups[block.group_index], block.join_tensors()
-        rate_sum = window.rate_sums[block.group_index]
-        if block.has_related_rows or gradient.shape[1] == 1:  # An embedding's rare rows are hardly damped.
-            rate_sum *= window.settings.rate_gain**window.correction
+        rate_sum = window.rate_sums[block.group_index] * window.settings.rate_gain**window.correction
         is_decoupled = isinstance(self._optimizer, AdamW) or group.get("decoupled_weight_decay")
         if not is_decoupled:
             gradient = gradient + group["weight_decay"] * weights
