@@ -11,7 +11,7 @@ MIN_BURST_COUNT = 6
 MIN_BURST_FRACTION = 0.1
 """A group of samples shows a burst if this many and this fraction of them are unreadable."""
 RANDOM_PROBE_COUNT = 64
-PILOT_PROBE_COUNT = 24
+INITIAL_PROBE_COUNT = 24
 """If this many random samples are readable, the others are not tried."""
 
 _FILE_ERRNOS = (
@@ -72,9 +72,9 @@ def measure_burst(
         return failed_count if _is_burst(failed_count, sample_count) else 0
     index = failed_indices[0]
     probes = np.random.default_rng(index).choice(sample_count, RANDOM_PROBE_COUNT, replace=False).tolist()
-    failed_count = sum(map(is_unreadable, probes[:PILOT_PROBE_COUNT]))
+    failed_count = sum(map(is_unreadable, probes[:INITIAL_PROBE_COUNT]))
     if failed_count:
-        failed_count += sum(map(is_unreadable, probes[PILOT_PROBE_COUNT:]))
+        failed_count += sum(map(is_unreadable, probes[INITIAL_PROBE_COUNT:]))
     if not (
         _is_burst(len(failed_indices), requested_count)
         or _is_burst(failed_count, RANDOM_PROBE_COUNT)
