@@ -16,7 +16,7 @@ from gpsl.settings import PipelineSettings, WindowSchedule
 
 DEPTH = 2
 """At equal staleness, a greater depth saves little time under stalls and lengthens the mean delay."""
-OVERLAPPING_DEPTH = 4
+OVERLAPPING_DEPTH = 3
 """For wide activations, whose upload, training and download must overlap."""
 
 
