@@ -88,6 +88,28 @@ def test_stopped_process_costs_one_election_and_is_restarted(name):
     assert gap_s < TAKEOVER_TIMEOUT_S and election_count == 1
 
 
+def stop_gateways_before_reconnection(simulation, leader):
+    """Neither the client's outage nor the gateways' stop alone reaches `departure_timeout_s`."""
+    cut_links(simulation, [(0, replica) for replica in range(3)], 1.9)
+    for gateway in leader.process.application.gateways:
+        simulation.cluster.scheduler.schedule(1.9, gateway.process.stop)
+        simulation.cluster.scheduler.schedule(4.5, gateway.process.resume)
+
+
+def silence_running_gateways(_, leader):
+    """The gateways use CPU time, but report no contact."""
+    for gateway in leader.process.application.gateways:
+        gateway.events.hold_for(20)
+
+
+@pytest.mark.parametrize("inject_fault", [stop_gateways_before_reconnection, silence_running_gateways])
+def test_unresponsive_gateway_times_out_no_client(inject_fault):
+    cluster = ClusterSettings(departure_timeout_s=3, max_drop_fraction=1.0)
+    scenario = replace(SCENARIO, runs=[RunSettings(TrainingSettings(batch_size=4), cluster)])
+    gap_s, election_count = run_with_fault(inject_fault, scenario=scenario)
+    assert gap_s > 4 and election_count == 0
+
+
 def test_long_step_causes_no_election():
     gap_s, election_count = run_with_fault(
         lambda _, leader: leader.process.application.trainer_requests.hold_for(50)

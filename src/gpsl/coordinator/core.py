@@ -149,7 +149,9 @@ class Coordinator:
             else:
                 is_ready = self._is_ready and not self._describe_problem()
                 self._reachability.run_follower_round(self.consensus_status.leader_id, is_ready)
-        if self._run_leader and not self.health.is_gateway_suspected:  # No client times out for a gateway.
+        if self._run_leader and (run := self.state.run):
+            if self.health.is_gateway_suspected(run.settings.cluster.departure_timeout_s):
+                return  # No client times out for a gateway.
             self._run_leader.handle_tick()
             if self._run_leader.phase is LeaderPhase.IDLE:
                 self._committed_at = self._environment.get_time()

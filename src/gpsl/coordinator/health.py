@@ -4,12 +4,15 @@ import logging
 
 from gpsl.coordinator.environment import Environment
 from gpsl.errors import GpslError
+from gpsl.protocol.client_messages import get_heartbeat_interval_s
 from gpsl.protocol.trainer_messages import TrainerHeartbeat, TrainerReply
 from gpsl.transport.silence import MAX_TICK_S, ProcessWatchdog, SilenceTimer
 
 logger = logging.getLogger(__name__)
 
 SUSPICION_TIMEOUT_S = 2.0
+MIN_GATEWAY_SILENCE_S = 0.5
+"""Longer than a round of `ReachabilityMonitor`, in which every gateway answers."""
 MIN_OPERATION_DEADLINE_S = 60.0
 FIRST_OPERATION_DEADLINE_S = 600.0
 OPERATION_DEADLINE_FACTOR = 10
@@ -44,10 +47,6 @@ class HealthMonitor:
         return self.consensus.inactivity.duration >= SUSPICION_TIMEOUT_S
 
     @property
-    def is_gateway_suspected(self) -> bool:
-        return any(gateway.inactivity.duration >= SUSPICION_TIMEOUT_S for gateway in self.gateways)
-
-    @property
     def has_device_error(self) -> bool:
         return bool(self._device_problem)
 
@@ -58,6 +57,12 @@ class HealthMonitor:
             return True
         is_overdue = self.trainer_busy_s > self._get_deadline_s() + RESTART_DELAY_S
         return is_overdue or any(watchdog.is_hung for watchdog in (self.trainer, *self.gateways))
+
+    def is_gateway_suspected(self, departure_timeout_s: float) -> bool:
+        """Return whether a gateway may fail to report its clients' contact, even if it uses CPU time."""
+        interval_s = get_heartbeat_interval_s(departure_timeout_s)
+        timeout_s = min(max(interval_s, MIN_GATEWAY_SILENCE_S), SUSPICION_TIMEOUT_S)
+        return any(gateway.silence.duration >= timeout_s for gateway in self.gateways)
 
     def handle_trainer_reply(self, reply: TrainerReply) -> None:
         self.trainer.message_count += 1

@@ -40,20 +40,20 @@ class ProcessWatchdog:
         self.name = name
         self.message_count = 0
         self.inactivity = SilenceTimer()
-        self._silence = SilenceTimer()
+        self.silence = SilenceTimer()
 
     @property
     def is_hung(self) -> bool:
-        return self._silence.duration >= RESTART_TIMEOUT_S
+        return self.silence.duration >= RESTART_TIMEOUT_S
 
     def update_timers(self, cpu_time: float, elapsed_s: float) -> None:
         elapsed_s = min(elapsed_s, MAX_TICK_S)
         self.inactivity.update_counter((self.message_count, cpu_time), elapsed_s)
-        self._silence.update_counter(self.message_count or -cpu_time, elapsed_s)
+        self.silence.update_counter(self.message_count or -cpu_time, elapsed_s)
 
     def describe_problem(self) -> str:
         if self.inactivity.duration >= INACTIVITY_TIMEOUT_S:
             return f"the {self.name} process has not run for over {INACTIVITY_TIMEOUT_S:g} s"
-        if self._silence.duration >= SILENCE_TIMEOUT_S:
+        if self.silence.duration >= SILENCE_TIMEOUT_S:
             return f"the {self.name} process has not answered for over {SILENCE_TIMEOUT_S:g} s"
         return ""
