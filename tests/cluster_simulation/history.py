@@ -1,6 +1,7 @@
 """Records what clients send and receive, and checks it and the committed log as the simulation runs."""
 
 import hashlib
+import math
 from collections import defaultdict
 
 from gpsl.consensus.log_segments import scan_log
@@ -83,7 +84,7 @@ class History:
                 case wire.UploadGrant():
                     self._coverage["granted parts"] += 1
                 case wire.Departed():
-                    self._check_departure_confirmation(run_id, client, message)
+                    self._check_departure_confirmation(run_id, client, message, finish_counts_at_leave)
                 case wire.ValidationRequest():
                     self._check_weights(run_id, message.weights_version, message.weights)
 
@@ -99,8 +100,12 @@ class History:
                 self.replies[receiving_run_ids[-1]].check_received_gradient(client, message.request_key)
             elif isinstance(message, wire.Join):
                 receiving_run_ids.append(message.run_id)
+            elif isinstance(message, wire.Leave):
+                self.check_new_entries()
+                run = self.runs[receiving_run_ids[-1]]
+                finish_counts_at_leave.setdefault(run.run_id, run.previous_finish_count)
 
-        receiving_run_ids = []
+        receiving_run_ids, finish_counts_at_leave = [], {}
         endpoint.remote.on_receive = receive_client_message
         endpoint.on_send, endpoint.remote.on_send = record_client_message, check_gateway_message
 
@@ -205,11 +210,13 @@ class History:
             f"{departure} at time {time:.3f}, but its last fault ended at {client.disturbed_until:.3f}",
         )
 
-    def _check_departure_confirmation(self, run_id, client, message):
+    def _check_departure_confirmation(self, run_id, client, message, finish_counts_at_leave):
+        """A finished run records no departure, and may continue while the confirmation is in transit."""
         self.check_new_entries()
         run = self.runs[run_id]
+        was_finished = run.previous_finish_count > finish_counts_at_leave.get(run_id, math.inf)
         require(
-            run.is_finished or client in run.ever_departed_clients,
+            run.is_finished or was_finished or client in run.ever_departed_clients,
             f"P4: client {client} is told {message}, but the ledger has no departure",
         )
 

@@ -50,7 +50,7 @@ class RunChecker:
         self._training = start.settings.training
         self._guard = GuardChecker(start.settings.cluster.max_drop_fraction)
         self.cluster_settings = start.settings.cluster
-        self.continuation_count = 0
+        self.continuation_count = self.previous_finish_count = 0
         self._stopping = StoppingChecker(self._training.early_stopping_evaluations)
         self._checkpoint_step = self._provisional_index = None
         self._missing_count = 0
@@ -193,6 +193,7 @@ class RunChecker:
 
     def _continue_run(self, command):
         self.continuation_count += 1
+        self.previous_finish_count += bool(self.is_finished)
         self._training = replace(self._training, epochs=command.epochs, max_steps=command.max_steps)
         self.reference.continue_run(self._training, command.replans_windows)
         self._pause_step, self._checkpoint_step = None, self.reference.step_count
