@@ -30,3 +30,6 @@ ETA divided by the true remaining time, after the first minute:
 
 The last two miss: while a client's cost per step is below the noise of a round, nothing that the leader sees reveals it. Clients could
 report their own time per sample, at the price of a field in every reply.
+
+In a real run of the reference without a trial (seed 3, 959 s on a loaded machine), the ratio stayed between 0.83 and 1.96 from the first minute
+until the last 30 s, with a median of 1.01. The ETA foresees neither a failed trial nor the second ramp of layers that begin to train later.

@@ -22,3 +22,7 @@ fractions of 0.35 and 0.42 and failed with 0.3, and a gain of 8 was worse.
 
 The figures above are for the polar factor. With the natural gradient, those three candidates fail on the smallest clients (1.6, 1.4 and
 1.1 points), and the search prints the automatic schedule, whose growing windows no explicit setting can express.
+
+With the integrated update, the candidates are ramps like the automatic one, with 1/8 to 256 times its rounds. On the sequence Task, 150 x 4 lost
+6.6 points and 75 x 4 lost 2.0. 37 x 4 passed (-0.23 +- 0.11 on 3 further seeds), at a modelled 31 s. The search took 12 rehearsals and 324 s
+with two jobs. It had announced 290 s for the first 8.

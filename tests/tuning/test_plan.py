@@ -51,6 +51,11 @@ class RmspropTask(SyntheticTask):
         return torch.optim.RMSprop(parameters)
 
 
+class UnfreezingTask(SyntheticTask):
+    def build_scheduler(self, optimizer, total_steps):
+        return torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: float(step >= total_steps // 2))
+
+
 class ClockedTask(SyntheticTask):
     """Only a server-side step advances the clock, by a random time."""
 
@@ -98,6 +103,9 @@ def test_headline_includes_a_failed_trial(monkeypatch):
     successor = build_plan(replace(request, workload=workload))
     assert successor.best_case is None
     assert 10 * 0.2 < plan.lower_bounds_s[WAITING] - successor.lower_bounds_s[WAITING] < 20 * 0.2
+    unfreezing = build_plan(build_request(f"{__name__}:UnfreezingTask"))  # Its ramp starts twice.
+    assert unfreezing.best_case is None
+    assert unfreezing.lower_bounds_s[WAITING] > 1.3 * successor.lower_bounds_s[WAITING]
     lines = format_plan(plan, request.workload)
     assert format_duration(plan.train_s) in lines[0]
     assert any("Links:" in line and "unlimited" in line for line in lines)

@@ -1,5 +1,6 @@
 """`gpsl plan`: a run's expected time, traffic and memory, from a few measured steps of its Task."""
 
+import functools
 import math
 from pathlib import Path
 
@@ -15,10 +16,12 @@ from gpsl.model.loading import build_client_model, build_server_model, convert_t
 from gpsl.schedule.forecast import forecast_windows
 from gpsl.schedule.limits import choose_pipeline_settings
 from gpsl.schedule.memory import estimate_in_flight_bytes
+from gpsl.schedule.trial import Trial
 from gpsl.schedule.windows import RunLength, WindowPlan
 from gpsl.settings import PipelineSettings
 from gpsl.simulation.cluster import LaunchOptions
 from gpsl.simulation.population import build_population
+from gpsl.trainer.halves import SplitModel
 from gpsl.tuning.calibration import measure_machine
 from gpsl.tuning.costs import CostRequest, Measurement, measure_costs, open_dataset
 from gpsl.tuning.cuts import Cut, list_cuts
@@ -73,7 +76,11 @@ def build_plan(request: PlanRequest) -> Plan:
     costs, sizes = measurement.costs, measurement.sizes
     trains_client = sizes.client_gradient_bytes > 0
     pipeline = choose_pipeline_settings(training, length.total_steps, sample_counts, sizes)
-    best_windows = list(forecast_windows(length, pipeline, trains_client=trains_client, is_best_case=True))
+    frozen_steps = _count_frozen_steps(engine, pipeline, length.total_steps) if pipeline.is_automatic else []
+    forecast = functools.partial(
+        forecast_windows, length, trains_client=trains_client, frozen_steps=frozen_steps
+    )
+    best_windows = list(forecast(pipeline, is_best_case=True))
     windows, schedule = best_windows, _describe_schedule(pipeline, best_windows)
     machine = _calibrate_machine(request, windows, measurement) if request.calibrates else None
 
@@ -83,10 +90,13 @@ def build_plan(request: PlanRequest) -> Plan:
 
     best_case = None
     if pipeline.trial:  # It can fail for as long as it trains the client layers.
-        best_case = build_forecast(schedule, windows, estimate_timing(workload, windows, costs).train_s)
+        if max(frozen_steps) < Trial(length.total_steps).compute_staleness(0):
+            best_case = build_forecast(schedule, windows, estimate_timing(workload, windows, costs).train_s)
+        else:  # It fails after its first round.
+            windows = [window for window in windows if window.weights_version == 0]
         successor = workload.disable_trial().training
         pipeline = choose_pipeline_settings(successor, length.total_steps, sample_counts, sizes)
-        successor_windows = list(forecast_windows(length, pipeline))
+        successor_windows = list(forecast(pipeline))
         schedule = f"a failed trial, then {_describe_schedule(pipeline, successor_windows)}"
         windows = [window for window in windows if window.trains_client] + successor_windows
     timing = estimate_timing(workload, windows, costs)
@@ -117,6 +127,23 @@ def build_plan(request: PlanRequest) -> Plan:
         cuts=_measure_cuts(engine, loader, request.reconstruction_iterations),
         exposure=_measure_exposure(length, windows, loader, sizes.client_gradient_bytes // 4),
     )
+
+
+def _count_frozen_steps(engine: ClientEngine, pipeline: PipelineSettings, total_steps: int) -> list[int]:
+    """Return the steps before each client-side parameter group's first learning rate above 0."""
+    with convert_task_errors("running the client-side scheduler"):
+        model = SplitModel(engine.task, engine.training.seed, engine.device)
+        model.reset_optimizers(pipeline, total_steps)
+        assert model.client.optimizer
+        groups = model.client.optimizer.param_groups
+        counts = [0] * len(groups)
+        for step in range(total_steps):
+            pairs = zip(counts, groups, strict=True)
+            counts = [count + (count == step and not group["lr"]) for count, group in pairs]
+            if max(counts) <= step:
+                break
+            model.client.advance_scheduler(1)
+    return counts
 
 
 def _describe_schedule(pipeline: PipelineSettings, windows: list[WindowPlan]) -> str:
