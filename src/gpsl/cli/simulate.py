@@ -57,14 +57,18 @@ def _format_summary(summary: dict[str, Any]) -> str:
     }
     if summary.get("abandoned_steps"):
         rows["Steps"] += ", including the time of {abandoned_steps:,} abandoned steps"
-    for label, key in (("Accuracy", "accuracy"), ("Small clients", "small_client_accuracy")):
+    for label, key, source in (
+        ("Accuracy", "accuracy", "the pooled data"),
+        ("Small clients", "small_client_accuracy", "the smallest 10% of clients"),
+    ):
         if key in summary:
             comparison = (
                 f" (centralized: {{centralized_{key}:.2%}})" if f"centralized_{key}" in summary else ""
             )
-            rows[label] = f"{{{key}:.2%}}{comparison}"
+            rows[label] = f"{{{key}:.2%}}{comparison} on the label mix of {source}"
     metrics = summary.get("validation") or {}
-    if names := [name for name in ("loss", "accuracy", "auroc_mean") if name in metrics]:
+    # The synthetic task's own accuracy, printed above, replaces that of its few validation samples.
+    if names := [name for name in ("loss", "accuracy", "auroc_mean") if name in metrics.keys() - summary]:
         rows["Validation"] = ", ".join(f"{name} {metrics[name]:.4f}" for name in names)
     if isinstance(metrics.get("error"), str):  # A Task may also have a numeric metric of that name.
         rows["Validation"] = "FAILED: {validation[error]}"
