@@ -64,6 +64,22 @@ the last two changes, the plan gave 213, 205 and 187 s for seeds 1 to 3, against
 those runs used, the model gives 233, 207 and 208 s. So it is still short by itself, and the calibration adds to that, probably because one
 window in flight does not saturate the memory bandwidth. A calibration with a full pipeline is the next thing to try.
 
+## Against runs
+
+Measured at release 0.2.0.
+`simulation_s` of `gpsl plan --json` against `train_seconds` of `gpsl simulate`, one run each. The machines are virtual, with 8 AMD EPYC
+cores unless stated.
+
+| Workload | Plan | Measured | Error |
+| --- | --- | --- | --- |
+| `reference.toml`, tuned (523 × 8), seeds 201, 202, 203, 205 | 141, 146, 106, 179 s | 144, 148, 100, 181 s | -2, -2, +6, -1% |
+| `reference.toml`, automatic, seeds 202, 203 | 185, 131 s | 180, 133 s | +2, -2% |
+| `wide.toml` | 78 s | 84 s | -7% |
+| `lan.toml`, seed 2 | 103 s | 112 s | -8% |
+| `resnet_size.toml` at 8 × 12, seed 2, with one leader change | 1,020 s | 980 s | +4% |
+| `resnet_size.toml` on 32 Zen 3 cores, seeds 1, 2, 3; planned on another such machine | 213, 205, 187 s | 284, 229, 220 s | -24.8, -10, -15% |
+| `benchmarks/accuracy/sequence.toml` with a round trip of 20 ms, not used in developing the model | 393 s | 450 s | -13% |
+
 ## Steps and windows
 
 The cost of a window was first the difference between two timings of whole windows. With `--step-ms`, the noise of a 1 s local step stayed
