@@ -76,7 +76,7 @@ at 55%, and one round fewer at the start. The last would need the limits measure
 gradient fails the gate on that schedule, so the search now prints the automatic one. Keeping both updates would have won that back, but only the synthetic task was seen to gain from the polar factor. A
 candidate with the automatic schedule's growing windows and no probe had 16 rounds in the prototype and passed; it is the next thing to add.
 
-## What a review found
+## What further tests found
 
 None of these showed in any accuracy sweep, because no random Task had the feature:
 
@@ -144,7 +144,7 @@ The synthetic task passes in every row. With 1/32 and 65% for Adam, and 1/48 and
 
 ### The suite was not enough
 
-A review then tried 21 small Tasks with noise-free labels, and five lost accuracy. Longer runs of them lost more. The main ones are in
+Of 21 further small Tasks with noise-free labels, five lost accuracy. Longer runs of them lost more. The main ones are in
 `benchmarks/accuracy/small_tasks.py`. Points against exact training at 100,000 steps; 2 or 3 seeds, so differences below 0.5 are noise.
 
 | Rule | Adam at 0.01 | Adam at 0.003 | Rare findings | Zero-initialized, SGD | Ill-conditioned | Synthetic, smallest clients |

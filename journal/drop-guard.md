@@ -2,7 +2,7 @@
 
 ## Problem
 
-The guard covered timeouts only. An independent check removed samples in five other ways, and each run ended as
+The guard covered timeouts only. Later tests removed samples in five other ways, and each run ended as
 "finished": a clinic offline at the start (accuracy on its class 0.00 instead of 0.91), epochs that a departed clinic
 missed, a lost mount (17% of the pool), a half-written CSV, and one bundle on two hosts. Each had its own code path,
 and most had a sentence in the docs that excused it.

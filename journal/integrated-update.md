@@ -55,7 +55,7 @@ round is not harmless like one that lasts for a step. A measure of the distance 
   only for models that get many rounds.
 - The damping first compared gradients one round apart. From depth 3 that is a quarter of the oscillation, where the correlation is 0, so the damping
   never rose. A unit test found it. The lag is now half the period.
-- An independent review found four more. `Adam(weight_decay)` froze a mostly unused embedding (−4.5 points), because the penalty's curvature was a layer's
+- Tests on other Tasks found four more. `Adam(weight_decay)` froze a mostly unused embedding (−4.5 points), because the penalty's curvature was a layer's
   median; it is now per weight. A piecewise linear loss with a small smooth term lost its damping (−2.6). Weights with a masked gradient moved. Twice the rate let rare
   embedding rows fit noisy labels (−0.8 to −1.7), so embeddings get no gain.
 

@@ -12,7 +12,7 @@ found were here, and nearly all dropped a healthy client. None broke P1 to P3.
 | A tick counts for 1 s at most | With a 3 s timeout, two pauses of the leader dropped a client | 1 of 10,000 seeds | 1% of the timeout, or 0.25 s |
 | A paused leader's timers continue where they stopped | A client returned from a near-timeout just as the leader paused for 4 s, and was dropped before its input was read | 1 of 100,000 seeds | A long pause restarts the timers |
 | The gateway only stops heartbeats to a silent client | New requests kept resetting the client's own silence counter, so it never reconnected | 1 of 1,000 seeds | It closes the connection instead of sending |
-| A departed client cannot time out | Once it was in a pending boundary step, the run waited forever | Review | It counts as present, and then sits out that epoch, since the head draw would choose it again |
+| A departed client cannot time out | Once it was in a pending boundary step, the run waited forever | Code inspection | It counts as present, and then sits out that epoch, since the head draw would choose it again |
 | A mismatched tensor layout departs at once | A client with 60% of the pool left with "0 samples dropped" | Real processes | The guard's sample limit applies |
 | A client may report any sample count | A labels file without rows took half of the pool out of the next epoch, with no drop and a passed audit | Following the guide | A dataset that becomes empty is an outage. One that was always empty is allowed, for a clinic that only validates. |
 | The gateway trusts its chain file | A flipped byte on the leader got the client blamed and dropped | Real processes | Links are verified when a session opens |
@@ -37,7 +37,7 @@ rows. If none is readable, it reports an outage and the ordinary timeout applies
 
 ## What a Task can do to P6
 
-An independent review wrote Tasks the way people do, and found four silent errors that the audit cannot see:
+Tasks in common PyTorch idioms showed four silent errors that the audit cannot see:
 
 - A network built in `__init__` was shared with the evaluator, which loaded a checkpoint into the live model.
   The evaluator now has its own Task instance.

@@ -57,7 +57,7 @@ count minus the unreadable samples that it had met in voided openings. That set 
 restarts, and other counts give another epoch.
 
 The first fix drew the head from the count minus the tail, and replaced only a client's slots beyond its readable count.
-None of 3,000 seeds differed. A separate review found two defects in it:
+None of 3,000 seeds differed. It still had two defects:
 
 - The leader inferred the tail's size from the excluded samples. If a tail sample had left the next epoch's list, a found
   unreadable sample counted as tail, and timing mattered again (1 of 3,000 tiny boundaries; reproduced with real processes).
