@@ -89,9 +89,14 @@ Six identical plans of a Task with steps of 0.7 to 1.3 s give 138 to 140 s.
 ## Outages
 
 The model used to wait out every stall, even one of 30 minutes. It now applies the leader's timeouts, with the limits of a deferral and each
-client's share against the drop guard. It does not add up simultaneous outages, nor charge for training a window again. For a full epoch of
-`xray.toml` with links that are up 99.9% of the time, seeds 1 to 3 take 1.12, 1.12 and 1.15 times as long as without outages, and 2.0, 2.0 and
+client's share against the drop guard. It does not add up simultaneous outages, nor charge for training a window again. For a full epoch at
+139 x 3, with rows of 33 kB and links that are up 99.9% of the time, seeds 1 to 3 take 1.12, 1.12 and 1.15 times as long as without outages, and 2.0, 2.0 and
 1.7 times without deferrals.
+
+## Compression
+
+Rows, gradients and weights count as they compress at the initial weights. For `xray.toml`, the plan gave 41.5 kB up and 25.4 kB down for each
+sample, and 856 s. The run measured 39.8 kB, 25.4 kB and 927 s. Nothing was fitted to it.
 
 ## Reconstruction
 
