@@ -54,6 +54,7 @@ which showed that. Every commit now requires that the check saw its sum. It then
 - A client whose request was withheld for one window got that of the next.
 - An unpaced gradient overtook a paced one.
 - A client with slots only beyond `max_steps` counted as proof that no sum was complete.
+- So did a pause that was set after the window had opened.
 
 Other seeds found a progress timer that ran while the leader held the request back, a departed client that stayed awaited for
 an empty request, and a tail whose holes became skipped slots that were not drawn.

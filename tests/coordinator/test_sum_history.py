@@ -3,6 +3,7 @@
 import pytest
 
 from gpsl.coordinator.sum_history import SumHistory
+from gpsl.ledger.commands import PauseRun
 from gpsl.protocol.client_messages import GradientHistory
 from gpsl.schedule.windows import PlannedWindow
 from gpsl.settings import RunSettings, TrainingSettings
@@ -23,6 +24,18 @@ def find_summed_windows(run, histories):
 )
 def test_window_may_be_summed_unless_its_clients_rule_that_out(histories, expected):
     assert find_summed_windows(Leader(depth=3).run, histories) == expected
+
+
+@pytest.mark.parametrize(
+    ("initial_pause_step", "pause_steps", "expected"),
+    [(None, [0], [0, 1, 2]), (0, [0], []), (1, [], [0]), (0, [2, 0, 0], [0, 1])],
+)
+def test_pause_rules_out_only_windows_that_could_never_open(initial_pause_step, pause_steps, expected):
+    run = Leader(depth=3).run
+    run.pause_step = initial_pause_step
+    for step in pause_steps:
+        run.apply_command(PauseRun(step), b"")
+    assert find_summed_windows(run, []) == expected
 
 
 def test_client_beyond_max_steps_rules_nothing_out():

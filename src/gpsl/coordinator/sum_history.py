@@ -65,7 +65,11 @@ class SumHistory:
         )
         histories = [self._client_histories[client] for client in clients]
         if not histories:
-            return self._run.may_open_window(completed_steps) and not self._run.is_finished
+            run = self._run
+            may_have_opened = (
+                run.may_open_window(completed_steps) or completed_steps < run.unpaused_step_limit
+            )
+            return may_have_opened and not run.is_finished
         others = [history for history in histories if history.window_count <= window]
         return len(others) < len(histories) and all(version < history.first_link_count for history in others)
 

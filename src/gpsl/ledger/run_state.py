@@ -116,6 +116,8 @@ class RunState(msgspec.Struct):
     """The fixed-point units for the next window. Empty for the default ones."""
     committed_gradient_exponents: tuple[int, ...] = ()
     """Those of the last committed window."""
+    unpaused_step_limit: int = 0
+    """A window that starts before this step may have opened before `pause_step` was last set."""
 
     @property
     def is_finished(self) -> bool:
@@ -287,7 +289,7 @@ class RunState(msgspec.Struct):
             case commands.AcceptInputs():
                 self._accept_inputs(command.clients)
             case commands.PauseRun():
-                self.pause_step, self.error = command.step, command.error
+                self._set_pause_step(command.step, command.error)
             case commands.RecordBuild():
                 self.build = command.build
             case commands.RecordActivity():
@@ -299,7 +301,7 @@ class RunState(msgspec.Struct):
             case commands.RecordEvaluation():
                 self.evaluation = command
                 if self.early_stopping and (error := self.early_stopping.add_evaluation(command)):
-                    self.pause_step, self.error = self.step_count, error
+                    self._set_pause_step(self.step_count, error)
             case commands.ContinueRun():
                 self._continue_run(command)
             case commands.ChangeSettings():
@@ -307,6 +309,11 @@ class RunState(msgspec.Struct):
             case _:
                 self._change_membership(command)
         return Effects()
+
+    def _set_pause_step(self, step: int | None, error: str) -> None:
+        for start in filter(self.may_open_window, self.list_planned_steps()[:-1]):
+            self.unpaused_step_limit = max(self.unpaused_step_limit, start + 1)
+        self.pause_step, self.error = step, error
 
     def _continue_run(self, command: commands.ContinueRun) -> None:
         if self.is_finished and self.latest_checkpoint not in self.checkpoints:
