@@ -21,3 +21,10 @@ Every command ended the attempt, while the progress timers ran on. 40 renewals, 
 client that needed 2 s for a request. A list of harmless commands would go stale, so the leader compares what the attempt depends on
 before and after each command. Crediting replies to discarded attempts cannot work, because a client cancels that work without
 replying. A discard by an operator restarts the progress timers instead.
+
+## A silent gateway
+
+The timers ran until a gateway had used no CPU time for 2 s. With a timeout of 3 s, the simulation dropped a client that
+reconnected to a stopped gateway. A gateway that used CPU time but reported nothing never suspended the timers, and kept
+its leader for 60 s. Every gateway answers a reachability round each 0.4 s, so its silence alone now suspends them, after one
+heartbeat interval (at least 0.5 s, at most 2 s).

@@ -31,7 +31,11 @@ class ClientReplies:
             self._requests[key][client] = max(
                 request, self._requests[key].get(client, request), key=lambda r: r.revision
             )
-            self._revisions[client, *key, request.revision] = request
+            first_request = self._revisions.setdefault((client, *key, request.revision), request)
+            require(
+                _list_rows(first_request) == _list_rows(request),
+                f"a retry of window {key[1]} requests other rows in revision {request.revision}",
+            )
             self._gradient_parts.pop((client, *key), None)
             return
         key = request.attempt, request.window

@@ -193,15 +193,7 @@ class History:
             if departure.reason in TIMEOUT_REASONS:
                 self._check_timeout(departure, record.time)
         for index in command.clients if isinstance(command, commands.DeferClients) else ():
-            self._check_deferral(self._simulation.clients[index], record.time)
-
-    def _check_deferral(self, client, time):
-        """The simulated timeout is so short that a fault of the leader may silence a client for that long."""
-        scenario = self._simulation.scenario
-        require(
-            max(client.disturbed_until, scenario.fault_duration) > time - scenario.departure_timeout,
-            f"client {client.name} is deferred at time {time:.3f}, long after the last fault",
-        )
+            self._check_timeout(commands.Departure(index, "no_contact", 0, 0, True, "deferred"), record.time)
 
     def _check_timeout(self, departure, time):
         client = self._simulation.clients[departure.client]

@@ -115,6 +115,17 @@ def ignore_timeouts_of_reentering_clients(monkeypatch):
     monkeypatch.setattr(RunState, "is_present", lambda self, client: client not in self.departures)
 
 
+def discard_attempt_at_each_change(monkeypatch):
+    """A change of rows also discards the windows that it does not affect."""
+    propose_entry = RowChanges._propose_entry
+
+    def propose_and_discard(self, *arguments):
+        propose_entry(self, *arguments)
+        self._leader.discard_speculation()
+
+    monkeypatch.setattr(RowChanges, "_propose_entry", propose_and_discard)
+
+
 def keep_sample_errors_after_their_drop(monkeypatch):
     drop_samples = sample_reports.SampleReports._drop_samples
 

@@ -99,7 +99,10 @@ def test_event_wastes_only_the_rows_of_its_client(inject_event, entry, monkeypat
     undisturbed_count = count_uploaded_rows(run_with_event(lambda *_: None))
     simulation = run_with_event(inject_event)
     assert simulation.coverage[f"entries: {entry}"] and not simulation.coverage["entries: SkipBackward"]
-    assert count_uploaded_rows(simulation) - undisturbed_count <= BATCH_SIZE * PIPELINE_DEPTH / 4
+    max_row_count = undisturbed_count + BATCH_SIZE * PIPELINE_DEPTH / 4
+    assert count_uploaded_rows(simulation) <= max_row_count
+    planted_bugs.discard_attempt_at_each_change(monkeypatch)
+    assert count_uploaded_rows(run_with_event(inject_event)) > max_row_count
 
 
 def test_training_waits_at_the_limit_of_a_deferral_and_drops_nothing():

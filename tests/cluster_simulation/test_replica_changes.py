@@ -71,7 +71,11 @@ def run_with_builds(follower_builds, inject_fault):
             builds[node.process.name] = build
             node.process.application.coordinator.handle_trainer_reply(TrainerStarted(build))
         checkers.append(cluster.checker)
-        cluster.scheduler.schedule(1.0, inject_fault, simulation, leader)
+        cluster.scheduler.schedule(2.0, inject_during_training, simulation, leader)
+
+    def inject_during_training(simulation, leader):
+        assert not leader.process.application.coordinator._proposer.proposed.run.is_finished
+        inject_fault(simulation, leader)
 
     run_with_fault(report_builds)
     (checker,) = checkers

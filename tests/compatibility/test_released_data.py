@@ -100,7 +100,7 @@ def test_unfinished_run_continues_as_its_release_would(release, tmp_path, monkey
     monkeypatch.setenv("GPSL_TEST_REPAIRED_SAMPLES", "1")
     summary, result = continue_run(release, tmp_path)
     expected_summary = json.loads((release / "continued" / "summary.json").read_text())
-    assert_same_summary(summary, expected_summary, (*PRESERVED_KEYS, "max_staleness_steps"))
+    assert_same_summary(summary, expected_summary, (*PRESERVED_KEYS, "max_staleness_steps", "batches_digest"))
     # Rounding differs between processors. Another window length or learning rate changes far more.
     expected_weights = safetensors.torch.load_file(release / "continued" / "model.safetensors")
     torch.testing.assert_close(result.weights, expected_weights, rtol=0, atol=1e-3)

@@ -181,6 +181,35 @@ def test_unreadable_sample_costs_only_its_client_and_its_substitute():
     assert [getattr(request, "window", None) for request in leader.trainer_requests] == [None, 0, 1]
 
 
+def test_windows_before_a_pending_drop_commit_and_later_ones_do_not_train():
+    leader = Leader(depth=4)
+    for window in leader.advance_pipeline():
+        leader.answer_forward(window)
+    leader.pipeline.suspend_windows(2)
+    for window in (0, 1):
+        leader.run.apply_command(leader.finish_window(window), b"")
+    assert leader.advance_pipeline() == [2, 3, 4, 5]
+    trained = [request.window for request in leader.trainer_requests if type(request) is trainer.TrainWindow]
+    assert trained == [0, 1]
+
+
+def test_sample_that_is_unreadable_only_in_the_backward_pass_prevents_the_update():
+    leader = Leader(depth=2)
+    pipeline = leader.pipeline
+    for window in leader.advance_pipeline():
+        leader.answer_forward(window)
+        leader.advance_pipeline()
+        pipeline.handle_window_trained(trainer.WindowTrained(1, window))
+    assert pipeline.windows[0].add_gradient(0, 0)
+    leader.run.apply_command(commands.DropSamples(1, 0, [0], "", is_substituted=True), b"")
+    pipeline.revise_windows()
+    assert not pipeline.windows[0].add_gradient(1, 0)
+    leader.advance_pipeline()
+    assert [window.phase for window in pipeline.windows.values()] == [Phase.FORWARD] * 2
+    assert type(leader.trainer_requests[-1]) is trainer.Restore and pipeline.training_pass == 2
+    assert trainer.ApplyGradient not in map(type, leader.trainer_requests)
+
+
 @pytest.mark.parametrize(("max_in_flight_bytes", "row_count"), [(2**20, 1), (3 * 2**12 + 2**10, 2)])
 def test_trained_window_keeps_its_activations_if_the_arena_has_room(max_in_flight_bytes, row_count):
     leader = Leader(depth=1)

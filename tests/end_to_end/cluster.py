@@ -52,12 +52,22 @@ class RunResult:
         return sorted(row[2] for step in self.steps for row in step if row[:2] == (epoch, client))
 
 
+def add_rows(rows_by_offset, client, record):
+    """Assert that no other sample has one of the offsets of `record`."""
+    epochs = [epoch for epoch, _, row_count in record.segments for _ in range(row_count)]
+    offsets, indices = (np.frombuffer(b, "<u4").tolist() for b in (record.offsets, record.indices))
+    for offset, epoch, index in zip(offsets, epochs, indices, strict=True):
+        row = (epoch, client, index)
+        assert rows_by_offset.setdefault(offset, row) == row
+
+
 def read_run(entries, records_directory, run_id, weights):
     """Join the ledger's commits with the clients' records. Assert P1, and that no epoch repeats a sample."""
     ledger = [commands.decode_record(entry.payload).command for entry in entries if entry.payload]
     start = next(i for i, c in enumerate(ledger) if isinstance(c, commands.StartRun) and c.run_id == run_id)
     result, batch_size = RunResult(weights, [], ledger[start:]), ledger[start].settings.training.batch_size
     windows = {(commit.window, commit.attempt): {} for commit in result.list_commands(commands.CommitWindow)}
+    unrevised_windows = {}
     for directory in records_directory.glob(f"*/{run_id.hex()}"):
         client = int(directory.parent.name)
         withdrawals = [
@@ -67,11 +77,11 @@ def read_run(entries, records_directory, run_id, weights):
             withdrawals += [command.withdrawal for d in command.departures if d.client == client]
         records = [record for _, file_records in read_sample_records(directory) for record in file_records]
         for record in merge_revisions((r for r in records if (r.window, r.attempt) in windows), withdrawals):
-            epochs = [epoch for epoch, _, row_count in record.segments for _ in range(row_count)]
-            offsets, indices = (np.frombuffer(b, "<u4").tolist() for b in (record.offsets, record.indices))
-            for offset, epoch, index in zip(offsets, epochs, indices, strict=True):
-                row = (epoch, client, index)
-                assert windows[record.window, record.attempt].setdefault(offset, row) == row
+            add_rows(windows[record.window, record.attempt], client, record)
+        for record in records:
+            if record.revision == 0:  # Only a revision may reassign an offset, also in an uncommitted window.
+                key = record.window, record.attempt, record.is_substitution
+                add_rows(unrevised_windows.setdefault(key, {}), client, record)
         retries = {
             (r.attempt, r.window, r.revision, r.is_substitution, r.offsets, r.indices) for r in records
         }
