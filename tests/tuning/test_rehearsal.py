@@ -25,6 +25,7 @@ def test_example_of_the_docs_keeps_its_accuracy():
 
 
 @pytest.mark.slow
+@pytest.mark.timeout(900)
 def test_sequence_model_keeps_the_accuracy_that_a_fixed_staleness_loses():
     exact = rehearse_workload("sequence", *EXACT).metrics["accuracy"]
     assert rehearse_workload("sequence").metrics["accuracy"] > exact - 0.005
@@ -48,6 +49,14 @@ def test_trial_keeps_the_accuracy_of_exact_training(index, is_abandoned, max_rou
     automatic, exact = (measure_random_task(index, [SEED, *overrides]) for overrides in ((), EXACT))
     assert bool(automatic["abandoned_steps"]) == is_abandoned and automatic["rounds"] <= max_round_count
     assert automatic["metrics"]["accuracy"] > exact["metrics"]["accuracy"] - 0.005
+
+
+@pytest.mark.slow
+def test_warmup_does_not_lead_to_exact_training():
+    rehearsal = rehearse_workload(
+        "docs_16000", "training.task=benchmarks.accuracy.suite_tasks:SyntheticWarmupTask"
+    )
+    assert sum(1 / (window.delay_windows + 1) for window in rehearsal.windows) < 150
 
 
 @pytest.mark.slow
