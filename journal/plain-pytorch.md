@@ -118,3 +118,15 @@ trees of the training code decide: only an object from which it obtains a value 
 
 Still invisible after step 4: a value that one half's code changes and the other half's hook reads, an object that the code reads only
 under another name, and an extension's static variables.
+
+## The extent of the searches
+
+An `assert` in an optimizer's `step` made one test take 208 s and then refuse a decoder of an unrelated test module. pytest rewrites an
+`assert` into calls of its own functions, one of which names a global that refers to the whole session. Any package with such a global
+would do the same to a Task. **Wrong guess: that one search caused both symptoms.**
+
+- The refusal needs a package outside the running environment's own directories, as with `--system-site-packages`. It counted as user
+  code, so the search for globals reached 543 modules and classes instead of 5. Every `site-packages` and `dist-packages` now counts as
+  installed. Each name was also looked up in every module; now a global name refers only to its function's module.
+- The search for generators was slow in any environment. It now skips loggers, frames, module dictionaries and inserted names, and
+  stops after 10,000 objects below an installed package's global. Skipping those globals would miss an installed Task's transforms.

@@ -44,11 +44,21 @@ _MAX_ITERATOR_DEPTH = 6
 def is_user_module(module_name: str, task_class: type) -> bool:
     """Return whether the module is in the Task's own package, or in one that is not installed."""
     package = module_name.partition(".")[0]
-    module = sys.modules.get(module_name) or sys.modules.get(package)
-    is_installed = (getattr(module, "__file__", None) or "").startswith(_LIBRARY_DIRECTORIES)
     return package not in _UNSEARCHED_PACKAGES and (
-        package == task_class.__module__.partition(".")[0] or not is_installed
+        package == task_class.__module__.partition(".")[0] or not is_installed_module(module_name)
     )
+
+
+def is_installed_module(module_name: str) -> bool:
+    """Also count the packages outside this environment, as with `--system-site-packages` or `--user`."""
+    module = sys.modules.get(module_name) or sys.modules.get(module_name.partition(".")[0])
+    path = getattr(module, "__file__", None) or ""
+    return path.startswith(_LIBRARY_DIRECTORIES) or "/site-packages/" in path or "/dist-packages/" in path
+
+
+def is_module_namespace(value: object) -> bool:
+    """Return whether `value` is a module's `__dict__`, which code reads only by name."""
+    return type(value) is dict and "__spec__" in value and "__name__" in value
 
 
 def is_searched_module(module_name: str) -> bool:

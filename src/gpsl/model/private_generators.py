@@ -9,10 +9,11 @@ import contextlib
 import functools
 import gc
 import itertools
+import logging
 import random
 import sys
 import types
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Iterable, Iterator
 from typing import Any, cast
 
@@ -20,13 +21,19 @@ import msgspec
 import numpy as np
 import torch
 
+from gpsl.model.object_kinds import is_installed_module, is_module_namespace
 from gpsl.model.randomness import derive_seed
 
 MAX_VISITED_ITEMS = 10_000
 """Of one container. A longer one holds samples, not transforms."""
+MAX_LIBRARY_OBJECTS = 10_000
+"""Below one global variable of an installed package. More are a session or a registry, not a transform."""
 
 _Generator = np.random.Generator | np.random.RandomState | random.Random | torch.Generator
 _LEAF_TYPES = (str, bytes, int, float, type(None), np.ndarray, torch.Tensor, random.SystemRandom)
+_PROCESS_WIDE_TYPES = (types.ModuleType, types.FrameType, logging.Logger)
+"""Each refers to much of the process."""
+_CODE_TYPES = (types.FunctionType, type)
 _WRAPPER_TYPES = (types.MethodType, types.BuiltinMethodType, property, staticmethod, classmethod)
 _GLOBAL_GENERATORS = (torch.default_generator, vars(np.random.mtrand)["_rand"], vars(random)["_inst"])
 _PACKAGES_WITHOUT_GENERATORS = sys.stdlib_module_names | {"gpsl", "numpy", "pandas", "scipy", "torch"}
@@ -68,21 +75,34 @@ class PrivateGenerators:
 def _find_generators(owner: object) -> Iterator[tuple[str, _Generator]]:
     """Search breadth-first. A generator with several paths is yielded once, with the first."""
     visited = {id(value): value for value in (owner, *_GLOBAL_GENERATORS)}
-    queue = deque([("", owner)])
+    queue = deque([("", owner, "")])
+    object_counts = Counter[str]()  # By the path of an installed package's variable.
     while queue:
-        path, value = queue.popleft()
+        path, value, variable_path = queue.popleft()
         if issubclass(type(value), _Generator):  # `isinstance` would run a proxy's `__class__` property.
             yield path, cast(_Generator, value)
             continue
+        object_counts[variable_path] += 1
+        if variable_path and object_counts[variable_path] > MAX_LIBRARY_OBJECTS:
+            continue
+        has_library_variables = not variable_path and _is_installed_function(value)
         for name, child in _list_children(value):
             if not issubclass(type(child), _LEAF_TYPES) and id(child) not in visited:
                 visited[id(child)] = child
-                queue.append((f"{path}/{name}", child))
+                child_path = f"{path}/{name}"
+                is_variable = has_library_variables and not issubclass(type(child), _CODE_TYPES)
+                queue.append((child_path, child, child_path if is_variable else variable_path))
+
+
+def _is_installed_function(value: object) -> bool:
+    return type(value) is types.FunctionType and is_installed_module(str(value.__globals__.get("__name__")))
 
 
 def _list_children(value: Any) -> Iterable[tuple[int | str, object]]:
     """Return what `value` refers to, without running its properties or its `__getattr__`."""
     kind = type(value)
+    if issubclass(kind, _PROCESS_WIDE_TYPES) or is_module_namespace(value):
+        return []
     if issubclass(kind, dict):
         items = list(itertools.islice(dict.items(value), MAX_VISITED_ITEMS))
         return [(key if isinstance(key, str) else index, item) for index, (key, item) in enumerate(items)]
@@ -93,8 +113,6 @@ def _list_children(value: Any) -> Iterable[tuple[int | str, object]]:
         return [] if is_library else [*vars(value).items(), *enumerate(value.__bases__)]
     if kind is types.FunctionType:
         return _list_function_children(value)
-    if issubclass(kind, types.ModuleType):
-        return []
     if kind.__dictoffset__ and not issubclass(kind, (functools.partial, list, tuple, *_WRAPPER_TYPES)):
         with contextlib.suppress(AttributeError, TypeError):  # An extension type may hide its dictionary.
             return [*object.__getattribute__(value, "__dict__").items(), ("__class__", kind)]
@@ -112,7 +130,8 @@ def _list_function_children(function: types.FunctionType) -> Iterator[tuple[int 
 
 
 def _iterate_names(code: types.CodeType) -> Iterator[str]:
-    yield from code.co_names
+    """Omit the names that instrumentation has inserted, such as `@pytest_ar` in an `assert`."""
+    yield from filter(str.isidentifier, code.co_names)
     for constant in code.co_consts:
         if isinstance(constant, types.CodeType):
             yield from _iterate_names(constant)
