@@ -100,7 +100,7 @@ class History:
                 self.replies[receiving_run_ids[-1]].check_received_gradient(client, message.request_key)
             elif isinstance(message, wire.Join):
                 receiving_run_ids.append(message.run_id)
-            elif isinstance(message, wire.Leave):
+            elif isinstance(message, wire.Leave) and receiving_run_ids:
                 self.check_new_entries()
                 run = self.runs[receiving_run_ids[-1]]
                 finish_counts_at_leave.setdefault(run.run_id, run.previous_finish_count)
