@@ -11,6 +11,7 @@ from gpsl.ledger.chain import read_link
 from gpsl.ledger.state import ClientEntry
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import gateway_messages as local
+from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.protocol.window_buffer import WindowShape, WindowSpan
 from gpsl.settings import RunSettings
 from gpsl.transport.framing import encode_frames
@@ -151,3 +152,35 @@ def test_client_that_never_reads_is_closed_at_the_first_attempt_above_the_backlo
     send_weights(gateway, 0, 4)
     assert stuck.get_unsent_bytes() == backlog_bytes
     assert isinstance(reading.messages[-1], wire.ForwardRequest)
+
+
+@pytest.mark.parametrize(
+    ("revision", "is_backward_repeated", "is_counted"), [(0, False, True), (0, True, True), (1, False, False)]
+)
+def test_gradient_in_transit_counts_after_a_repetition_but_not_a_revision(
+    gateway, events, revision, is_backward_repeated, is_counted
+):
+    def send_forward_batch(revision):
+        assignment = local.Assignment(0, rows, rows, revision=revision)
+        gateway.handle_command(local.ForwardBatch(spec, memoryview(bytes(4)), [assignment], span, False))
+
+    peer = gateway.add_peer(Identity("client", "0", 1), b"certificate", EXPIRES_AT, RecordingChannel())
+    for message in (wire.HELLO, build_join()):
+        gateway.handle_peer_message(peer, message)
+    rows, spec = memoryview(bytes(4)), wire.WindowSpec(1, 2, 2, 0, bytes(32))
+    gradient_format = GradientFormat.from_layout(LAYOUT, (1,), ())
+    span = WindowSpan(0, WindowShape(LAYOUT, 1, 1, gradient_format.encoded_bytes))
+    backward_batch = local.BackwardBatch(1, 2, [0], 0, gradient_format, [0], 1, span)
+    gateway.handle_command(BEGIN_ATTEMPT)
+    send_forward_batch(0)
+    request_key = peer.channel.messages[-1].request_key
+    gateway.handle_command(backward_batch)
+    send_forward_batch(revision)
+    if is_backward_repeated:
+        gateway.handle_command(backward_batch)
+        assert isinstance(peer.channel.messages[-1], wire.BackwardRequest)
+    events.clear()
+    gateway.handle_peer_message(
+        peer, wire.BackwardReply(request_key, memoryview(bytes(gradient_format.encoded_bytes)))
+    )
+    assert events == ([local.BackwardResult(0, 1, 2)] if is_counted else [])

@@ -8,6 +8,7 @@ Rules:
 - A session gets the weights of a window once, and equal ones of consecutive windows once.
 - Only a reply that echoes an outstanding request, with the right sizes and finite values, is stored.
   An obsolete reply is ignored. An invalid one is reported, and ends the connection.
+- Repeating a request does not make its weight gradient obsolete. The leader must know of each one received.
 """
 
 import dataclasses
@@ -445,6 +446,7 @@ class Gateway:
                 assignment.substitute_count,
                 assignment.moved_offsets,
             )
+            previous = peer.outstanding.get(spec.window)
             peer.outstanding[spec.window] = outstanding = OpenRequest(
                 window,
                 client,
@@ -455,6 +457,8 @@ class Gateway:
                 assignment.first_row,
                 assignment.substitute_count,
             )
+            if previous and previous.request_key == request_key:
+                outstanding.backward_batch = previous.backward_batch
             messages = _build_forward_messages(peer, outstanding, request)
             if flow := peer.get_download_flow(is_paced):
                 peer.channel.send(*self._take_chain_updates(peer))  # Later ones would overtake them.
@@ -478,9 +482,9 @@ class Gateway:
             if (
                 peer
                 and (outstanding := peer.outstanding.get(batch.window))
-                and not outstanding.backward_batch
+                and not outstanding.is_backward_sent
             ):
-                outstanding.backward_batch = batch
+                outstanding.backward_batch, outstanding.is_backward_sent = batch, True
                 row_bytes = outstanding.window.shape.layout.activation_gradient.row_bytes
                 messages = self._build_backward_messages(peer, outstanding, batch)
                 if flow := peer.get_download_flow(outstanding.is_paced):
