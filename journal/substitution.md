@@ -55,6 +55,11 @@ which showed that. Every commit now requires that the check saw its sum. It then
 - An unpaced gradient overtook a paced one.
 - A client with slots only beyond `max_steps` counted as proof that no sum was complete.
 - So did a pause that was set after the window had opened.
+- A gateway ignored a gradient that arrived between the forward and the backward half of a repeated request. Its client then
+  announced its departure, and the leader took the sum for incomplete. That gradient now counts.
+
+The check exempts a sum whose client has lost its disk, but missed a loss while the gradient was in transit. It now follows
+each gradient from its sending, and grants the exemption only across a failover.
 
 Other seeds found a progress timer that ran while the leader held the request back, a departed client that stayed awaited for
 an empty request, and a tail whose holes became skipped slots that were not drawn.

@@ -23,7 +23,11 @@ class ClientReplies:
         self._backward_requests = {}
         self._partial_sums = defaultdict(dict)
         self._complete_sums = {}
-        """By window, what each client contributed."""
+        """By window, the leader's term and what each client contributed."""
+        self._recorded_window_counts = defaultdict(int)
+        """By client, what its disk should hold about the gradients that it has sent."""
+        self._unrecorded_windows = set()
+        """A client has lost the record of its gradient in their complete sum."""
 
     def record_request(self, client, request):
         if isinstance(request, wire.ForwardRequest):
@@ -60,7 +64,9 @@ class ClientReplies:
                         f"a retry of window {key[1]} names another sample at offset {row[0]}",
                     )
             case wire.BackwardReply():
-                self._gradient_senders[reply.request_key.attempt, reply.request_key.window].add(client)
+                window = reply.request_key.window
+                self._gradient_senders[reply.request_key.attempt, window].add(client)
+                self._recorded_window_counts[client] = max(self._recorded_window_counts[client], window + 1)
 
     def check_received_gradient(self, client, key):
         """A sum is complete when the neighbors of all its clients are in it."""
@@ -69,14 +75,23 @@ class ClientReplies:
         terms[client] = request.neighbors, bytes(key.positions), gradients
         if all(neighbor in terms for neighbors, *_ in terms.values() for neighbor in neighbors):
             self.summed_windows.add(key.window)
-            require(
-                self._complete_sums.setdefault(key.window, terms) == terms,
-                f"the replicas have received two different complete sums of window {key.window}",
-            )
+            self._check_complete_sum(key.window, key.attempt >> 32, terms)
+
+    def _check_complete_sum(self, window, leader_term, terms):
+        previous_leader_term, previous_terms = self._complete_sums.get(window, (leader_term, terms))
+        is_excluded = window in self._unrecorded_windows and leader_term != previous_leader_term
+        require(
+            is_excluded or terms == previous_terms,
+            f"the replicas have received two different complete sums of window {window}",
+        )
+        self._complete_sums[window] = leader_term, terms
+        is_recorded = all(window < self._recorded_window_counts[client] for client in terms)
+        (self._unrecorded_windows.discard if is_recorded else self._unrecorded_windows.add)(window)
 
     def handle_wiped_disk(self, client):
         """The client can no longer tell a new leader of its gradients, which the threat model excludes."""
-        self._complete_sums = {w: terms for w, terms in self._complete_sums.items() if client not in terms}
+        self._recorded_window_counts[client] = 0
+        self._unrecorded_windows |= {w for w, (_, terms) in self._complete_sums.items() if client in terms}
 
     def has_complete_sum(self, window):
         return window in self._complete_sums
