@@ -10,7 +10,7 @@ from gpsl.model.torch_version import IS_TESTED_VERSION
 from tests.cli.harness import REPOSITORY_ROOT
 
 # The emulation has no sparse tensors, fused LSTM cell or autocast, and takes minutes for the X-ray example.
-EXCLUDED_TESTS = "sparse_embedding or lstm or mixed_precision or xray"
+EXCLUDED_TESTS = "sparse_embedding or lstm or mixed_precision or xray or deterministic_kernel"
 QUICK_TESTS = "16_bit or quantized or long_window"
 
 

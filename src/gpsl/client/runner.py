@@ -187,9 +187,14 @@ class ClientRunner:
                 )
 
     def schedule_job(self, priority: Priority, job: Iterator[None]) -> None:
-        self._resources.schedule_job(
-            priority, self._defer_upload(priority, job) if priority.is_upload else job
-        )
+        job = self._defer_upload(priority, job) if priority.is_upload else job
+        self._resources.schedule_job(priority, self._run_until_stopped(job))
+
+    def _run_until_stopped(self, job: Iterator[None]) -> Iterator[None]:
+        """The queue outlives a stopped client, whose jobs must not write to its directories."""
+        with contextlib.suppress(StopIteration):
+            while not self._is_stopped:
+                yield next(job)
 
     def send_heartbeats(self) -> None:
         for link in self._links.values():

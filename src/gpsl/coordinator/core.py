@@ -86,7 +86,6 @@ class Coordinator:
             case consensus.Committed():
                 for entry in output.entries:
                     self._apply_entry(entry)
-                self._committed_at = self._environment.get_time()
                 self._answer_step_requests()
             case consensus.ConsensusStatus():
                 self._handle_consensus_status(output)
@@ -293,9 +292,11 @@ class Coordinator:
         if self._proposer and entry.term != self._proposer.term:
             self._resign()
         state.applied_index, state.applied_term = entry.index, entry.term
-        if not entry.payload:
+        command = commands.decode_record(entry.payload).command if entry.payload else None
+        if not isinstance(command, commands.RecordTimers):  # These commit while training waits.
+            self._committed_at = self._environment.get_time()
+        if command is None:
             return
-        command = commands.decode_record(entry.payload).command
         effects = state.apply_command(command, entry.payload)
         run = state.run
         if run and effects.link:
