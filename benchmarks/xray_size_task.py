@@ -34,7 +34,7 @@ class Cut(NamedTuple):
 
 
 CUTS = {
-    "bottleneck": Cut((32, 28, 28), [*LAYER1_SHAPES, (32, 64, 2, 2)], -math.inf, 0.7, 0.89),
+    "bottleneck": Cut((80, 28, 28), [*LAYER1_SHAPES, (80, 64, 2, 2)], -math.inf, 0.57, 0.84),
     "layer1": Cut((64, 56, 56), LAYER1_SHAPES, -0.65, 0.7, 0.96),
     "layer2": Cut((128, 28, 28), LAYER1_SHAPES + LAYER2_SHAPES, -0.18, 0.75, 0.91),
 }

@@ -22,7 +22,8 @@ from xray_task import normalize_image
 CUTS = {
     "layer1": {"cut": "layer1"},
     "layer2": {"cut": "layer2"},
-    "bottleneck": {"cut": "layer1", "bottleneck_channels": 32},
+    "bottleneck_32": {"cut": "layer1", "bottleneck_channels": 32},
+    "bottleneck_80": {"cut": "layer1", "bottleneck_channels": 80},
 }
 BATCH_SIZE, TEST_BATCH_COUNT = 32, 100
 LEARNING_RATE = 3.5e-4
@@ -71,8 +72,8 @@ def main():
     parser.add_argument("radiograph_directory", type=Path)
     parser.add_argument("seeds", type=int, nargs="+")
     parser.add_argument("--weights", default="hf:timm/resnet18.a1_in1k")
-    parser.add_argument("--cut", choices=CUTS, default="bottleneck")
-    parser.add_argument("--activations", default="qint8")
+    parser.add_argument("--cut", choices=CUTS, default="bottleneck_80")
+    parser.add_argument("--activations", default="qint4")
     parser.add_argument("--gradients", default="qint4")
     parser.add_argument("--steps", type=int, default=400)
     arguments = parser.parse_args()
