@@ -164,7 +164,6 @@ class RowChanges:
         self._uncommitted_count -= 1
         if not self._uncommitted_count and pipeline is self._leader.pipeline:
             pipeline.revise_windows()
-            self._leader.discard_round()
             self._release_sums()
 
     def _notify_clients(self, command: commands.Command) -> None:

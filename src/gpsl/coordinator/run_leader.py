@@ -308,6 +308,7 @@ class RunLeader:
             propose_blocks(self._proposer, self.pipeline.needs_slots)
             if (
                 self.pipeline.remaining_samples < self._run.settings.training.batch_size
+                and self.changes.is_idle  # An uncommitted change is not in the pipeline's tail yet.
                 and not self._run.deferrals
                 and not self._run.needs_verdict_in_epoch
             ):

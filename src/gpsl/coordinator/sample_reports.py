@@ -29,8 +29,9 @@ class _HeldReport:
     window: Window
     phase: Phase
     reported_at: float
-    duration_s: float = 0.0
-    """How long the reports have lasted. A gap between two counts as two retry intervals at most."""
+    is_outage: bool
+    outage_duration_s: float = 0.0
+    """How long consecutive reports have shown an outage. A gap counts as two retry intervals at most."""
     guarded_loss: GuardedLoss | None = None
     has_outlier: bool = False
 
@@ -88,7 +89,7 @@ class SampleReports:
         if self._is_outage(window, client, event.burst_size):
             detail = f"at least {event.burst_size} of its samples are unreadable ({event.detail}); retrying"
             self._report_problem(client, detail, is_outage=True)
-            self._hold_report(window, client, now)
+            self._hold_report(window, client, now, is_outage=True)
             return
         head_allocation = run.opening.allocations[client] if run.opening else None
         tail_count = len(positions) - (head_allocation.head_count if head_allocation else 0)
@@ -150,23 +151,27 @@ class SampleReports:
         if burst_size <= max(accepted_count, self._persistent_bursts.get(client, 0)):
             return False
         held = self._held.get((client, window.spec.window))
-        if held is None or held.duration_s < self._timeout_s:
+        if held is None or held.outage_duration_s < self._timeout_s:
             return True
         # A burst's size is an estimate, which varies between requests.
         self._persistent_bursts[client] = 2 * burst_size + ALLOWED_UNREADABLE_SAMPLES
         return False
 
     def _report_problem(self, client: int, detail: str, is_outage: bool) -> None:
-        """The numbers in `detail` differ between windows, so only the first held report is logged."""
-        if client not in self._membership.problems or all(other != client for other, _ in self._held):
+        """The numbers in `detail` differ between windows, so only the first report of a kind is logged."""
+        if client not in self._membership.problems or not any(
+            other == client and held.is_outage == is_outage for (other, _), held in self._held.items()
+        ):
             self._membership.report_problem(client, detail, is_outage)
 
-    def _hold_report(self, window: Window, client: int, now: float) -> _HeldReport:
+    def _hold_report(self, window: Window, client: int, now: float, is_outage: bool = False) -> _HeldReport:
         """The client has answered, so it does not time out."""
         self._membership.timers.record_progress(client)
         self._retry_times.setdefault(client, now + self._retry_interval_s)
-        held = _HeldReport(window, window.phase, now)
-        if earlier := self._held.get((client, window.spec.window)):
-            held.duration_s = earlier.duration_s + min(now - earlier.reported_at, 2 * self._retry_interval_s)
+        held = _HeldReport(window, window.phase, now, is_outage)
+        earlier = self._held.get((client, window.spec.window))
+        if is_outage and earlier and earlier.is_outage:
+            gap_s = min(now - earlier.reported_at, 2 * self._retry_interval_s)
+            held.outage_duration_s = earlier.outage_duration_s + gap_s
         self._held[client, window.spec.window] = held
         return held
