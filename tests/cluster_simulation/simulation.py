@@ -152,10 +152,18 @@ class Simulation:
         )
 
     def _have_replicas_applied_end(self):
+        """A replica that has not applied a continuation is at an earlier end of the same run."""
         runs = [
             node.process and node.process.application.coordinator.state.run for node in self.cluster.members
         ]
-        return all(run and run.run_id == self.history.run.run_id and run.is_finished for run in runs)
+        return all(
+            run
+            and run.run_id == self.history.run.run_id
+            and (run.settings.training.epochs, run.settings.training.max_steps)
+            == self.history.run.get_limits()
+            and run.is_finished
+            for run in runs
+        )
 
     def _wait_until(self, condition):
         if not self.cluster.scheduler.run_until(condition, LIVENESS_TIMEOUT, interval=0.25):
