@@ -182,6 +182,7 @@ class History:
                 run = RunChecker(command, replies, self.roster, scenario, self._coverage)
                 if command.predecessor:
                     run.check_predecessor(self.run)
+                    run.continuation_count = self.run.continuation_count
                 if self.run:
                     self.run.check_end()
                     self._coverage["second runs"] += 1
