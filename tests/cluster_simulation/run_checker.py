@@ -163,7 +163,7 @@ class RunChecker:
         require(window == previous._failing_window, f"P6: the run is abandoned in window {window}")
         require(not previous.is_finished, "a run is abandoned after its end")
         require(self._training == replace(previous._training, trial=False), "the settings have changed")
-        previous.is_stopped = True
+        previous.is_stopped, self.continuation_count = True, previous.continuation_count
         self.departures, self._guard = dict(previous.departures), deepcopy(previous._guard)
         self.barred_clients, self.ever_departed_clients = set(previous.barred_clients), set(self.departures)
         self._pause_step, self._has_membership_events = previous._pause_step, bool(self.departures)
