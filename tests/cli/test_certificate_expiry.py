@@ -4,6 +4,8 @@ import asyncio
 from datetime import UTC, datetime, timedelta
 from unittest import mock
 
+import pytest
+
 from gpsl.cli.status import format_expiries
 from gpsl.client import daemon
 from gpsl.deployment import certificates
@@ -17,6 +19,7 @@ def fetch_expiry_metric(deployment):
     return datetime.fromtimestamp(metrics["gpsl_certificate_expiry_timestamp_seconds"], UTC)
 
 
+@pytest.mark.slow
 def test_expiry_is_reported_until_the_client_uses_its_renewed_bundle(tmp_path):
     with mock.patch.object(certificates, "CLIENT_VALIDITY", timedelta(days=20)):
         deployment = Deployment(tmp_path, 1, ["North", "South"])

@@ -5,7 +5,9 @@ from tests.deterministic.checker import CHANGE_KINDS
 from tests.deterministic.simulation import run_change_seed, run_seed, run_staging_seed
 
 
-@pytest.mark.parametrize("first_seed", range(0, 100, 25))
+@pytest.mark.parametrize(
+    "first_seed", [0, *(pytest.param(seed, marks=pytest.mark.slow) for seed in (25, 50, 75))]
+)
 def test_random_faults_break_neither_safety_nor_liveness(first_seed):
     for seed in range(first_seed, first_seed + 25):
         assert run_seed(seed).committed_entries

@@ -111,7 +111,7 @@ def test_outage_shorter_than_the_timeout_delays_and_names_the_clients(cluster):
     assert_same_result(result, expected)
 
 
-@pytest.mark.parametrize("resolution", ["return", "operator_drop"])
+@pytest.mark.parametrize("resolution", ["return", pytest.param("operator_drop", marks=pytest.mark.slow)])
 def test_long_outage_of_the_smallest_clients_trips_the_drop_guard(cluster, resolution):
     """The two clients hold under 5% of the samples, and go silent at different times."""
     sample_counts = [240, 60, 50, 40, 9, 8]

@@ -179,8 +179,10 @@ def test_silently_dead_connection_is_replaced_before_the_timeout(expected, clust
 
 @pytest.mark.parametrize(
     "fault",
-    [*MISSING_REPLIES.values(), INVALID_REPLIES["nan_activations"][0]],
-    ids=[*MISSING_REPLIES, "always_nan"],
+    [
+        pytest.param(fault, id=name, marks=[pytest.mark.slow] * (name in ("never_answers", "always_nan")))
+        for name, fault in (MISSING_REPLIES | {"always_nan": INVALID_REPLIES["nan_activations"][0]}).items()
+    ],
 )
 def test_client_that_makes_no_progress_is_named_and_departs(cluster, dialer, fault):
     cluster.start_run(pause_step=4, cluster={"departure_timeout_s": 3, "max_drop_fraction": 0.2})

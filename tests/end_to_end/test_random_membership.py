@@ -10,7 +10,7 @@ EPOCHS = 12
 
 
 @pytest.mark.parametrize(
-    "seed", [pytest.param(seed, marks=[pytest.mark.slow] * (seed >= 3)) for seed in range(30)]
+    "seed", [pytest.param(seed, marks=[pytest.mark.slow] * (seed >= 1)) for seed in range(30)]
 )
 def test_every_sample_is_used_once_or_dropped_on_record(cluster, seed):
     generator = random.Random(seed)

@@ -79,7 +79,7 @@ def mark_slow(*values):
     [
         ("training.task=no_such_module:Task", "No module named 'no_such_module'"),
         ("task.variant=client_batch_norm", "GroupNorm"),
-        ("task.failing_method=load_dataset", "injected failure in load_dataset"),
+        mark_slow("task.failing_method=load_dataset", "injected failure in load_dataset"),
         mark_slow("training.task=tests.training.tasks:Missing", "Missing"),
         mark_slow("training.task=gpsl:Task", "abstract"),
         mark_slow("task.variant=mismatched_cut", "shapes cannot be multiplied"),
