@@ -82,6 +82,14 @@ timers. At `b9eb499`, seeds 0 to 99,999 pass in 311 s on 32 cores, with 215,178 
 895,899 windows and 142,234 boundary steps. At `18b5911`, the same seeds pass in this simulation and in that of
 consensus alone, whose earlier runs had two violations (`consensus-simulation.md`).
 
+## Timeouts that fresh seeds exposed
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| A timeout long after the client's last fault | A deferred client with changed data refused its return offer, as a departed one does. Training waited, and the ledger said `no_progress`. | It departs at once as `sample_list_changed`, within the drop guard. |
+| No end within 200 s, with 15 timeouts of one client | A NaN gradient counted as an outage, so the client returned and cost a second timeout in each epoch. | It is an invalid reply, as a NaN activation is. |
+| No end within 200 s, a few steps before the last | The limit was wrong. With a doubled timeout and two continuations, 12 consecutive timeouts of two defective clients take about 170 s. | The limit excludes the waits that these two commands add, for at most two timeouts of a client in an epoch. |
+
 ## What did not work
 
 With permanent client failures as one of 15 random faults, bug 1 first showed at seed 18 in one revision and at

@@ -5,6 +5,7 @@ import math
 from collections import defaultdict
 
 from gpsl.consensus.log_segments import scan_log
+from gpsl.coordinator.timeouts import get_departure_limit_s
 from gpsl.ledger import commands
 from gpsl.ledger.chain import decode_links
 from gpsl.ledger.commands import Allocation
@@ -44,6 +45,9 @@ class History:
         self.runs = {}
         self.requested_run_count = 0
         self.roster = {}
+        self.added_timeouts_s = {}
+        """The waits for permanently failed clients that a raised timeout or a continuation has added.
+        The key admits two for each client and epoch, so a loop of departures cannot extend a deadline."""
         self._simulation = simulation
         self._cluster = simulation.cluster
         self._coverage = simulation.coverage
@@ -193,8 +197,19 @@ class History:
         for departure in command.departures if isinstance(command, commands.DepartClients) else ():
             if departure.reason in TIMEOUT_REASONS:
                 self._check_timeout(departure, record.time)
+        if isinstance(command, commands.DepartClients):
+            self._record_added_timeout(command.departures[0])  # The timeouts of one entry ran concurrently.
         for index in command.clients if isinstance(command, commands.DeferClients) else ():
             self._check_timeout(commands.Departure(index, "no_contact", 0, 0, True, "deferred"), record.time)
+
+    def _record_added_timeout(self, departure):
+        run, client = self.run, self._simulation.clients[departure.client]
+        if departure.reason in TIMEOUT_REASONS and client.has_failed_permanently:
+            added_s = get_departure_limit_s(run.cluster_settings.departure_timeout_s)
+            if not run.continuation_count:
+                added_s -= get_departure_limit_s(self._simulation.scenario.departure_timeout)
+            key = run.run_id, run.epoch and run.epoch.index, client.index, departure.may_return
+            self.added_timeouts_s[key] = added_s
 
     def _check_timeout(self, departure, time):
         client = self._simulation.clients[departure.client]

@@ -166,9 +166,14 @@ class Simulation:
         )
 
     def _wait_until(self, condition):
-        if not self.cluster.scheduler.run_until(condition, LIVENESS_TIMEOUT, interval=0.25):
-            status = self._status and (self._status.problem or self._status.leader)
-            raise LivenessViolation(f"{condition.__name__} is false after {LIVENESS_TIMEOUT} s: {status}")
+        scheduler, added_timeouts_s = self.cluster.scheduler, self.history.added_timeouts_s
+        deadline = scheduler.now + LIVENESS_TIMEOUT
+        added_timeouts_s.clear()
+        while not condition():
+            if scheduler.now >= deadline + sum(added_timeouts_s.values()):
+                status = self._status and (self._status.problem or self._status.leader)
+                raise LivenessViolation(f"{condition.__name__} is false after {LIVENESS_TIMEOUT} s: {status}")
+            scheduler.run_for(0.25)
 
     def _check_final_state(self):
         self.history.check_new_entries()

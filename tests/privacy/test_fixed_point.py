@@ -4,11 +4,12 @@ import msgspec
 import numpy as np
 import pytest
 
-from gpsl.errors import DataError, GpslError
+from gpsl.errors import GpslError
 from gpsl.protocol.fixed_point import (
     UNUSED_MARKER,
     GradientFormat,
     GradientRangeError,
+    InvalidGradientError,
     decode_mean_gradient,
     encode_gradient,
     is_unused_marker,
@@ -63,7 +64,7 @@ def test_overflowed_sum_reveals_only_the_sum_modulo_the_word_size(word_bytes):
 def test_gradient_that_is_not_finite_is_refused(value):
     (gradient,) = draw_gradients(2, [1, 1, 1], client_count=1)
     gradient[55] = value
-    with pytest.raises(DataError, match="NaN or infinity"):
+    with pytest.raises(InvalidGradientError, match="NaN or infinity"):
         encode_gradient(gradient.data, GradientFormat(SIZES, 8, (-55,) * 3))
 
 

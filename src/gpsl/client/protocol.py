@@ -27,7 +27,7 @@ from gpsl.errors import SAMPLE_LIST_CHANGED, ConfigurationError, DataError, Gpsl
 from gpsl.ledger.chain import LINK_BYTES, ChainError, ChainStore, count_valid_links, read_link
 from gpsl.ledger.commands import Allocation, Withdrawal
 from gpsl.protocol import client_messages as wire
-from gpsl.protocol.fixed_point import encode_gradient
+from gpsl.protocol.fixed_point import InvalidGradientError, encode_gradient
 from gpsl.protocol.masking import GradientMasker
 from gpsl.transport.key_agreement import MaskingKey
 
@@ -373,7 +373,8 @@ class ClientProtocol:
         try:
             worker.check_allocation(offer.allocation)
         except SampleListChangedError as error:
-            # It has departed already. A late `Leave` would void the next epoch's opening, again and again.
+            # A late `Leave` would void the next epoch's opening, again and again. The client has departed
+            # already, or it is deferred and the leader departs it on this problem.
             raise DataError(SAMPLE_LIST_CHANGED) from error
         return wire.ReturnRequest()
 
@@ -409,7 +410,7 @@ class ClientProtocol:
         # An error message may name a file, and sample ids stay at the client.
         detail = (
             str(error)
-            if isinstance(error, ChainError | DataError | ConfigurationError)
+            if isinstance(error, ChainError | DataError | ConfigurationError | InvalidGradientError)
             else f"{_describe_kind(error)}; see the client's log"
         )
         is_outage = any(

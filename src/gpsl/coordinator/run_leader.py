@@ -26,6 +26,7 @@ from gpsl.coordinator.sessions import Sessions
 from gpsl.coordinator.spans import Spans
 from gpsl.coordinator.timeouts import ClientTimers
 from gpsl.coordinator.window import Phase, Window
+from gpsl.errors import SAMPLE_LIST_CHANGED
 from gpsl.ledger import commands
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import gateway_messages as local
@@ -395,6 +396,8 @@ class RunLeader:
                 self.membership.handle_leave(client, event)
             case wire.ReturnRequest():
                 self.membership.request_return(client)
+            case wire.Problem() if event.detail == SAMPLE_LIST_CHANGED and client in self._run.deferrals:
+                self._handle_client_event(client, wire.Leave("sample_list_changed"))
             case wire.Problem():
                 self.membership.report_problem(client, event.detail, event.is_outage)
             case wire.ValidationReply() if self.evaluation and self.evaluation.expects_reply(client, event):

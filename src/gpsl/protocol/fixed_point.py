@@ -20,7 +20,7 @@ import msgspec
 import numpy as np
 import numpy.typing as npt
 
-from gpsl.errors import DataError, GpslError
+from gpsl.errors import GpslError
 from gpsl.ledger.layout import Layout
 from gpsl.sampling.draws import Array
 
@@ -92,11 +92,15 @@ def get_word_bytes(layout: Layout) -> int:
     return 8 if layout.activation.dtype == "float32" else 4
 
 
+class InvalidGradientError(GpslError):
+    """A client's weight gradient has the wrong size or is not finite. The leader may see the message."""
+
+
 def encode_gradient(gradient: memoryview, gradient_format: GradientFormat) -> Array:
-    """Return the words of a float32 `gradient`. Raise `DataError` if it is not finite."""
+    """Return the words of a float32 `gradient`. Raise `InvalidGradientError` if it is not finite."""
     values, modulus = np.frombuffer(gradient, np.float32), 2.0 ** (8 * gradient_format.word_bytes)
     if len(values) != sum(gradient_format.tensor_sizes):
-        raise DataError(
+        raise InvalidGradientError(
             f"its weight gradients have {len(values)} values, not {sum(gradient_format.tensor_sizes)}"
         )
     words = np.zeros(gradient_format.encoded_bytes // gradient_format.word_bytes, gradient_format.word_dtype)
@@ -105,7 +109,7 @@ def encode_gradient(gradient: memoryview, gradient_format: GradientFormat) -> Ar
     scaled, bins = values.astype(np.float64), words[len(values) : -2].reshape(-1, _BIN_COUNT + 1)
     for index, (magnitude, unit) in enumerate(zip(magnitudes, gradient_format.units, strict=True)):
         if not math.isfinite(magnitude):
-            raise DataError(
+            raise InvalidGradientError(
                 "its weight gradients contain NaN or infinity (if training diverges, lower the rate)"
             )
         tensor = scaled[tensors[index]]

@@ -1,0 +1,89 @@
+"""How many departure timeouts a client that cannot serve costs."""
+
+from dataclasses import replace
+
+import pytest
+
+from gpsl.coordinator.membership import Membership
+from gpsl.ledger import commands
+from gpsl.protocol import operator_messages as api
+from gpsl.settings import ClusterSettings, RunSettings, TrainingSettings
+from tests.cluster_simulation import simulation as simulation_module
+from tests.cluster_simulation.faults import ClusterFaultInjector
+from tests.cluster_simulation.simulation import run_scenario
+from tests.cluster_simulation.test_liveness import SCENARIO, disable_logging  # noqa: F401
+from tests.cluster_simulation.test_outages import run_with_event
+from tests.deterministic.checker import LivenessViolation
+
+
+def list_departures(simulation):
+    entries = simulation.cluster.checker.committed_entries
+    records = [commands.decode_record(entry.payload) for entry in entries if entry.payload]
+    return [departure for record in records for departure in getattr(record.command, "departures", ())]
+
+
+def run_with_initial_fault(inject_fault, epochs=1):
+    """Call `inject_fault` for client 0 before the run starts."""
+
+    class InitialFaultInjector(ClusterFaultInjector):
+        def __init__(self, simulation):
+            super().__init__(simulation)
+            self._is_active = False
+
+        def heal(self):
+            inject_fault(self, self._simulation.clients[0])
+
+    cluster = ClusterSettings(departure_timeout_s=3.0, max_drop_fraction=0.5)
+    runs = [RunSettings(TrainingSettings(batch_size=4, epochs=epochs), cluster)]
+    scenario = replace(
+        SCENARIO, sample_counts=[12] * 4, runs=runs, max_return_fraction=100.0, fault_duration=0.0
+    )
+    return run_scenario(1, scenario, InitialFaultInjector)
+
+
+def test_deferred_client_with_changed_data_departs_without_a_timeout():
+    def restart_with_changed_data(faults, client):
+        client.mark_disturbed(1.6)
+        client.kill(resets_connections=True)
+        client.saved_sample_counts.clear()
+        client.sample_count += 1
+        faults._scheduler.schedule(1.6, client.start)
+
+    simulation = run_with_event(restart_with_changed_data, max_steps=100)
+    assert simulation.coverage["entries: DeferClients"] == 1
+    assert [departure.reason for departure in list_departures(simulation)] == ["sample_list_changed"]
+
+
+@pytest.mark.parametrize(("defect", "detail"), [("NaN gradient", "NaN"), ("wrong shape", "wrong shape")])
+def test_invalid_replies_cost_one_timeout_in_an_epoch(defect, detail):
+    def add_defect(_, client):
+        client.defect, client.disturbed_until = defect, float("inf")
+
+    (departure,) = list_departures(run_with_initial_fault(add_defect))
+    assert detail in departure.detail and not departure.may_return
+
+
+def test_client_that_announces_its_departure_before_it_can_join_departs_after_joining():
+    def announce_departure_with_full_disk(faults, client):
+        client.is_disk_full = True
+        faults._cluster.wait_until(lambda: client.process.protocol.leader is not None)
+        faults._announce_departure(client, 2.0)
+        faults._fill_client_disk(client, 0.5)
+
+    simulation = run_with_initial_fault(announce_departure_with_full_disk)
+    assert [departure.reason for departure in list_departures(simulation)] == ["announced"]
+
+
+def test_liveness_deadline_excludes_a_raised_timeout_but_not_a_loop_of_departures(monkeypatch):
+    def fail_and_raise_timeout(faults, client):
+        client.defect, client.disturbed_until, client.has_failed_permanently = "exception", float("inf"), True
+        faults._cluster.wait_until(lambda: client.simulation.history.run)
+        client.simulation.operator.submit_request(api.ChangeSettings({"departure_timeout_s": 25.0}))
+
+    monkeypatch.setattr(simulation_module, "LIVENESS_TIMEOUT", 40.0)
+    simulation = run_with_initial_fault(fail_and_raise_timeout, epochs=2)
+    assert len(list_departures(simulation)) == 2
+    assert commands.decode_record(simulation.history.run.link_entries[-1].payload).time > 60.0
+    monkeypatch.setattr(Membership, "_may_return", lambda *_: True)
+    with pytest.raises(LivenessViolation):
+        run_with_initial_fault(fail_and_raise_timeout, epochs=2)
