@@ -42,7 +42,7 @@ opacity, a thin ring and a grid) at random contrasts, down to invisible, into 64
 | **8 bits** | **4 bits** | +0.0007 ± 0.0012 | 0.0017 |
 | 4 bits | 4 bits | -0.0024 ± 0.0018 | 0.0060 |
 
-All three means are within the limit of 0.005, and none differs significantly from float32. The example takes the smallest format that is
+All three means are within the limit of 0.005, and none differs significantly from float32. Until it got [a bottleneck](xray-bytes.md), the example took the smallest format that is
 within it by two standard errors. That 4-bit gradients beat 8-bit ones is noise. On real X-rays, 4-bit activations had also kept a cosine of
 only 0.85 for one batch's client-side gradient, against 0.98 for 8-bit activations or 4-bit gradients. The findings are not real, and the
 runs are short and synchronous.

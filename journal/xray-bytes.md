@@ -1,0 +1,99 @@
+# Bytes and CPU time for each X-ray
+
+## Problem
+
+With seed 1 of the reference, a clinic with 399,314 images has 12.8 Mbit/s. At 201 kB an image, it uploads for 14 hours. The targets were an
+epoch of 5 hours and a mean of 50 kB up for each image, weight gradients included, within 0.005 AUROC.
+
+## Weight gradients decide the cut
+
+Wrong guess: a later cut, since `layer2` halves the values. About 850 of the 900 clinics take part in a window, and each uploads a masked,
+incompressible gradient. Computed kB for each image:
+
+| Window steps | 50 | 100 | 200 | 400 |
+| --- | --- | --- | --- | --- |
+| `layer1` | 40 | 21 | 11 | 6 |
+| `layer2` | 171 | 91 | 47 | 24 |
+| `layer3` | 695 | 371 | 191 | 97 |
+
+At a staleness of 418, a depth of 3 instead of 4 saves 6 kB over an epoch with its ramp, so the automatic schedule uses 3.
+
+## Rivals
+
+The task is that of [the quantization study](quantization.md), with synchronous steps of 32. Gradients have 4 bits, and the test uses no rounding.
+Bytes are for windows of 139 steps. The table gives the mean AUROC, with the number of seeds in parentheses.
+
+| Cut and codes | kB up | 400 steps | 2,000 steps | 6,000 steps |
+| --- | --- | --- | --- | --- |
+| `layer1`, float32 | 818 | 0.859 (48) | 0.9400 ± 0.0008 (5) | 0.9569 (1) |
+| `layer2`, 4 bits | 99 | 0.872 (4) | 0.938 (2) | |
+| The same, `layer2`'s 3 x 3 convolutions frozen | 50 | 0.854 (10) | 0.929 (2) | |
+| The same, all 3 x 3 convolutions trained through rank-8 adapters | 41 | 0.849 (2) | 0.930 (2) | |
+| The same, all of them frozen | 36 | 0.839 (2) | 0.921 (2) | |
+| `layer1`, 2 x 2 patches to 32 channels, 8 bits | 40 | 0.840 (4) | 0.9334 ± 0.0010 (5) | 0.9561 (1) |
+| **`layer1`, 2 x 2 patches to 80 channels, 4 bits** | 44 | | **0.9412 ± 0.0012** (5) | |
+
+The two-seed runs at 2,000 steps had their own baseline, 0.938. `experiments/upload_bytes` has most of the rivals. At 400 steps, 1 x 1 bottlenecks gave 0.824
+(8 channels, 8 bits) and 0.841 (16, 4 bits), and low-rank factors of `layer2`'s first convolutions 0.833 (rank 32, 8 bits) and 0.840 (64, 4 bits).
+Three times the client-side rate made the adapters worse, 0.826.
+
+Wrong guess: 400 steps suffice to rank the rivals. They favored freezing over a bottleneck. But freezing loses more the longer the run, and a bottleneck
+only learns later. At equal bytes, more channels with fewer bits won all three times. The last row was chosen after the others and tested once, on
+the same five seeds. 32 channels may suffice for a full epoch, but that rests on one seed. Staleness was not tested: for 2,000 steps, the automatic schedule is 1 x 1.
+
+## Compression
+
+Zstandard at level 1, in kB for each of 16 real radiographs at 224 x 224, with the initial weights. `benchmarks/xray_size_task.py` is fitted to these.
+
+| Rows | Raw | Compressed | 4-bit gradients, compressed |
+| --- | --- | --- | --- |
+| `layer1`, 8 bits | 201.0 | 158.9 | 63.7 |
+| `layer2`, 4 bits | 50.8 | 33.7 | 37.8 |
+| 32 channels, 8 bits | 25.2 | 23.4 | 9.8 |
+| 80 channels, 4 bits | 31.8 | 26.1 | 24.5 |
+
+Putting adjacent codes into one byte, instead of distant ones, took `layer2` from 37.1 to 33.7 kB. After that, level 9 gained at most 4% at an eighth of the speed, and
+a longer minimum match nothing. A loaded core compresses 170 to 430 MB/s.
+
+Detecting whether the link is the limit was rejected by argument: a paced or small client never has a backlog. A budget of CPU time needs no detection.
+Failed: telling the pacer each part's compressed size. In its model, after the size ratio changed from 0.2 to 1, a link of 400 Mbit/s fell to 6 and had not recovered after
+30 s. Without the correction it fell to 68 and recovered in 18 s. From 0.7, neither lost anything.
+
+## Each change's gain
+
+Seed 1, one run each, on 32 cores at a load of 30 to 100. The first three are 420 steps at 35 x 3, which memory forced; their stalls weigh more.
+
+| | kB up | Steps/s | Bound of the slowest uplink |
+| --- | --- | --- | --- |
+| 77b8ade, `layer1`, 8 bits | 255 | 1.7 | 2.3 |
+| Compression | 213 | 2.1 | 2.8 |
+| Compression and 4 bits | 127 | 2.3 | |
+| The 80-channel bottleneck, 139 x 3, 10,425 steps | 43.5 | 8.0 | 17.0 |
+| The 32-channel one, 12,510 steps | 39.8 | 13.5 | 17.5 |
+
+The last two differ in the CPU time that the trainer and the simulated clients spend converting codes, and in the download.
+
+The only alternating comparison ran on an idle machine, at 139 x 3 with seeds 1 to 3, before the bottleneck. 77b8ade with `layer1` and 4 bits gave 3.2, 3.8 and 5.3
+steps/s over 695 steps. The partly frozen `layer2` with compression gave 8.3, 9.8 and 11.1 over 2,502 steps. Filling the pipeline costs the shorter runs more.
+
+With outages and corrupt files, the 32-channel workload's first 86 windows took 1,092 s instead of 897 s. The machine then ran out of memory, and after two failovers,
+all 90 took 1,217 s instead of 927 s. By 900 s, the clinics had uploaded 1.03 times as much for each committed window.
+
+Left alone: new fixed-point units discard the activations in flight, frozen weights are sent with every window, and without pacing, a weight gradient waits behind
+a whole window's activations.
+
+## The clinic's processor
+
+Milliseconds for an image's forward and backward pass on one thread, without decoding, from three alternating runs of `benchmarks/client_pass.py` on a
+loaded Zen 5. The best convolution ran at 175 GFLOP/s there.
+
+| | GFLOP | Roofline | 77b8ade | Channels-last | Also with the graph retained | Graph |
+| --- | --- | --- | --- | --- | --- | --- |
+| ResNet-18 to `layer1` | 3.2 | 19 | 79, 74, 64 | 40, 46, 53 | 33, 54, 40 | 16 MB |
+| DenseNet-121 to `transition1` | 7.3 | 42 | 252, 173, 173 | 165, 154, 148 | 121, 171, 171 | 58 MB |
+
+The noise is as large as the graph's gain, which is one forward pass: the backward pass takes 2.1 times as long as the forward pass instead of 3.2. The largest clinic has
+1,420 images in flight, so their graphs would take 23 GB, and only some fit. Their inputs take 0.9 GB, which the cache now holds, so nothing is decoded twice.
+In a profile, 46% of DenseNet's time was 1 x 1 convolutions, which PyTorch ran without oneDNN; chunks of 16 did not help. A large clinic needs several threads.
+
+Wrong guess: a limit by available memory suits simulations too. Their client processes together grew by about 30 GB, so only `gpsl client` grows its cache.
