@@ -111,7 +111,7 @@ def test_larger_client_half_gets_more_rounds_unless_the_server_half_dominates():
         < choose_factor(512, 100)
         < 56
     )
-    assert choose_factor(10**5, 10**7) == 3.5 < choose_factor(10**5, 10**4) < choose_factor(10**5, 100) < 56
+    assert choose_factor(10**5, 10**7) == 3.5 < choose_factor(10**5, 10**4) < choose_factor(10**5, 100)
 
 
 @pytest.mark.parametrize(
@@ -165,7 +165,12 @@ def test_exact_training_needs_no_memory_for_the_integrated_update():
 def test_large_client_half_trains_exactly_where_little_staleness_is_safe():
     sizes = replace(MLP_SIZES, client_gradient_bytes=10**6)
     assert "too short" in choose_settings(20_000, sizes).limit_reason
-    assert choose_settings(40_000, sizes).max_staleness_steps == 10
+    assert choose_settings(100_000, sizes).max_staleness_steps == 12
+
+
+def test_large_client_half_with_most_of_the_parameters_trains_exactly():
+    transformer = TensorSizes(3080, 164_000, 164_000, 10**6, 19_500, cut_value_count=768)
+    assert choose_settings(sizes=transformer).max_staleness_steps == 1
 
 
 def test_high_rate_gets_more_rounds_only_with_adam():

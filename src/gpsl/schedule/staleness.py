@@ -13,10 +13,13 @@ ROUND_COUNT = 80
 RAMP_ROUND_COUNT = 20
 """Until then, it is the completed steps divided by this, plus the initial staleness."""
 INITIAL_ROUND_COUNT = 2500
-MAX_ROUND_FACTOR = 56.0
+ROUND_FACTOR_PER_SHARE = 56.0
 SMALL_SHARE_ROUND_FACTOR = 3.5
 SMALL_CLIENT_SIZE = 200_000
 """In trainable parameters times values at the cut."""
+LARGE_SHARE = 0.25
+LARGE_SIZE_FACTOR = 50
+"""Beyond both, the rounds grow quickly towards exact training: a transformer there lost at any staleness."""
 HIGH_ADAM_RATE = 0.003
 MAX_RATE_ROUND_FACTOR = 3.0
 LEVELS_PER_DOUBLING = 4
@@ -34,10 +37,12 @@ def choose_round_factor(sizes: TensorSizes) -> float:
     A larger one has more features to learn, but a much larger server half makes up for its lag.
     At a high rate, Adam moves further in a round than the curvature predicts.
     """
-    share_factor = max(SMALL_SHARE_ROUND_FACTOR, MAX_ROUND_FACTOR * sizes.client_parameter_share)
+    size_factor, share = compute_size_factor(sizes), sizes.client_parameter_share
+    share_factor = max(SMALL_SHARE_ROUND_FACTOR, ROUND_FACTOR_PER_SHARE * share)
+    share_factor *= 1 + max(0.0, share - LARGE_SHARE) * (size_factor / LARGE_SIZE_FACTOR) ** 2
     adam_rate = 0.0 if sizes.has_sgd_client_optimizer else sizes.client_learning_rate
     rate_factor = min(math.sqrt(adam_rate / HIGH_ADAM_RATE), MAX_RATE_ROUND_FACTOR)
-    return round(max(1.0, rate_factor, min(compute_size_factor(sizes), share_factor)), 2)
+    return round(max(1.0, rate_factor, min(size_factor, share_factor)), 2)
 
 
 def compute_max_staleness(total_steps: int, round_factor: float) -> int:
