@@ -2,6 +2,7 @@
 
 from collections import Counter
 from dataclasses import replace
+from unittest.mock import patch
 
 import pytest
 
@@ -110,6 +111,29 @@ def test_training_waits_at_the_limit_of_a_deferral_and_drops_nothing():
         lambda faults, client: faults._pause_client(client, 2.6), max_deferral_fraction=0.01
     )
     assert simulation.coverage["windows without a deferred client"] == 3
+    assert not simulation.history.run.ever_departed_clients
+
+
+@pytest.mark.parametrize("gateway_offset", [0, 1], ids=["same gateway", "other gateway"])
+def test_restarted_client_is_not_deferred_while_its_previous_session_is_open(gateway_offset):
+    def restart_without_reset(_, client):
+        def open_connection_to_gateway(*arguments):
+            with patch.object(replica, "gateways", [gateway]):
+                return open_connection(*arguments)
+
+        replica = client.simulation.cluster.get_leader().process.application
+        run_leader = replica.coordinator._run_leader
+        gateway = replica.gateways[run_leader.sessions.get_gateway(client.index) - gateway_offset]
+        open_connection, replica.open_connection = replica.open_connection, open_connection_to_gateway
+        run_leader.arbiter.record_conflict = refused_clients.append
+        client.mark_disturbed()
+        client.kill(resets_connections=False)
+        client.start()
+
+    refused_clients = []
+    simulation = run_with_event(restart_without_reset)
+    assert set(refused_clients) == {3}
+    assert not simulation.coverage["entries: DeferClients"]
     assert not simulation.history.run.ever_departed_clients
 
 

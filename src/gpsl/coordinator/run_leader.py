@@ -188,6 +188,7 @@ class RunLeader:
             case local.SessionOpened():
                 self._open_session(gateway, event)
             case local.SessionRefused():
+                timers.record_contact(event.client)
                 self.arbiter.record_conflict(event.client)
             case local.SessionClosed():
                 self.sessions.close_session(event.client, gateway)
@@ -353,13 +354,13 @@ class RunLeader:
 
     def _open_session(self, gateway: int, event: local.SessionOpened) -> None:
         client = event.client
+        self.membership.timers.record_contact(client)  # A restarted client may be refused at first.
         is_new_process = self.arbiter.is_new_process(client, event.process_id)
         if not self.arbiter.admit_session(client, gateway, event.process_id):
             return
         has_new_key = self.sessions.record_masking_key(client, event.masking_key)
         if has_new_key and self._has_masks_in_flight(client):
             self.discard_speculation()
-        self.membership.timers.record_contact(client)
         self.changes.sum_history.record_client(client, event.gradient_history)
         self.changes.leaving_clients.discard(client)
         self.changes.send_withdrawal(client)
