@@ -170,12 +170,18 @@ def _calibrate_machine(
     return measure_machine(request.workload, options, window_steps, costs)
 
 
+def count_input_values(sample: torch.Tensor) -> int:
+    """`sample` is a batch of one. A grey image that is repeated over the colour channels counts once."""
+    is_grey = sample.ndim >= 4 and bool((sample == sample[:, :1]).all())
+    return sample[:, :1].numel() if is_grey else sample.numel()
+
+
 def _measure_exposure(
     length: RunLength, windows: list[WindowPlan], loader: SampleLoader, parameter_count: int
 ) -> Exposure | None:
     assert loader.layout
     inputs, _ = loader.load_rows(np.array([0]), "probe")
-    sizes = sum(map(torch.numel, iterate_tensors(inputs))), math.prod(loader.layout.activation.shape)
+    sizes = sum(map(count_input_values, iterate_tensors(inputs))), math.prod(loader.layout.activation.shape)
     if not all(sizes):
         return None
     return count_equations(windows, length.batch_size, length.pool_size, *sizes, parameter_count)
