@@ -26,6 +26,7 @@ SETTINGS = {
     "training.epochs": 3,
     "training.window_steps": 2,
     "training.pipeline_depth": 2,
+    "training.client_update": "optimizer",
     "training.early_stopping_metric": "loss",
     "training.early_stopping_evaluations": 9,
     "training.keep_checkpoints": 1,
