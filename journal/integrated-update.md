@@ -57,7 +57,8 @@ round is not harmless like one that lasts for a step. A measure of the distance 
   never rose. A unit test found it. The lag is now half the period.
 - Tests on other Tasks found four more. `Adam(weight_decay)` froze a mostly unused embedding (−4.5 points), because the penalty's curvature was a layer's
   median; it is now per weight. A piecewise linear loss with a small smooth term lost its damping (−2.6). Weights with a masked gradient moved. Twice the rate let rare
-  embedding rows fit noisy labels (−0.8 to −1.7), so embeddings get no gain.
+  embedding rows fit noisy labels (−0.8 to −1.7), so embeddings got no gain. That cost the sequence
+  and fields Tasks 1.3 and 0.8 points, since their other layers then outran the embedding. With no gain in any layer of such a half, they lose 0.3 at the same rounds.
 
 ## The cost
 

@@ -7,7 +7,8 @@ The [earlier schedule](automatic-schedule.md) had a cliff: 19 rounds, some hundr
 ## The ramp
 
 With the [integrated update](integrated-update.md), accuracy improves steadily with the rounds, so the question is only how many a model needs. The staleness is the
-completed steps divided by 20 √r, up to the run's steps divided by 80 r. It starts at 1/7,300 of the run, divided by r, which saves 33 rounds.
+completed steps divided by 20 √r, up to the run's steps divided by 80 r. It starts at 1/2,500 of the run, divided by r², which gives 133 rounds at r = 1. The table below
+was measured with a start of 1/7,300 and 155 rounds; real runs with a failed trial then took 17 to 20 minutes on an unlucky stall trace.
 
 No measurement was found that predicts r. The adapted damping and the share of limited steps point in opposite directions for the fields Task and the transformer. So r
 follows from the model's sizes, which also lets `gpsl plan` promise a time:
@@ -20,6 +21,15 @@ follows from the model's sizes, which also lets `gpsl plan` promise a time:
 
 The last row was added after those Tasks were seen, so the published suite uses yet other indices and seeds. The first row is a fit to few models: a tiny client half
 that needs many rounds gets too few.
+
+**Two of 216 fresh random Tasks still miss the gate.** Index 3051 (two classes, 16 useful inputs of 128) loses 0.68 ± 0.09. It loses 0.43 at r = 1.5 and at 2.5, 0.48 with a rate gain of 1.4,
+0.45 with a least damping of 2, and 1.36 with one of 0.4. But a least damping of 2 takes index 3076 from −0.36 to −1.23 (one seed), so it was not adopted. Index 2032 (a four-channel convolution
+before a cut of 8) loses 0.70 ± 0.14, and 0.83 on one seed at 155 rounds.
+
+**The transformer is not solved.** It passed at 8,000 steps, where its staleness was only 2. At 40,000 steps and a staleness of 13 it loses 0.95 ± 0.13, and 0.8 to 1.0 with rate gains of 0.7 to 2,
+least dampings of 0.25 to 3, and no inertia (1 to 3 seeds each). So the cause is in none of those. The next suspects are the missing momentum, the second moment from differences, and the weight decay
+in damped directions. Until one is confirmed, r grows with the square of the size above a quarter of the parameters, which makes this model exact. Two of six layers would get about 3,000 rounds,
+and were not measured.
 
 Counting the ramp from step 0 lost up to 1.4 points when a scheduler unfroze the client layers after a third of the run. It now restarts there, and the worst such Task loses 0.1.
 
