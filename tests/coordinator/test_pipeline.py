@@ -1,6 +1,7 @@
 """When the pipeline opens a window: the bound of `pipeline_depth`, pacing, and unreadable samples."""
 
 import itertools
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -10,6 +11,7 @@ from gpsl.coordinator.pipeline import (
     MAX_UNANSWERED_WEIGHTS_BYTES,
     Pipeline,
 )
+from gpsl.coordinator.row_changes import RowChanges
 from gpsl.coordinator.sessions import Sessions
 from gpsl.coordinator.spans import Spans
 from gpsl.coordinator.window import Phase
@@ -191,6 +193,25 @@ def test_windows_before_a_pending_drop_commit_and_later_ones_do_not_train():
     assert leader.advance_pipeline() == [2, 3, 4, 5]
     trained = [request.window for request in leader.trainer_requests if type(request) is trainer.TrainWindow]
     assert trained == [0, 1]
+
+
+def test_no_window_opens_between_the_commits_of_two_pending_drops():
+    leader, proposer = Leader(depth=2, slots=CLIENTS * 3), Mock()
+    changes = RowChanges(leader.run, proposer, Mock(pipeline=leader.pipeline), leader.get_time)
+    leader.advance_pipeline()
+    leader.run.apply_command(leader.finish_window(0), b"")
+    pending_drops = []
+    for client in CLIENTS:
+        drop, callbacks = commands.DropSamples(client, 1, [1], "", is_substituted=True), []
+        proposer.call_when_committed = callbacks.append
+        changes.propose_change(drop, first_window=1)
+        pending_drops.append((drop, callbacks))
+    for drop, callbacks in pending_drops:
+        leader.run.apply_command(drop, b"")
+        for callback in callbacks:
+            callback()
+        assert leader.advance_pipeline() == [1]
+    assert leader.pipeline.windows[1].selection.positions.tolist() == [2, 2]
 
 
 def test_sample_that_is_unreadable_only_in_the_backward_pass_prevents_the_update():

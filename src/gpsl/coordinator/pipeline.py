@@ -61,6 +61,8 @@ class Pipeline:
         """The epoch's usable samples after `cursor`, which is the end of the last opened window."""
         self.is_boundary = run.opening is not None
         self.needs_slots = self.awaits_silent_client = False
+        self.has_stale_cursor = False
+        """A row change has committed since `cursor` was computed. No window opens until `revise_windows`."""
         self.requests = WindowRequests(self.windows, self.attempt, environment, sessions, spans)
         self._ids = ids
         self._run = run
@@ -173,6 +175,7 @@ class Pipeline:
             self.repeat_training()
         self.remaining_samples = int(self._schedule.get_remaining_counts(self.cursor).sum())
         self._first_suspended_window = sys.maxsize
+        self.has_stale_cursor = False
 
     def repeat_training(self) -> None:
         """Train the uncommitted windows again, with new masks. No commit may be pending."""
@@ -341,7 +344,7 @@ class Pipeline:
 
     def _open_window(self) -> bool:
         plan = self._run.get_planned_window(self._next_to_open)
-        if plan is None or not self._has_next_window() or self._is_paced():
+        if plan is None or self.has_stale_cursor or not self._has_next_window() or self._is_paced():
             return False
         step_count = self._get_step_count(plan, self._opened_steps, self.remaining_samples)
         start, selection = self.cursor, self._select_samples(step_count)

@@ -162,6 +162,7 @@ class RowChanges:
 
     def _handle_commit(self, pipeline: Pipeline) -> None:
         self._uncommitted_count -= 1
+        pipeline.has_stale_cursor = True
         if not self._uncommitted_count and pipeline is self._leader.pipeline:
             pipeline.revise_windows()
             self._release_sums()
