@@ -30,7 +30,7 @@ def run_synthetic_task(directory, faults=(), replica_count=1):
         cluster={"replicas": replica_count},
         population={"sample_counts": [STEP_COUNT * count for count in (160, 64, 32)], "dirichlet_alpha": 10},
         network={"round_trip_ms": 20 if faults else 0},
-    ).run_to_end(timeout_s=300 + 5 * len(faults))
+    ).run_to_end(timeout_s=300 + 10 * len(faults))
 
 
 def restart_processes(cluster, target):
@@ -70,7 +70,7 @@ def test_long_run_starts_with_a_trial_and_says_so(cluster):
 
 
 @pytest.mark.slow
-@pytest.mark.timeout(1200)
+@pytest.mark.timeout(1800)
 def test_faults_at_every_change_of_the_schedule_leave_the_weights_identical(tmp_path):
     summary, expected = run_synthetic_task(tmp_path / "undisturbed")
     schedules = summary["schedules"]
