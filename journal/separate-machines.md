@@ -355,3 +355,42 @@ the next three, and because a stall then has no pipeline to hide in; the two wer
 A control with the small send buffers and the default election timeout committed 160 steps in 140 s without an election, and was
 then ended. So the buffers were the cause. A fixed `SO_SNDBUF` in the gateways is no general fix: 128 KiB allows a clinic at 80 ms
 at most 13 Mbit/s. A budget for the unacknowledged bytes of all connections together was not tried.
+
+## Substitution, deferral and replica changes
+
+At `6f32aad`, a cluster of 3 replicas and one of 5 ran two series of 420 s each, on 16 machines. **Both series passed at 3
+replicas and failed at 5.** The checker was not changed. Each cluster had 8 clients, 100,003 samples (60 unreadable) and B = 16.
+A series had 7 power losses, 7 partitions, 2 pauses, a full disk, a slow disk and packet loss. A seeded timetable added about 75
+events: killed and stopped processes, wiped, old and corrupt disks, departures, renewals and replica changes.
+
+| Seeds 1 and 2 | 3 replicas | 5 replicas |
+| --- | --- | --- |
+| Verdict | Passed, passed | **Failed, failed** (P4) |
+| Steps | 78,018 and 88,835 | 76,865 and 73,321 |
+| Terms | 41 and 39 | 34 and 37 |
+| Runs / abandoned / continuations / early stops | 12 / 2 / 10 / 6 and 14 / 3 / 10 / 6 | 12 / 2 / 10 / 6 and 11 / 2 / 9 / 4 |
+| Departures / deferrals / returns | 6 / 12 / 12 and 7 / 9 / 11 | 8 / 15 / 20 and 7 / 12 / 14 |
+| Substitutes | 2,051 and 1,658 | 1,688 and 1,332 |
+| Replica changes / renewals | 5 / 9 and 5 / 11 | 5 / 9 and 5 / 10 |
+| Windows that differ from the undisturbed run | 0 of 5,360 and 0 of 5,564 | 0 of 4,450 and 0 of 3,985 |
+| Windows not compared | 0 and 0 | 840 and 1,018 |
+| Planted errors detected, of 25 | 25 and 25 | 25 and 25 |
+| Longest commit gap | 28 s and 24 s | 18 s and 22 s |
+
+There were two kinds of violation. `gpsl audit` reported neither as one, and the code of neither depends on the replica count.
+
+- **Status lacked the samples of a client of unknown size** (both seeds). In three runs, a client announced its departure before it
+  had reported a sample count. The ledger has the departure with 0 samples and "its sample count is unknown", and the dropped count
+  was 3,000, 2,000 and 15,000 below the true loss. The guarantees count only reported samples, and the checker counts all.
+- **A return exceeded the 1% limit** (seed 2). Two deferred clients returned at the same step, 110 steps before an epoch's end. The
+  second had no skipped slot yet, but its 37 slots of the planned windows moved into the 1,400 after them: 2.6%. Such a return should
+  select those windows anew, but `_list_kept_steps` keeps what an earlier return has kept. The undisturbed run did the same, and no
+  sample was lost.
+
+The passes have two conditions. P6 counts a skipped backward phase (1 or 2 entries in a series) as part of its membership event. And
+in 4 to 15 windows of a series the clients sent two complete sums, of which the gateways read at most one.
+
+The replay cannot reproduce a departure before the first epoch opens, so five runs were not compared. A sixth replay reached its
+deadline at step 1,136 of 6,311. The trial that passed had its limits removed, and only one departure was by timeout. Not exercised:
+changed data sets, input outliers, malformed replies, training hours, `reissue`, the recovery override, `accept-build`, changes of
+the replica count, pacing, quantization and GPUs.
