@@ -48,7 +48,7 @@ class Stream:
 
 
 class Endpoint:
-    """One end of a connection. Implements `gpsl.gateway.core.Channel`."""
+    """One end of a connection. Implements `gpsl.gateway.peer.Channel`."""
 
     def __init__(self, outgoing, decoder):
         self.outgoing = outgoing

@@ -7,7 +7,8 @@ from typing import Any
 
 import msgspec
 
-from gpsl.gateway.core import Gateway, Peer
+from gpsl.gateway.core import Gateway
+from gpsl.gateway.peer import Peer
 from gpsl.protocol import gateway_messages as local
 from gpsl.protocol import operator_messages as api
 from gpsl.schedule.memory import MAX_STATE_BYTES

@@ -14,8 +14,9 @@ import msgspec
 
 from gpsl.errors import GpslError
 from gpsl.gateway.blob_transfers import BlobTransfers
-from gpsl.gateway.core import Gateway, Peer
+from gpsl.gateway.core import Gateway
 from gpsl.gateway.pacing import Pacer
+from gpsl.gateway.peer import Peer
 from gpsl.ledger.chain import ChainFile
 from gpsl.ledger.replica_files import ReplicaFiles
 from gpsl.protocol import client_messages, operator_messages

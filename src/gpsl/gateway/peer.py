@@ -1,0 +1,71 @@
+"""What a gateway knows about one connection."""
+
+import dataclasses
+from collections.abc import Iterator
+from datetime import datetime
+from typing import Protocol
+
+import msgspec
+
+from gpsl.gateway.pacing import Flow
+from gpsl.gateway.traffic import ByteCounters
+from gpsl.gateway.windows import OpenRequest
+from gpsl.protocol import client_messages as wire
+from gpsl.transport.key_agreement import MaskingKey
+from gpsl.transport.silence import SilenceTimer
+from gpsl.transport.tls import Identity
+
+
+class Channel(ByteCounters, Protocol):
+    def send(self, *messages: msgspec.Struct) -> None: ...
+    def send_lazily(self, messages: Iterator[msgspec.Struct], byte_count: int) -> None: ...
+    def close(self) -> None: ...
+    def abort(self) -> None: ...
+    def get_unsent_bytes(self) -> int: ...
+    def set_max_frame_bytes(self, max_frame_bytes: int) -> None: ...
+
+
+@dataclasses.dataclass(slots=True, eq=False)
+class Peer:
+    """One connection of a client or an operator."""
+
+    connection_id: int
+    identity: Identity
+    certificate: bytes
+    expires_at: datetime
+    channel: Channel
+    flow: Flow | None = None
+    """None if the peer is on this machine, and so uses no link."""
+    client: int | None = None
+    """Set once a client is admitted."""
+    process_id: int = 0
+    has_sent_hello: bool = False
+    has_sent_request: bool = False
+    is_expiry_reported: bool = False
+    link_count: int = 0
+    weights_digest: bytes = b""
+    """That of the last weights that the session was sent."""
+    window_digests: dict[int, bytes] = dataclasses.field(default_factory=dict)
+    """The weights that the session has had for each uncommitted window."""
+    neighbor_keys: dict[int, MaskingKey] = dataclasses.field(default_factory=dict)
+    """Those that the session has been sent."""
+    outstanding: dict[int, OpenRequest] = dataclasses.field(default_factory=dict)
+    max_reply_bytes: int = 0
+    silence: SilenceTimer = dataclasses.field(default_factory=SilenceTimer)
+    """In heartbeat intervals."""
+    observed_bytes: int = 0
+    """The received bytes at the last `ObserveClients` that named this client."""
+
+    @property
+    def is_silent(self) -> bool:
+        """Sending to such a peer would keep it from noticing a one-way failure and reconnecting."""
+        return self.silence.get_duration(self.channel.received_bytes) >= wire.SILENT_HEARTBEAT_LIMIT
+
+    def get_download_flow(self, is_paced: bool) -> Flow | None:
+        """A request that is not paced still follows the earlier ones."""
+        return self.flow if self.flow and (is_paced or self.flow.has_downloads) else None
+
+    def allow_reply(self, reply_bytes: int) -> None:
+        if reply_bytes > self.max_reply_bytes:
+            self.max_reply_bytes = reply_bytes
+            self.channel.set_max_frame_bytes(reply_bytes + wire.MAX_CONTROL_FRAME_BYTES)
