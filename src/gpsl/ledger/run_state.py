@@ -14,10 +14,11 @@ from gpsl.ledger import commands
 from gpsl.ledger.chain import decode_links, encode_link
 from gpsl.ledger.commands import Allocation, get_sample_counts
 from gpsl.ledger.early_stopping import EarlyStopping
+from gpsl.ledger.epoch import Epoch
 from gpsl.ledger.epoch_loss import EpochLoss
-from gpsl.sampling.draws import SLOT_DTYPE, Array
+from gpsl.sampling.draws import SLOT_DTYPE
 from gpsl.sampling.permutation import INDEX_DTYPE
-from gpsl.sampling.schedule import EpochCounts, EpochSchedule, Selection, rank_occurrences
+from gpsl.sampling.schedule import EpochCounts, Selection, rank_occurrences
 from gpsl.schedule.windows import PlannedWindow, fill_pipeline
 from gpsl.settings import RateChange, RunSettings, WindowSchedule
 
@@ -33,31 +34,6 @@ class Checkpoint(msgspec.Struct, frozen=True):
     step: int
     weights_version: int
     state_digest: bytes
-
-
-class Epoch(msgspec.Struct):
-    index: int
-    allocations: list[Allocation | None] = msgspec.field(name="shares")
-    schedule: EpochSchedule
-    holdings: Array
-    """`RunState.holdings` when the epoch began, indexed by client."""
-    unknown_client_count: int
-    """The absent clients that had no holdings then."""
-    returned_clients: set[int] = set()
-
-    def get_allocation(self, client: int) -> Allocation | None:
-        return self.allocations[client] if client < len(self.allocations) else None
-
-    def count_samples(self) -> EpochCounts:
-        """Count against the holdings, so the samples that the epoch opened without are dropped too."""
-        counts = self.schedule.count_samples()
-        return EpochCounts(
-            self.holdings, counts.used, counts.dropped + self.holdings - counts.total, counts.unreadable
-        )
-
-    def measure_loss(self) -> EpochLoss:
-        dropped = self.count_samples().dropped
-        return EpochLoss.from_counts(self.index, self.holdings, dropped, self.unknown_client_count)
 
 
 class RunState(msgspec.Struct):
@@ -476,21 +452,8 @@ class RunState(msgspec.Struct):
             self.epoch.schedule.is_active[client] = False
 
     def _set_epoch(self, index: int, allocations: list[Allocation | None]) -> None:
-        sample_counts: Array = np.array(
-            [allocation.sample_count if allocation else 0 for allocation in allocations], np.int64
-        )
-        head_counts: Array = np.array(
-            [allocation.head_count if allocation else 0 for allocation in allocations], np.int64
-        )
-        self.epoch = Epoch(
-            index,
-            allocations,
-            EpochSchedule.from_counts(
-                sample_counts, head_counts, self.settings.training.get_order_seed(), index
-            ),
-            np.array([self.holdings.get(client, 0) for client in range(len(allocations))], np.int64),
-            len(self.departures.keys() - self.holdings.keys()),
-        )
+        seed = self.settings.training.get_order_seed()
+        self.epoch = Epoch.from_allocations(index, allocations, seed, self.holdings, self.departures.keys())
 
     def _end_departures(self, allocations: list[Allocation | None]) -> None:
         members = get_sample_counts(allocations)

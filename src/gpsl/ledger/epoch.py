@@ -1,0 +1,55 @@
+"""The replicated state of one epoch."""
+
+from collections.abc import Mapping, Set
+
+import msgspec
+import numpy as np
+
+from gpsl.ledger.commands import Allocation
+from gpsl.ledger.epoch_loss import EpochLoss
+from gpsl.sampling.draws import Array
+from gpsl.sampling.schedule import EpochCounts, EpochSchedule
+
+
+class Epoch(msgspec.Struct):
+    index: int
+    allocations: list[Allocation | None] = msgspec.field(name="shares")
+    schedule: EpochSchedule
+    holdings: Array
+    """`RunState.holdings` when the epoch began, indexed by client."""
+    unknown_client_count: int
+    """The absent clients that had no holdings then."""
+    returned_clients: set[int] = set()
+
+    @classmethod
+    def from_allocations(
+        cls,
+        index: int,
+        allocations: list[Allocation | None],
+        seed: int,
+        holdings: Mapping[int, int],
+        departed_clients: Set[int],
+    ) -> "Epoch":
+        sample_counts: Array = np.array([a.sample_count if a else 0 for a in allocations], np.int64)
+        head_counts: Array = np.array([a.head_count if a else 0 for a in allocations], np.int64)
+        return cls(
+            index,
+            allocations,
+            EpochSchedule.from_counts(sample_counts, head_counts, seed, index),
+            np.array([holdings.get(client, 0) for client in range(len(allocations))], np.int64),
+            len(departed_clients - holdings.keys()),
+        )
+
+    def get_allocation(self, client: int) -> Allocation | None:
+        return self.allocations[client] if client < len(self.allocations) else None
+
+    def count_samples(self) -> EpochCounts:
+        """Count against the holdings, so the samples that the epoch opened without are dropped too."""
+        counts = self.schedule.count_samples()
+        return EpochCounts(
+            self.holdings, counts.used, counts.dropped + self.holdings - counts.total, counts.unreadable
+        )
+
+    def measure_loss(self) -> EpochLoss:
+        dropped = self.count_samples().dropped
+        return EpochLoss.from_counts(self.index, self.holdings, dropped, self.unknown_client_count)
