@@ -42,7 +42,7 @@ def measure_step_ms(thread_count: int) -> float:
     settings = RunSettings(workload.training, task=build_task_config(workload))
     trainer = LocalTrainer(settings, PipelineSettings(WINDOW_STEPS, 16), 100_000, layout, torch.device("cpu"))
     activations, labels = generate_rows(settings, WINDOW_STEPS * workload.training.batch_size)
-    gradient, durations_s = encode_tensor(torch.randn(trainer.prepared.gradient_bytes // 4)), []
+    gradient, durations_s = encode_tensor(torch.randn(trainer.prepared.sizes.client_gradient_bytes // 4)), []
     gc.freeze()  # As in the trainer process.
     for _ in range(WINDOW_COUNT):
         started_at = time.perf_counter()

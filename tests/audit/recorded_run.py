@@ -239,3 +239,7 @@ class RecordedRun:
     def audit(self, directory):
         self.write_files(directory)
         return audit_run(directory / "ledger", directory / "records")
+
+
+def get_verdict(result, promise):
+    return next(verdict for verdict in result.verdicts if verdict.promise == promise)

@@ -18,7 +18,7 @@ from gpsl.ledger import commands
 from gpsl.ledger.chain import LINK_BYTES, encode_link
 from gpsl.sampling.draws import draw_block
 from gpsl.settings import RunSettings
-from tests.audit.recorded_run import RecordedRun, compute_digest
+from tests.audit.recorded_run import RecordedRun, compute_digest, get_verdict
 
 COUNTS = [1500, 0, 1, 60, 700, 12, 300]
 
@@ -32,7 +32,7 @@ def build_run(**settings):
 
 
 def assert_violation(result, promise, text):
-    verdict = result.get_verdict(promise)
+    verdict = get_verdict(result, promise)
     assert not result.passed
     assert verdict.status == "failed"
     assert any(text in detail for detail in verdict.details), verdict.details
@@ -361,7 +361,7 @@ def test_silent_drop_fails(tmp_path, command_type):
     result = run.audit(tmp_path)
     assert_violation(result, "P4", "neither used nor dropped on record")
     assert_violation(result, "P4", "other samples than the logged draws name")
-    assert result.get_verdict("P2").status == "failed"
+    assert get_verdict(result, "P2").status == "failed"
 
 
 def test_understated_drop_fails(tmp_path):

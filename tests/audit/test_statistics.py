@@ -9,7 +9,7 @@ from gpsl.ledger.layout import RowType
 from gpsl.sampling import iterate_batches
 from tests.audit.biased_draws import build_rounded_draw, build_stall_avoiding_draw
 from tests.audit.calibration import build_honest_run, get_family_wise_log10_p, get_label_vectors
-from tests.audit.recorded_run import RecordedRun
+from tests.audit.recorded_run import RecordedRun, get_verdict
 
 COUNTS = [100] * 20 + [700] * 10 + [3000, 5000, 8000]
 SMALL_CLIENT_STALLS = np.where(np.array(COUNTS) == 100, 0.5, 0.01)
@@ -115,7 +115,7 @@ def test_regression_targets_are_skipped_with_a_note(tmp_path):
         [60, 30], 10, label_type=RowType("float64", ()), get_labels=lambda _, indices: indices / 7
     )
     result = run.commit_windows().audit(tmp_path)
-    assert result.passed and "classes are not tested" in result.get_verdict("P5").details[0]
+    assert result.passed and "classes are not tested" in get_verdict(result, "P5").details[0]
     assert all(entry.family != "class" for entry in result.statistics)
 
 

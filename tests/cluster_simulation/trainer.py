@@ -7,6 +7,7 @@ from gpsl.ledger.commands import ClientMetrics, RecordEvaluation
 from gpsl.protocol import trainer_messages as messages
 from gpsl.protocol.fixed_point import GradientRangeError, add_partial_sums, decode_mean_gradient
 from gpsl.protocol.window_buffer import WindowBuffer
+from gpsl.schedule.memory import TensorSizes
 from gpsl.settings import WindowSchedule
 from gpsl.storage.blobs import BlobError
 from gpsl.transport.shared_buffer import build_blob
@@ -50,7 +51,11 @@ class HashTrainer:
                 self._attempt, self._training = None, request.settings.training
                 self._send(
                     messages.Prepared(
-                        request.run_id, model.FINGERPRINT, 4, 4, 8, self._has_validation, gradient_sizes=(1,)
+                        request.run_id,
+                        model.FINGERPRINT,
+                        TensorSizes(0, 4, 4, 8),
+                        self._has_validation,
+                        gradient_sizes=(1,),
                     )
                 )
             case messages.Initialize():
@@ -61,7 +66,7 @@ class HashTrainer:
                 schedule = model.choose_schedule(self._training.seed, *model.decode_values(state))
                 self._send(messages.Initialized(request.attempt, *build_blobs(state), schedule))
             case messages.Restore():
-                self._attempt, self._has_trial = request.attempt, request.pipeline.trial
+                self._attempt, self._has_trial = request.attempt, request.plan.pipeline.trial
                 self._client_weight, self._server_weight = model.decode_values(
                     self._read_blob(request.state_digest)
                 )

@@ -20,6 +20,7 @@ from gpsl.ledger.commands import Allocation
 from gpsl.ledger.run_state import RunState
 from gpsl.protocol import trainer_messages as trainer
 from gpsl.sampling.draws import SLOT_DTYPE
+from gpsl.schedule.memory import TensorSizes
 from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings, WindowSchedule
 from gpsl.transport.shared_buffer import Blob
 from tests.cluster_simulation.model import FINGERPRINT, LAYOUT
@@ -27,7 +28,7 @@ from tests.cluster_simulation.model import FINGERPRINT, LAYOUT
 CLIENTS = (0, 1)
 STEP_COUNT = 40
 DIGEST = bytes(32)
-PREPARED = trainer.Prepared(b"run", FINGERPRINT, 4, 4, 8, False, gradient_sizes=(1,))
+PREPARED = trainer.Prepared(b"run", FINGERPRINT, TensorSizes(0, 4, 4, 8), False, gradient_sizes=(1,))
 
 
 class Leader:

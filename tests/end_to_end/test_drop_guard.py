@@ -6,6 +6,7 @@ import pytest
 
 from gpsl.ledger import commands
 from gpsl.protocol import operator_messages as api
+from tests.audit.recorded_run import get_verdict
 from tests.end_to_end.cluster import CLIENT_COUNT, SAMPLE_COUNTS, assert_same_result
 from tests.training import tasks
 
@@ -82,7 +83,7 @@ def test_client_without_samples_is_named(cluster):
     assert status.run.empty_clients == ["0"]
     cluster.resume_run()
     assert (
-        "no training sample was ever reported by '0'" in cluster.finish_run().audit.get_verdict("P4").details
+        "no training sample was ever reported by '0'" in get_verdict(cluster.finish_run().audit, "P4").details
     )
 
 

@@ -337,8 +337,8 @@ def test_penalty_on_client_side_parameters_is_refused_before_the_first_step():
 def test_check_keeps_a_rate_factor_that_was_set_before_the_first_step():
     config = {"scheduler": "lambda"}
     run = SplitRun(config)
-    arguments = run.attempt, run.pipeline, STEP_COUNT, run.layout, DIGEST
-    run.send_request(messages.Restore(*arguments, 0.5, RateChange(0, STEP_COUNT, 1.0)))
+    plan = messages.RunPlan(run.pipeline, STEP_COUNT, run.layout, 0.5, RateChange(0, STEP_COUNT, 1.0))
+    run.send_request(messages.Restore(run.attempt, plan, DIGEST))
     expected = train_unsplit(build_task(config | {"learning_rate": 0.01}), run.batches)
     assert_weights_close(run.train_windows(), expected)
 

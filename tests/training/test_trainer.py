@@ -86,7 +86,8 @@ class SplitRun:
 
     def restore_state(self):
         self.attempt += 1
-        self.send_request(messages.Restore(self.attempt, self.pipeline, STEP_COUNT, self.layout, DIGEST))
+        plan = messages.RunPlan(self.pipeline, STEP_COUNT, self.layout)
+        self.send_request(messages.Restore(self.attempt, plan, DIGEST))
 
     def train_server(self, batches):
         """Return the weights, and each batch's inputs, random key and activation gradients."""

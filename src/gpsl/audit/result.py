@@ -125,9 +125,6 @@ class AuditResult(msgspec.Struct, frozen=True):
             return "failed"
         return "passed" if self.passed else "unverified"
 
-    def get_verdict(self, promise: Promise) -> Verdict:
-        return next(verdict for verdict in self.verdicts if verdict.promise == promise)
-
 
 class Findings:
     """Collects violations, missing evidence and notes for each promise."""

@@ -158,7 +158,7 @@ class EpochOpener:
             layout,
             settings,
             total_steps,
-            prepared.gradient_bytes,
+            prepared.sizes.client_gradient_bytes,
             weights.digest,
             state.digest,
             reply.schedule,

@@ -71,7 +71,7 @@ class Pipeline:
         self._environment = environment
         self._spans = spans
         self._layout = run.initialization.layout
-        self._snapshot_bytes = prepared.state_bytes + prepared.weights_bytes
+        self._snapshot_bytes = prepared.sizes.state_bytes + prepared.sizes.client_weight_bytes
         self._opened_steps = self._first_step = run.step_count
         self._next_to_open = self._next_to_train = self._next_to_update = run.window_count
         self._first_suspended_window = sys.maxsize
@@ -264,17 +264,10 @@ class Pipeline:
 
     def _restore_trainer(self) -> None:
         run = self._run
-        self._environment.send_to_trainer(
-            trainer.Restore(
-                self.training_pass,
-                self._settings,
-                run.total_steps,
-                self._layout,
-                run.state_digest,
-                run.learning_rate_factor,
-                run.rate_change,
-            )
+        plan = trainer.RunPlan(
+            self._settings, run.total_steps, self._layout, run.learning_rate_factor, run.rate_change
         )
+        self._environment.send_to_trainer(trainer.Restore(self.training_pass, plan, run.state_digest))
 
     def _find_complete_window(self, index: int, phase: Phase) -> Window | None:
         """Return the window if it has every reply of `phase`: partial steps are never applied."""

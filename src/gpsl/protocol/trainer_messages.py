@@ -21,6 +21,16 @@ class TrainerConfig(msgspec.Struct):
     buffer_descriptor: int = -1
 
 
+class RunPlan(msgspec.Struct, frozen=True):
+    """The committed values, besides the settings and the state, on which training depends."""
+
+    pipeline: PipelineSettings
+    total_steps: int
+    layout: Layout
+    learning_rate_factor: float = 1.0
+    rate_change: RateChange | None = None
+
+
 class Prepare(Message):
     """Import the Task and build its models. Followers do this too, so that a failover finds them warm."""
 
@@ -39,12 +49,8 @@ class Restore(Message):
     """Discard all speculative work and continue from a committed state."""
 
     attempt: int
-    pipeline: PipelineSettings
-    total_steps: int
-    layout: Layout
+    plan: RunPlan
     state_digest: bytes
-    learning_rate_factor: float = 1.0
-    rate_change: RateChange | None = None
 
 
 class EndAttempt(Message):
@@ -104,34 +110,17 @@ class TrainerStarted(Message):
 class Prepared(Message):
     run_id: bytes
     fingerprint: bytes
-    weights_bytes: int
-    gradient_bytes: int
-    state_bytes: int
+    sizes: TensorSizes
+    """Without the sizes of a sample, which only the clients know."""
     has_validation: bool
     gradient_sizes: tuple[int, ...] = ()
     """The element count of each trainable client-side parameter that is not empty."""
-    server_parameter_count: int = 0
-    """The trainable elements of the server half."""
-    has_plain_client_optimizer: bool = True
-    has_sgd_client_optimizer: bool = False
-    integrator_state_bytes: int = 0
-    """The part of `state_bytes` that only the integrated update needs."""
-    client_learning_rate: float = 0.0
-    """The highest rate with which the client-side optimizer was built."""
 
     def get_tensor_sizes(self, layout: Layout) -> TensorSizes:
-        row_bytes = layout.activation.row_bytes + layout.label.row_bytes
-        return TensorSizes(
-            row_bytes,
-            self.weights_bytes,
-            self.gradient_bytes,
-            self.state_bytes,
-            self.server_parameter_count,
-            self.has_plain_client_optimizer,
-            math.prod(layout.activation.shape),
-            self.has_sgd_client_optimizer,
-            self.integrator_state_bytes,
-            self.client_learning_rate,
+        return msgspec.structs.replace(
+            self.sizes,
+            sample_bytes=layout.activation.row_bytes + layout.label.row_bytes,
+            cut_value_count=math.prod(layout.activation.shape),
         )
 
 

@@ -21,7 +21,7 @@ from gpsl.protocol.window_buffer import WindowBuffer
 from gpsl.settings import RunSettings
 from gpsl.storage.blobs import BlobError
 from gpsl.trainer.client_update import TrainedWindow
-from gpsl.trainer.engine import CLIENT_TREE_COUNT, RunPlan, TrainingEngine, Window
+from gpsl.trainer.engine import CLIENT_TREE_COUNT, TrainingEngine, Window
 from gpsl.trainer.evaluator import Evaluator
 from gpsl.trainer.model_description import describe_model
 from gpsl.trainer.task_check import TaskCheck
@@ -118,7 +118,7 @@ class Trainer:
 
     def _fail_attempt(self, error: BaseException) -> None:
         is_device_error = not self._is_device_usable()
-        fails_trial = isinstance(error, DivergenceError) and self._engine.is_in_trial
+        fails_trial = isinstance(error, DivergenceError) and self._engine.client_updater.is_in_trial
         self._send(
             messages.TrainerFailed(self._attempt, describe_exception(error), is_device_error, fails_trial)
         )
@@ -150,14 +150,7 @@ class Trainer:
 
     def _restore_state(self, request: messages.Restore) -> None:
         self._restore_request = request
-        plan = RunPlan(
-            request.pipeline,
-            request.total_steps,
-            request.layout,
-            request.learning_rate_factor,
-            request.rate_change,
-        )
-        self._engine.restore_state(memoryview(self._read_blob(request.state_digest)), plan)
+        self._engine.restore_state(memoryview(self._read_blob(request.state_digest)), request.plan)
 
     def _check_task(self, activations: memoryview, labels: memoryview) -> Iterator[None]:
         plan = self._engine.plan

@@ -11,10 +11,10 @@ from typing import NamedTuple
 
 import torch
 
-from gpsl.ledger.layout import Layout
 from gpsl.model.loading import load_task
 from gpsl.model.state_codec import Snapshot, decode_state
-from gpsl.settings import PipelineSettings, RateChange, RunSettings, WindowSchedule
+from gpsl.protocol.trainer_messages import RunPlan
+from gpsl.settings import PipelineSettings, RunSettings, WindowSchedule
 from gpsl.trainer.client_update import ClientUpdater, TrainedWindow, WindowPosition
 from gpsl.trainer.cpu.sgemm import set_thread_count
 from gpsl.trainer.halves import SplitModel
@@ -22,16 +22,6 @@ from gpsl.trainer.server_step import ServerTrainer, WindowBatches
 
 CLIENT_TREE_COUNT = 3
 """The number of trees that `save_client_state` adds."""
-
-
-class RunPlan(NamedTuple):
-    """The committed values, besides the settings and the state, on which training depends."""
-
-    pipeline: PipelineSettings
-    total_steps: int
-    layout: Layout
-    learning_rate_factor: float = 1.0
-    rate_change: RateChange | None = None
 
 
 class Window(NamedTuple):
@@ -54,10 +44,6 @@ class TrainingEngine:
         self.client_updater: ClientUpdater
         self._paired_window: Window | None = None
         """The last window of the server half, unless it had no staleness."""
-
-    @property
-    def is_in_trial(self) -> bool:
-        return hasattr(self, "client_updater") and self.client_updater.is_in_trial
 
     def initialize_state(
         self, pipeline: PipelineSettings, total_steps: int, initial_weights: bytes | None = None

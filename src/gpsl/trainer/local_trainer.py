@@ -52,7 +52,8 @@ class LocalTrainer:
             messages.Initialize(0, pipeline, total_steps, None)
         )
         state = self.initialized.state
-        self._send_request(messages.Restore(0, pipeline, total_steps, self._layout, state.digest))
+        plan = messages.RunPlan(pipeline, total_steps, self._layout)
+        self._send_request(messages.Restore(0, plan, state.digest))
         self.state_bytes = len(state.content)
 
     def train_window(

@@ -5,6 +5,7 @@ import torch
 from gpsl.model.loading import compute_fingerprint
 from gpsl.model.tensors import get_state_tensors
 from gpsl.protocol.trainer_messages import Prepared
+from gpsl.schedule.memory import TensorSizes
 from gpsl.trainer.evaluator import has_validation
 from gpsl.trainer.gradient_covariance import count_factor_elements
 from gpsl.trainer.halves import SplitModel
@@ -23,11 +24,10 @@ def describe_model(model: SplitModel, run_id: bytes = b"") -> Prepared:
     factor_bytes = 4 * sum(count_factor_elements(parameter.shape) for parameter in model.client.parameters)
     integrator_bytes = _UPDATE_COPIES_PER_CLIENT_PARAMETER * gradient_bytes + factor_bytes
     groups = model.client.optimizer.param_groups if model.client.optimizer else []
-    return Prepared(
-        run_id,
-        compute_fingerprint(training.task, model.client.model),
-        weights_bytes=len(model.encode_client_weights()),
-        gradient_bytes=gradient_bytes,
+    sizes = TensorSizes(
+        sample_bytes=0,
+        client_weight_bytes=len(model.encode_client_weights()),
+        client_gradient_bytes=gradient_bytes,
         state_bytes=(2 if training.ema_decay else 1) * model_bytes
         + _STATE_COPIES_PER_PARAMETER * parameter_bytes
         + integrator_bytes,
@@ -36,6 +36,11 @@ def describe_model(model: SplitModel, run_id: bytes = b"") -> Prepared:
         has_sgd_client_optimizer=isinstance(model.client.optimizer, torch.optim.SGD),
         server_parameter_count=sum(map(torch.numel, model.server.parameters)),
         has_plain_client_optimizer=model.client.has_plain_optimizer,
+    )
+    return Prepared(
+        run_id,
+        compute_fingerprint(training.task, model.client.model),
+        sizes,
         gradient_sizes=tuple(filter(None, map(torch.numel, model.client.parameters))),
         has_validation=has_validation(model.task),
     )

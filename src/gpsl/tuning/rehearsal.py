@@ -25,6 +25,7 @@ from gpsl.model.loading import (
 )
 from gpsl.model.quantization import dequantize_rows, quantize_rows
 from gpsl.model.tensors import WeightsCodec, encode_tensor, get_torch_dtype
+from gpsl.protocol.trainer_messages import RunPlan
 from gpsl.schedule.limits import choose_pipeline_settings
 from gpsl.schedule.windows import WindowPlan, plan_windows
 from gpsl.settings import RunSettings, WindowSchedule
@@ -32,7 +33,7 @@ from gpsl.simulation.synthetic import SyntheticTask, evaluate_accuracy
 from gpsl.simulation.workload import Workload
 from gpsl.simulation.workload_files import build_run_settings
 from gpsl.trainer.client_update import TrainedWindow
-from gpsl.trainer.engine import RunPlan, TrainingEngine, Window
+from gpsl.trainer.engine import TrainingEngine, Window
 from gpsl.trainer.evaluator import Evaluator
 from gpsl.trainer.model_description import describe_model
 from gpsl.trainer.row_transfers import RowSource
@@ -116,7 +117,7 @@ class LocalRun:
                 schedule = engine.update_client_half(trained, gradients)
                 self.is_abandoned = bool(schedule and schedule.abandons_run)
             except DivergenceError:
-                if not engine.is_in_trial:
+                if not engine.client_updater.is_in_trial:
                     raise
                 self.is_abandoned = True
             if self.is_abandoned:
