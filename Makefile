@@ -1,8 +1,8 @@
 PYTHON ?= python3
 BIN := .venv/bin
 BUILD_INPUTS := pyproject.toml $(wildcard src/gpsl/trainer/cpu/*.[ch])
-# One test worker for every four cores: an end-to-end test starts about ten processes.
-WORKERS ?= $(shell $(PYTHON) -c "import os; print(max(2, min(8, len(os.sched_getaffinity(0)) // 4)))")
+# One test worker for every three cores: an end-to-end test starts about ten processes, which mostly wait.
+WORKERS ?= $(shell $(PYTHON) -c "import os; print(max(2, min(12, len(os.sched_getaffinity(0)) // 3)))")
 
 .PHONY: install install-xray demo bytecode test test-slow test-all test-xray lint
 

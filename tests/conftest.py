@@ -1,6 +1,9 @@
 """Tests marked `slow` or `timm` are deselected unless `-m` is given, as in `-m slow`."""
 
+import gc
 import os
+
+import pytest
 
 # The tests' tensors are tiny. Thread pools would only spin, and starve the processes of a test's cluster.
 os.environ.setdefault("OMP_NUM_THREADS", "1")
@@ -23,8 +26,26 @@ def is_optional(item):
     return any(map(item.get_closest_marker, OPTIONAL_MARKERS))
 
 
+def distribute_long_tests(items, worker_count):
+    """Put the tests with a timeout of their own first in the equal slices that xdist gives its workers."""
+    long_items = [item for item in items if item.get_closest_marker("timeout")]
+    pending, ordered = [item for item in items if item not in long_items], []
+    for worker in range(worker_count):
+        first_items = long_items[worker::worker_count]
+        other_count = max(0, (len(items) - len(ordered)) // (worker_count - worker) - len(first_items))
+        ordered += first_items + pending[:other_count]
+        del pending[:other_count]
+    return ordered
+
+
+@pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(config, items):
-    if config.option.markexpr or "-m" in config.invocation_params.args:
-        return
-    config.hook.pytest_deselected(items=list(filter(is_optional, items)))
-    items[:] = [item for item in items if not is_optional(item)]
+    if not (config.option.markexpr or "-m" in config.invocation_params.args):
+        config.hook.pytest_deselected(items=list(filter(is_optional, items)))
+        items[:] = [item for item in items if not is_optional(item)]
+    if hasattr(config, "workerinput"):
+        items[:] = distribute_long_tests(items, config.workerinput["workercount"])
+
+
+def pytest_collection_finish():
+    gc.freeze()  # Otherwise every full garbage collection traverses torch and all test modules.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 import time
 from dataclasses import dataclass
@@ -32,15 +33,22 @@ SAMPLE_COUNTS = [240, 60, 50, 40, 12, 1]
 BATCH_SIZE = 8
 WAIT_TIMEOUT_S = 90
 POLL_INTERVAL_S = 0.1
+NO_SAMPLE = -1
+NO_ROWS = np.empty(0, np.int64)
 
 
 @dataclass
 class RunResult:
     weights: dict
-    steps: list[list[tuple[int, int, int]]]
-    """The epoch, client and sample index of each row, from the clients' own records."""
+    samples: np.ndarray
+    """By step and row, `epoch << 48 | client << 32 | index`, from the clients' own records."""
     commands: list
     audit: AuditResult | None = None
+
+    @functools.cached_property
+    def steps(self):
+        """The epoch, client and sample index of each row."""
+        return [[(s >> 48, s >> 32 & 0xFFFF, s & 0xFFFFFFFF) for s in step] for step in self.samples.tolist()]
 
     def list_commands(self, command_type):
         return [command for command in self.commands if isinstance(command, command_type)]
@@ -52,21 +60,27 @@ class RunResult:
         return sorted(row[2] for step in self.steps for row in step if row[:2] == (epoch, client))
 
 
-def add_rows(rows_by_offset, client, record):
-    """Assert that no other sample has one of the offsets of `record`."""
-    epochs = [epoch for epoch, _, row_count in record.segments for _ in range(row_count)]
-    offsets, indices = (np.frombuffer(b, "<u4").tolist() for b in (record.offsets, record.indices))
-    for offset, epoch, index in zip(offsets, epochs, indices, strict=True):
-        row = (epoch, client, index)
-        assert rows_by_offset.setdefault(offset, row) == row
+def add_rows(samples, client, record):
+    """Return `samples`, indexed by offset, with those of `record`. Assert that no offset gets another."""
+    epochs = np.repeat([s[0] for s in record.segments], [s[2] for s in record.segments]).astype(np.int64)
+    offsets, indices = (np.frombuffer(b, "<u4").astype(np.int64) for b in (record.offsets, record.indices))
+    assert len(epochs) == len(offsets) == len(indices)
+    rows = epochs << 48 | client << 32 | indices
+    samples = np.append(samples, np.full(max(0, offsets.max(initial=-1) + 1 - len(samples)), NO_SAMPLE))
+    assert ((samples[offsets] == NO_SAMPLE) | (samples[offsets] == rows)).all()
+    samples[offsets] = rows
+    assert (samples[offsets] == rows).all()
+    return samples
 
 
 def read_run(entries, records_directory, run_id, weights):
     """Join the ledger's commits with the clients' records. Assert P1, and that no epoch repeats a sample."""
     ledger = [commands.decode_record(entry.payload).command for entry in entries if entry.payload]
     start = next(i for i, c in enumerate(ledger) if isinstance(c, commands.StartRun) and c.run_id == run_id)
-    result, batch_size = RunResult(weights, [], ledger[start:]), ledger[start].settings.training.batch_size
-    windows = {(commit.window, commit.attempt): {} for commit in result.list_commands(commands.CommitWindow)}
+    result = RunResult(weights, NO_ROWS, ledger[start:])
+    batch_size = ledger[start].settings.training.batch_size
+    commits = result.list_commands(commands.CommitWindow)
+    windows = {(commit.window, commit.attempt): NO_ROWS for commit in commits}
     unrevised_windows = {}
     for directory in records_directory.glob(f"*/{run_id.hex()}"):
         client = int(directory.parent.name)
@@ -77,26 +91,26 @@ def read_run(entries, records_directory, run_id, weights):
             withdrawals += [command.withdrawal for d in command.departures if d.client == client]
         records = [record for _, file_records in read_sample_records(directory) for record in file_records]
         for record in merge_revisions((r for r in records if (r.window, r.attempt) in windows), withdrawals):
-            add_rows(windows[record.window, record.attempt], client, record)
+            key = record.window, record.attempt
+            windows[key] = add_rows(windows[key], client, record)
         for record in records:
             if record.revision == 0:  # Only a revision may reassign an offset, also in an uncommitted window.
                 key = record.window, record.attempt, record.is_substitution
-                add_rows(unrevised_windows.setdefault(key, {}), client, record)
+                unrevised_windows[key] = add_rows(unrevised_windows.get(key, NO_ROWS), client, record)
         retries = {
             (r.attempt, r.window, r.revision, r.is_substitution, r.offsets, r.indices) for r in records
         }
         assert len(retries) == len({retry[:4] for retry in retries})
-    for commit in result.list_commands(commands.CommitWindow):
-        rows = windows[commit.window, commit.attempt]
-        assert sorted(rows) == list(range(commit.step_count * batch_size))
-        result.steps += [[rows[i + j] for j in range(batch_size)] for i in range(0, len(rows), batch_size)]
-    assert all(len({row[1:] for row in step}) == batch_size for step in result.steps)
-    assert len({row for step in result.steps for row in step}) == batch_size * len(result.steps)
+    assert list(map(len, windows.values())) == [commit.step_count * batch_size for commit in commits]
+    result.samples = samples = np.concatenate([NO_ROWS, *windows.values()]).reshape(-1, batch_size)
+    assert NO_SAMPLE not in samples
+    assert np.diff(np.sort(samples % 2**48, axis=1)).all(), "a step repeats a sample"
+    assert np.diff(np.sort(samples, axis=None)).all(), "an epoch repeats a sample"
     return result
 
 
 def assert_same_result(actual, expected):
-    assert actual.steps == expected.steps
+    np.testing.assert_array_equal(actual.samples, expected.samples, strict=True)
     assert actual.weights.keys() == expected.weights.keys()
     for key, tensor in expected.weights.items():
         assert actual.weights[key].numpy().tobytes() == tensor.numpy().tobytes(), key
@@ -255,9 +269,9 @@ class Cluster:
         assert result.audit.passed, format_audit(result.audit)
         assert result.audit.dropped_samples == status.run.dropped_samples
         assert result.audit.epoch_losses == status.run.epoch_losses
-        assert len(result.steps) == status.run.committed_steps
+        assert len(result.samples) == status.run.committed_steps
         for epoch in result.audit.epochs:
-            assert epoch.used == sum(row[0] == epoch.epoch for step in result.steps for row in step)
+            assert epoch.used == np.count_nonzero(result.samples >> 48 == epoch.epoch)
             assert not epoch.is_closed or epoch.used + epoch.dropped == epoch.registered
         return result
 

@@ -11,6 +11,7 @@ from tests.end_to_end.cluster import CLIENT_COUNT, Cluster, assert_same_result
 from tests.end_to_end.command import Simulation
 
 STEP_COUNT = 100_000
+FAULT_GROUP_COUNT = 4
 AUTOMATIC = {"window_steps": None, "pipeline_depth": None}
 SLOW_TASK = {
     "sample_counts": [14_000] * CLIENT_COUNT,
@@ -69,10 +70,19 @@ def test_long_run_starts_with_a_trial_and_says_so(cluster):
     assert schedule.pipeline_depth > 1 and "a trial" in schedule.reason
 
 
+@pytest.fixture(scope="session")
+def undisturbed_run(tmp_path_factory):
+    return run_synthetic_task(tmp_path_factory.mktemp("schedule") / "undisturbed")
+
+
 @pytest.mark.slow
 @pytest.mark.timeout(1800)
-def test_faults_at_every_change_of_the_schedule_leave_the_weights_identical(tmp_path):
-    summary, expected = run_synthetic_task(tmp_path / "undisturbed")
+@pytest.mark.parametrize("group_index", range(FAULT_GROUP_COUNT))
+def test_faults_at_every_change_of_the_schedule_leave_the_weights_identical(
+    undisturbed_run, tmp_path, group_index
+):
+    """Each case has the faults of consecutive changes."""
+    summary, expected = undisturbed_run
     schedules = summary["schedules"]
     assert summary["max_staleness_steps"] > 1000
     assert "the client layers finish" in schedules[-1]["reason"]
@@ -80,6 +90,7 @@ def test_faults_at_every_change_of_the_schedule_leave_the_weights_identical(tmp_
     faults = [
         (max(1, schedule["step"]), "kill", targets[index % len(targets)], 0.2)
         for index, schedule in enumerate(schedules)
+        if index * FAULT_GROUP_COUNT // len(schedules) == group_index
     ]
     summary, result = run_synthetic_task(tmp_path / "disturbed", faults, 3)
     assert summary["faults_fired"] == len(faults)
