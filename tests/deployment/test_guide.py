@@ -167,6 +167,7 @@ def test_guide_from_init_to_second_run(tmp_path):
             assert any(message.startswith(f"joined run {run_id}") for message in messages)
 
 
+@pytest.mark.slow
 def test_clinic_data_changes_during_an_epoch(tmp_path):
     with Deployment(tmp_path, 1, ["North", "South"]) as deployment:
         run_operator, directory = deployment.run_operator, deployment.get_data_directory("North")

@@ -265,7 +265,9 @@ def test_scaled_labels_hold_their_window_until_they_are_fixed(cluster, overrides
     assert list_dropped_counts(cluster.finish_run()) == [0]
 
 
-@pytest.mark.parametrize("request_type", [api.DropClients, api.AcceptInputs])
+@pytest.mark.parametrize(
+    "request_type", [api.DropClients, pytest.param(api.AcceptInputs, marks=pytest.mark.slow)]
+)
 def test_scaled_inputs_hold_their_window_until_the_operator_decides(cluster, request_type):
     cluster.start_run({"input_scales": {"4": 1e6}}, epochs=2)
     status = cluster.wait_for_block()

@@ -30,23 +30,20 @@ def build_boundary_faults(action, target, duration_s):
     return [(step, action, target, duration_s) for step in (48, 50, 51, 53, 99, 100, 101, 103)]
 
 
-def mark_slow(identifier, *values):
-    return pytest.param(*values, marks=pytest.mark.slow, id=identifier)
-
-
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("replica_count", "faults", "min_leader_changes"),
     [
         pytest.param(3, MIXED_FAULTS, 6, id="mixed"),
-        mark_slow("mixed_on_5_replicas", 5, MIXED_FAULTS, 6),
-        mark_slow("leader_kills", 3, build_boundary_faults("kill", "leader", 0.2), 8),
-        mark_slow("leader_pauses", 3, build_boundary_faults("pause", "leader", 2.0), 6),
-        mark_slow("leader_partitions", 3, build_boundary_faults("partition", "leader", 2.0), 6),
-        mark_slow("leader_wipes", 3, build_boundary_faults("wipe_disk", "leader", 0.2), 8),
-        mark_slow("old_disks", 3, build_boundary_faults("restore_old_disk", "leader", 0.2), 8),
-        mark_slow("client_wipes", 1, build_boundary_faults("wipe_disk", "all", 0.2), 0),
-        mark_slow("only_replica_kills", 1, build_boundary_faults("kill", "leader", 0.2), 8),
-        mark_slow("two_replicas", 2, [(50, "kill", "leader", 0.2), (70, "kill", "follower", 0.2)], 1),
+        pytest.param(5, MIXED_FAULTS, 6, id="mixed_on_5_replicas"),
+        pytest.param(3, build_boundary_faults("kill", "leader", 0.2), 8, id="leader_kills"),
+        pytest.param(3, build_boundary_faults("pause", "leader", 2.0), 6, id="leader_pauses"),
+        pytest.param(3, build_boundary_faults("partition", "leader", 2.0), 6, id="leader_partitions"),
+        pytest.param(3, build_boundary_faults("wipe_disk", "leader", 0.2), 8, id="leader_wipes"),
+        pytest.param(3, build_boundary_faults("restore_old_disk", "leader", 0.2), 8, id="old_disks"),
+        pytest.param(1, build_boundary_faults("wipe_disk", "all", 0.2), 0, id="client_wipes"),
+        pytest.param(1, build_boundary_faults("kill", "leader", 0.2), 8, id="only_replica_kills"),
+        pytest.param(2, [(50, "kill", "leader", 0.2), (70, "kill", "follower", 0.2)], 1, id="two_replicas"),
     ],
 )
 def test_faults_do_not_change_the_result(cluster, tmp_path, replica_count, faults, min_leader_changes):

@@ -97,6 +97,7 @@ def test_stopped_process_of_the_leader_causes_a_takeover(replicated, leader, nam
     assert f"the {name} process has not run" in read_log(replicated, leader.replica_id)
 
 
+@pytest.mark.slow
 def test_leader_with_a_stopped_consensus_process_answers_no_read(replicated, leader):
     def call_old_leader(request):
         return replicated.run(replicated.operator.call_replica(leader.replica_id, request))
@@ -166,6 +167,7 @@ def test_hung_step_causes_a_takeover_and_a_new_trainer(replicated, leader, task)
 
 
 @pytest.mark.slow
+@pytest.mark.timeout(400)
 def test_hung_coordinator_and_consensus_processes_end_their_replicas(replicated, leader):
     for name in ("coordinator", "consensus"):
         process = find_process(replicated, (leader.replica_id + 1) % 3, name)

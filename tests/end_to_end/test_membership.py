@@ -24,6 +24,7 @@ def assert_complete(result, epoch, clients, sample_counts=SAMPLE_COUNTS):
         assert result.list_indices(epoch, client) == list(range(sample_counts[client]))
 
 
+@pytest.mark.slow
 def test_departure_drops_only_that_client_and_is_independent_of_restarts(cluster):
     results = []
     for restarted_clients in ([], [0, 2]):
@@ -75,6 +76,7 @@ def test_return_beyond_one_percent_waits_for_the_next_epoch(cluster):
     assert_complete(result, 1, range(CLIENT_COUNT))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("pause_step", [48, 50, 51])
 def test_departure_of_the_largest_client_around_the_boundary_step(cluster, pause_step):
     cluster.start_run(pause_step=pause_step, epochs=2)
@@ -98,6 +100,7 @@ def test_pool_below_the_batch_size_waits_and_continues_after_a_return(cluster):
     assert_complete(cluster.finish_run(), 1, range(CLIENT_COUNT), sample_counts)
 
 
+@pytest.mark.slow
 def test_outage_shorter_than_the_timeout_delays_and_names_the_clients(cluster):
     expected = cluster.train(RANDOM_TASK)
     cluster.start_run(RANDOM_TASK, pause_step=10, cluster={"departure_timeout_s": 24, "max_drop_fraction": 1})
@@ -111,7 +114,8 @@ def test_outage_shorter_than_the_timeout_delays_and_names_the_clients(cluster):
     assert_same_result(result, expected)
 
 
-@pytest.mark.parametrize("resolution", ["return", pytest.param("operator_drop", marks=pytest.mark.slow)])
+@pytest.mark.slow
+@pytest.mark.parametrize("resolution", ["return", "operator_drop"])
 def test_long_outage_of_the_smallest_clients_trips_the_drop_guard(cluster, resolution):
     """The two clients hold under 5% of the samples, and go silent at different times."""
     sample_counts = [240, 60, 50, 40, 9, 8]
@@ -160,10 +164,10 @@ def test_one_small_silent_client_departs_after_the_timeout(cluster):
     "rows",
     [
         [(0, 0), (20, 3), (20, 4), (49, 7)],
-        [(50, 0)],
-        [(50, 7)],
+        pytest.param([(50, 0)], marks=pytest.mark.slow),
+        pytest.param([(50, 7)], marks=pytest.mark.slow),
         [(50, 1), (50, 5)],
-        [(50, 0), (50, 1), (50, 2)],
+        pytest.param([(50, 0), (50, 1), (50, 2)], marks=pytest.mark.slow),
     ],
     ids=["full_steps", "tail", "head", "tail_and_head", "whole_tail"],
 )
@@ -213,7 +217,7 @@ def test_client_whose_only_sample_is_unreadable_costs_that_sample(cluster, defec
     assert_complete(result, 1, range(1, 5))
 
 
-@pytest.mark.parametrize("has_ids", [False, True])
+@pytest.mark.parametrize("has_ids", [pytest.param(False, marks=pytest.mark.slow), True])
 def test_added_samples_enter_at_the_next_epoch(cluster, overrides_path, has_ids):
     """Without ids, the restarted client cannot reproduce its committed list, so it departs on record."""
     config = {"overrides_path": str(overrides_path), "has_ids": has_ids, "scheduler": "one_cycle"}
@@ -229,6 +233,7 @@ def test_added_samples_enter_at_the_next_epoch(cluster, overrides_path, has_ids)
     assert_complete(result, 1, range(CLIENT_COUNT), new_counts)
 
 
+@pytest.mark.slow
 def test_unreadable_dataset_is_an_outage_and_drops_no_sample(cluster, overrides_path):
     config = RANDOM_TASK | {"overrides_path": str(overrides_path)}
     expected = cluster.train(config)

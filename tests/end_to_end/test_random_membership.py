@@ -9,9 +9,8 @@ from tests.end_to_end.cluster import CLIENT_COUNT
 EPOCHS = 12
 
 
-@pytest.mark.parametrize(
-    "seed", [pytest.param(seed, marks=[pytest.mark.slow] * (seed >= 1)) for seed in range(30)]
-)
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(30))
 def test_every_sample_is_used_once_or_dropped_on_record(cluster, seed):
     generator = random.Random(seed)
     sample_counts = [generator.randint(12, 40), *generator.choices([0, 1, 2, 3, 9, 30], k=CLIENT_COUNT - 1)]

@@ -84,6 +84,7 @@ def list_replica_files(cluster, replica, pattern):
     return paths
 
 
+@pytest.mark.slow
 def test_minority_commits_nothing_and_releases_no_weights(expected, replicated):
     cluster, processes = replicated, replicated.processes
     cluster.start_run(TASK, pause_step=20, epochs=2)
@@ -182,6 +183,7 @@ def test_wiped_follower_catches_up_from_a_leader_with_a_corrupt_log_record(expec
         assert scan_replica_log(cluster, replica, 20) == intact_entries
 
 
+@pytest.mark.slow
 def test_corrupt_log_record_and_blobs_are_named_and_fetched_again(expected, replicated):
     cluster, processes = replicated, replicated.processes
     cluster.start_run(TASK, pause_step=40, epochs=2)
@@ -264,6 +266,7 @@ def fill_disk(directory):
         yield
 
 
+@pytest.mark.slow
 def test_full_disk_of_a_client_and_of_the_only_replica_is_named_and_costs_time_only(expected, tmp_path):
     client_disk, replica_disk = tmp_path / "records" / "0", tmp_path / "replicas" / "0"
     with mount_small_disk(client_disk), mount_small_disk(replica_disk), Cluster(tmp_path, 1) as cluster:

@@ -15,6 +15,9 @@ from tests.training.reference import (
 )
 from tests.training.tasks import TRAINER_METHOD_NAMES, VARIANTS, build_task
 
+WIRE_VARIANTS = ("cnn", "frozen_client", "parameterless_client", "sparse_embedding", "dict_inputs")
+"""These differ in their messages. tests/training/test_trainer.py trains every variant without a cluster."""
+
 
 def list_rows(batches):
     return [
@@ -47,7 +50,10 @@ def test_windows_span_slot_blocks(cluster):
     assert result.steps == list_rows(iterate_batches(sample_counts, 5000))
 
 
-@pytest.mark.parametrize("variant", VARIANTS)
+@pytest.mark.parametrize(
+    "variant",
+    [pytest.param(name, marks=[pytest.mark.slow] * (name not in WIRE_VARIANTS)) for name in VARIANTS],
+)
 def test_synchronous_run_equals_plain_pytorch(cluster, variant):
     config = {"variant": variant, "sample_counts": [0, 1, 30, 9, 7, 4], "scheduler": "cosine"}
     config["optimizer"] = "sgd" if variant == "sparse_embedding" else "adamw"
