@@ -1,7 +1,7 @@
 """The time, bias and accuracy of one epoch with outages, deferring or waiting.
 
 `python -m experiments.deferral.study {defer,wait} OUTAGES [--seed N]` prints one JSON line. It drives the
-replicated state at the step rate of a 5-hour epoch. No client departs. journal/deferral.md has the results.
+replicated state at the step rate of a 5-hour epoch. journal/deferral.md has the results.
 """
 
 import argparse
@@ -13,7 +13,9 @@ import torch
 
 from experiments.deferred_slots.study import REFERENCE_WORKLOAD, measure_bias, train_on_slots
 from gpsl.coordinator.drop_guard import check_departures
-from gpsl.coordinator.readmission import plan_readmission
+from gpsl.coordinator.membership import build_departure
+from gpsl.coordinator.readmission import plan_keeping_return, plan_reselecting_return
+from gpsl.coordinator.row_changes import build_withdrawal
 from gpsl.ledger import commands
 from gpsl.ledger.layout import Layout, RowType
 from gpsl.ledger.run_state import RunState, digest_samples
@@ -41,7 +43,7 @@ OUTAGES = {  # The 180 smallest clients hold the whole rare class.
 
 class EpochModel:
     def __init__(self, settings: RunSettings, sample_counts: list[int], links: list[LinkProfile]) -> None:
-        self.now_s, self.deferral_count = 0.0, 0
+        self.now_s, self.deferral_count, self.reselection_count = 0.0, 0, 0
         self._links = links
         self._outage_starts: dict[int, float] = {}
         self._run = RunState(b"run", settings, 1, None, None, b"run")
@@ -51,27 +53,26 @@ class EpochModel:
             commands.OpenEpoch(0, [commands.Allocation(0, n, b"") for n in sample_counts], b"")
         )
         self._schedule = self._run.epoch.schedule
-        while not (sequence := self._schedule.sequence).is_fully_drawn:
-            slots = draw_block(sequence.undrawn_counts, settings.training.seed, 0, sequence.block_count)
-            self._apply_command(commands.DrawBlock(0, sequence.block_count, slots.tobytes()))
+        while not self._schedule.sequence.is_fully_drawn:
+            self._append_block()
 
-    def run_epoch(self, may_defer: bool) -> np.ndarray:
+    def run_epoch(self, may_defer: bool, may_depart: bool) -> np.ndarray:
         """Return one row of clients for each step."""
         run, batch_size, windows = self._run, self._run.settings.training.batch_size, []
         answered_clients: set[int] = set()
-        while self._schedule.get_unused_counts().sum() >= batch_size:
-            for client in [client for client in run.deferrals if not self._get_outage_age(client)]:
-                self._apply_command(plan_readmission(run, client))
+        while (
+            self._schedule.get_unused_counts().sum() - self._schedule.get_dropped_counts().sum() >= batch_size
+        ):
+            self._readmit_clients()
+            if may_depart:
+                self._depart_clients()
             step_count = min(PIPELINE.window_steps, run.get_remaining_samples() // batch_size)
             selection = self._schedule.select_samples(step_count * batch_size)
             clients = set(np.flatnonzero(np.bincount(selection.clients)).tolist()) - answered_clients
             silent_clients = sorted(filter(self._get_outage_age, clients))
             answered_clients |= clients.difference(silent_clients)
             is_within_limits = all(
-                is_within_deferral_limits(
-                    self._schedule, client, (run.step_count + step_count - step) * batch_size, selection.end
-                )
-                for client, step in run.deferrals.items()
+                is_within_deferral_limits(self._schedule, client, selection.end) for client in run.deferrals
             )
             if step_count and is_within_limits and not silent_clients:
                 fields = run.window_count, 1, step_count, digest_samples(selection), b"", b"", 0.0, 0.0
@@ -85,6 +86,23 @@ class EpochModel:
                 self.now_s += TICK_S
         return np.concatenate(windows).reshape(-1, batch_size)
 
+    def _readmit_clients(self) -> None:
+        run = self._run
+        for client in [*run.deferrals, *run.departures]:
+            if not self._get_outage_age(client) and self._schedule.can_readmit(client):
+                if command := plan_keeping_return(run, client, self._append_block):
+                    self._apply_command(command)
+                elif command := plan_reselecting_return(run, client, self._append_block):
+                    self._apply_command(command)
+                    self.reselection_count += 1
+
+    def _depart_clients(self) -> None:
+        run, timeout_s = self._run, self._run.settings.cluster.departure_timeout_s
+        for client in sorted(self._outage_starts.keys() - run.departures.keys()):
+            if self._get_outage_age(client) >= timeout_s and not check_departures(run, [client]):
+                departure = build_departure(run, client, "no_contact", True)
+                self._apply_command(commands.DepartClients([departure], build_withdrawal(run)))
+
     def _defer_clients(self, silent_clients: list[int]) -> bool:
         run, row_count = self._run, PIPELINE.window_steps * self._run.settings.training.batch_size
         clients = [
@@ -95,8 +113,7 @@ class EpochModel:
         ]
         if not clients or check_departures(run, {*silent_clients, *run.deferrals}):
             return False
-        withdrawal = commands.Withdrawal(run.step_count, run.list_planned_steps()[-1])
-        self._apply_command(commands.DeferClients(clients, withdrawal))
+        self._apply_command(commands.DeferClients(clients, build_withdrawal(run)))
         self.deferral_count += len(clients)
         return True
 
@@ -105,6 +122,11 @@ class EpochModel:
             self._outage_starts.pop(client, None)
             return 0.0
         return self.now_s - self._outage_starts.setdefault(client, self.now_s - TICK_S)
+
+    def _append_block(self) -> None:
+        sequence = self._schedule.sequence
+        slots = draw_block(sequence.undrawn_counts, self._run.settings.training.seed, 0, sequence.block_count)
+        self._apply_command(commands.DrawBlock(0, sequence.block_count, slots.tobytes()))
 
     def _apply_command(self, command: commands.Command) -> None:
         self._run.apply_command(command, b"")
@@ -116,6 +138,7 @@ def main() -> None:
     parser.add_argument("outages", choices=OUTAGES)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--train", action="store_true", help="also train on the committed batches")
+    parser.add_argument("--depart", action="store_true", help="let clients time out and return")
     options = parser.parse_args()
     torch.set_num_threads(1)
     overrides = [f"population.{key}={value}" for key, value in POPULATION.items()]
@@ -124,9 +147,9 @@ def main() -> None:
     task = load_task(RunSettings(task=build_task_config(workload)))
     links = build_link_profiles(workload, task.population)
     model = EpochModel(RunSettings(workload.training), task.population.sample_counts.tolist(), links)
-    slots = model.run_epoch(options.policy == "defer")
+    slots = model.run_epoch(options.policy == "defer", options.depart)
     result = {"hours": round(model.now_s / 3600, 3), "deferrals": model.deferral_count}
-    result |= measure_bias(slots, task.population)
+    result |= {"reselections": model.reselection_count} | measure_bias(slots, task.population)
     if options.train:
         result |= evaluate_accuracy(task, *train_on_slots(slots, task, options.seed))
     print(json.dumps(vars(options) | result))

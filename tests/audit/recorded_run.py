@@ -10,7 +10,7 @@ from gpsl.audit.ledger_file import write_ledger
 from gpsl.audit.run import audit_run
 from gpsl.client.records import CHAIN_FILE_NAME, RECORDS_FORMAT_VERSION, RecordsHeader, SampleRecord
 from gpsl.consensus.interface import Entry
-from gpsl.coordinator.readmission import plan_readmission
+from gpsl.coordinator.readmission import plan_keeping_return, plan_reselecting_return
 from gpsl.ledger import commands
 from gpsl.ledger.chain import MAGIC
 from gpsl.ledger.commands import Allocation
@@ -211,9 +211,10 @@ class RecordedRun:
         return commands.Withdrawal(self.state.step_count, self.state.list_planned_steps()[-1], self.attempt)
 
     def readmit_client(self, client):
-        while (command := plan_readmission(self.state, client)) is None:
-            self.append_block()
-        self.change_membership(command)
+        """Return the entry, or None if the drop stands."""
+        arguments = self.state, client, self.append_block
+        if command := plan_keeping_return(*arguments) or plan_reselecting_return(*arguments):
+            self.change_membership(command)
         return command
 
     def drop_samples(self, client, positions, detail="OSError"):

@@ -9,7 +9,7 @@ import pytest
 from gpsl.audit import replay
 from gpsl.audit.run import format_audit
 from gpsl.client.records import merge_revisions
-from gpsl.coordinator.readmission import can_keep_planned_windows
+from gpsl.coordinator.readmission import plan_keeping_return
 from gpsl.ledger.commands import Withdrawal
 from gpsl.sampling import schedule, substitution
 from gpsl.sampling.draws import draw_block
@@ -44,7 +44,7 @@ def apply_random_event(run, generator):
     client, position = int(window.clients[row]), int(window.positions[row])
     returnable = list(filter(run.state.epoch.schedule.can_readmit, run.state.departures))
     if returnable and generator.random() < 0.5:
-        keeps_windows = can_keep_planned_windows(run.state, returnable[0])
+        keeps_windows = plan_keeping_return(run.state, returnable[0], run.append_block)
         run.readmit_client(returnable[0])
         if keeps_windows:
             for old, new in zip(before, select_planned_windows(run), strict=True):

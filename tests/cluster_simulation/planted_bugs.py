@@ -1,6 +1,6 @@
 """Deliberate coordinator defects that the simulation must detect. Each takes pytest's `monkeypatch`."""
 
-from gpsl.coordinator import epoch_opener, membership, sample_reports
+from gpsl.coordinator import epoch_opener, membership, readmission, sample_reports
 from gpsl.coordinator.environment import broadcast_command
 from gpsl.coordinator.pipeline import Pipeline
 from gpsl.coordinator.proposer import Proposer
@@ -14,6 +14,7 @@ from gpsl.ledger.commands import CommitWindow
 from gpsl.ledger.run_state import RunState
 from gpsl.protocol.gateway_messages import ChainExtended
 from gpsl.protocol.masking import GradientMasker
+from gpsl.sampling import deferral
 from gpsl.sampling.schedule import EpochSchedule
 
 
@@ -185,3 +186,18 @@ def ignore_sums_of_earlier_leaders(monkeypatch):
 
 def ignore_deferral_limits(monkeypatch):
     monkeypatch.setattr(Pipeline, "find_overdue_clients", lambda *_: set())
+
+
+def ignore_total_of_deferrals(monkeypatch):
+    monkeypatch.setattr(deferral, "is_within_total_limit", lambda *_: True)
+
+
+def keep_windows_beyond_the_return_limit(monkeypatch):
+    can_return_after = readmission.can_return_after
+
+    def check_smallest_client(schedule, row_count):
+        can_return = can_return_after(schedule, row_count)
+        return can_return | can_return.any()
+
+    monkeypatch.setattr(readmission, "can_return_after", check_smallest_client)
+    monkeypatch.setattr(readmission, "_is_within_return_limit", lambda *_: True)

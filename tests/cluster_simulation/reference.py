@@ -28,6 +28,8 @@ class ReferenceEpoch:
         self.sample_counts = {client: sample_count for client, (sample_count, _) in shares.items()}
         self.departed_clients = set()
         self.deferral_steps = {}
+        self.deferred_fractions = dict.fromkeys(shares, 0.0)
+        self._deferral_starts = {}
         self.unreadable_samples = set()
         self.used_samples = set()
         self.chunks = {}
@@ -143,21 +145,39 @@ class ReferenceEpoch:
             self.chunks |= {s: [other for other in group if other.client == s.client] for s in group}
         return rows
 
-    def readmit_client(self, client, step, window_row_counts, max_return_fraction):
+    def defer_client(self, client, step):
+        self.deferral_steps[client], self._deferral_starts[client] = step, self._get_deferral_start(client)
+
+    def get_deferred_fraction(self, client, row_count=0):
+        """Return what a client's deferrals add up to, if it also misses the next `row_count` rows."""
+        first_row, pool_size = self._get_deferral_start(client)
+        return self.deferred_fractions[client] + (len(self.used_samples) + row_count - first_row) / pool_size
+
+    def end_deferral(self, client, row_count=0):
+        self.deferred_fractions[client] = self.get_deferred_fraction(client, row_count)
+        self.deferral_steps.pop(client, None)
+        self._deferral_starts.pop(client, None)
+
+    def _get_deferral_start(self, client):
+        pool_size = sum(len(self.get_unused_samples(c)) for c in self.orders.keys() - self.departed_clients)
+        return self._deferral_starts.get(client, (len(self.used_samples), pool_size or 1))
+
+    def readmit_client(self, client, step, planned_row_counts, scenario):
         """Return whether all planned windows keep their samples."""
-        skipped_count, planned_count = self.skipped_counts[client], sum(window_row_counts)
-        remaining_count = self.count_remaining_samples(self._list_eligible_clients())
-        keeps_windows = remaining_count > planned_count and (
-            skipped_count
-            + (len(self.get_unused_samples(client)) - skipped_count) * planned_count / remaining_count
-            <= max_return_fraction * (remaining_count - planned_count)
-        )
         kept_count = min(self._kept_rows - len(self.used_samples), self.count_remaining_samples())
-        while not keeps_windows and window_row_counts and sum(window_row_counts) > kept_count:
-            window_row_counts = window_row_counts[:-1]
-        slot_count, slots = self._scan_slots(window_row_counts)
-        planned, later = self.slots[:slot_count], self.slots[slot_count:]
-        missed_count = skipped_count + planned.count(client)
+        kept_row_counts = list(planned_row_counts)
+        while kept_row_counts and sum(kept_row_counts) > kept_count:
+            kept_row_counts.pop()
+        for window_row_counts in [
+            *[planned_row_counts] * self._may_keep_rows(sum(planned_row_counts), scenario),
+            kept_row_counts,
+            *[[]] * (client in self.deferral_steps),
+        ]:
+            slot_count, slots = self._scan_slots(window_row_counts)
+            planned, later = self.slots[:slot_count], self.slots[slot_count:]
+            missed_count = self.skipped_counts[client] + planned.count(client)
+            if missed_count <= scenario.max_return_fraction * len(later):
+                break
         for offset in draw_return_offsets(len(later), missed_count, self._seed, step, client).tolist():
             later.insert(offset, client)
         self.slots = [
@@ -167,9 +187,19 @@ class ReferenceEpoch:
         ] + later
         self._planned_rows[client] = self._kept_rows = len(self.used_samples) + sum(window_row_counts)
         self.skipped_counts[client] = 0
+        self.end_deferral(client, sum(window_row_counts))
         self.departed_clients.discard(client)
-        self.deferral_steps.pop(client, None)
-        return keeps_windows
+        return window_row_counts is planned_row_counts
+
+    def _may_keep_rows(self, row_count, scenario):
+        pool_size = self.count_remaining_samples(self._list_eligible_clients())
+        fraction = scenario.max_return_fraction
+        return pool_size > row_count and all(
+            skipped_count + self.slots.count(c) * row_count / pool_size <= fraction * (pool_size - row_count)
+            and self.get_deferred_fraction(c, row_count) <= scenario.max_total_fraction
+            for c, skipped_count in self.skipped_counts.items()
+            if self.is_absent(c) and skipped_count <= fraction * len(self.slots)
+        )
 
     def _list_eligible_clients(self):
         row = len(self.used_samples)

@@ -135,7 +135,7 @@ class RunChecker:
                     self._coverage["backward phases skipped"] += 1
                     self.reference.skip_backward(window)
             case commands.ReadmitClient():
-                self._check_return(command.client)
+                self._check_return(command)
             case commands.DropSamples():
                 self._check_unreadable_samples(command)
                 self._check_current_loss()
@@ -362,7 +362,7 @@ class RunChecker:
                 self._recorded_drops[client] += remaining_count
                 self._remove_client(client, withdrawal)
                 self.epoch.departed_clients.add(client)
-                self.epoch.deferral_steps.pop(client, None)
+                self.epoch.end_deferral(client)
             self.departures[client] = departure
             self.ever_departed_clients.add(client)
             if departure.reason in ("operator", "revoked"):
@@ -387,19 +387,22 @@ class RunChecker:
         violation = self._guard.find_violation(*loss)
         require(violation is None, f"drop guard: {violation}")
 
-    def _check_return(self, client):
-        epoch = self.epoch
+    def _check_return(self, command):
+        client, epoch = command.client, self.epoch
         require(client not in self.barred_clients, f"client {client} returns after an operator's drop")
+        missed_count, later_count = len(command.offsets) // 4, len(epoch.slots) - command.planned_slots
         require(
-            epoch.skipped_counts[client] <= self._scenario.max_return_fraction * len(epoch.slots),
-            f"client {client} returns with {epoch.skipped_counts[client]} slots among {len(epoch.slots)}",
+            missed_count <= self._scenario.max_return_fraction * later_count,
+            f"client {client} returns with {missed_count} slots among {later_count}",
         )
         self._coverage["returns with reinserted slots"] += epoch.skipped_counts[client] > 0
-        self._coverage["returns that keep the planned windows"] += epoch.readmit_client(
-            client,
-            self.reference.step_count,
-            self._list_planned_row_counts(),
-            self._scenario.max_return_fraction,
+        step, row_counts = self.reference.step_count, self._list_planned_row_counts()
+        keeps_windows = epoch.readmit_client(client, step, row_counts, self._scenario)
+        self._coverage["returns that keep the planned windows"] += keeps_windows
+        require(
+            epoch.deferred_fractions[client] <= self._scenario.max_total_fraction
+            or (client in self.departures and not keeps_windows),
+            f"the windows that a return keeps exceed the limits of the deferrals of client {client}",
         )
         if self.departures.pop(client, None):
             self._recorded_drops[client] -= len(epoch.get_remaining_samples(client))
@@ -430,7 +433,7 @@ class RunChecker:
         for client in command.clients:
             require(self.epoch.get_remaining_samples(client), f"client {client} is deferred without a sample")
             self._remove_client(client, command.withdrawal)
-            self.epoch.deferral_steps[client] = self.reference.step_count
+            self.epoch.defer_client(client, self.reference.step_count)
         absences = {c: commands.Departure(c, "no_contact", 0, 0, True) for c in self.epoch.deferral_steps}
         self._check_loss(
             self.epoch.sample_counts, self.departures | absences, self._count_unreadable_samples()
@@ -443,7 +446,8 @@ class RunChecker:
             row_count = (self.reference.step_count - step) * self._training.batch_size
             require(
                 row_count <= scenario.max_deferral_fraction * sum(epoch.sample_counts.values())
-                and epoch.skipped_counts[client] <= scenario.max_return_fraction * len(epoch.slots),
+                and epoch.skipped_counts[client] <= scenario.max_return_fraction * len(epoch.slots)
+                and epoch.get_deferred_fraction(client) <= scenario.max_total_fraction,
                 f"step {self.reference.step_count} exceeds the limits of the deferral of client {client}",
             )
 

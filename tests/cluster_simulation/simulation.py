@@ -12,7 +12,7 @@ from gpsl.coordinator import evaluation, run_leader
 from gpsl.gateway import budget, pacing
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import operator_messages as api
-from gpsl.sampling import deferral, draws, schedule
+from gpsl.sampling import deferral, draws, returns, schedule
 from tests.cluster_simulation import model
 from tests.cluster_simulation.client import Client
 from tests.cluster_simulation.faults import ClusterFaultInjector
@@ -208,6 +208,8 @@ def run_scenario(seed, scenario, injector_type, is_tracing=False):
         patch.object(draws, "BLOCK_SLOTS", scenario.block_slots),
         patch.object(schedule, "MAX_RETURN_FRACTION", scenario.max_return_fraction),
         patch.object(deferral, "MAX_DEFERRAL_FRACTION", scenario.max_deferral_fraction),
+        patch.object(deferral, "MAX_TOTAL_FRACTION", scenario.max_total_fraction),
+        patch.object(returns, "MARGIN_DEVIATIONS", 0.0),  # Draws beyond the margin are then frequent.
         patch.object(wire, "MAX_PART_BYTES", 8),
         patch.object(evaluation, "MAX_REPLY_ROWS", 2),
         patch.object(run_leader, "MIN_EVALUATION_INTERVAL_S", 1.0),

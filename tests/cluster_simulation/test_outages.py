@@ -44,6 +44,8 @@ def test_outages_break_no_promise(seed_count, events):
         (planted_bugs.complete_sums_in_any_order, "two different complete sums"),
         (planted_bugs.ignore_sums_of_earlier_leaders, "two different complete sums"),
         (planted_bugs.ignore_deferral_limits, "limits of the deferral"),
+        (planted_bugs.ignore_total_of_deferrals, "limits of the deferral"),
+        (planted_bugs.keep_windows_beyond_the_return_limit, "returns with"),
     ],
 )
 def test_outages_detect_a_planted_bug(plant_bug, message, monkeypatch):

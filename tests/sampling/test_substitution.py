@@ -4,13 +4,17 @@ import itertools
 import math
 from collections import Counter
 from fractions import Fraction
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from scipy import stats
 
-from gpsl.sampling import EpochSchedule, substitution
+from gpsl.coordinator import readmission
+from gpsl.sampling import EpochSchedule, deferral, returns, substitution
+from gpsl.sampling import schedule as rules
 from gpsl.sampling.draws import SLOT_DTYPE
+from gpsl.settings import RunSettings, TrainingSettings
 
 
 class UndecidedChoiceError(Exception):
@@ -150,6 +154,64 @@ def test_every_order_is_equally_likely_if_the_client_of_a_substitute_leaves_and_
         for order in itertools.permutations(samples)
         if order[1][0] == 2
     }
+
+
+def enumerate_two_returns(monkeypatch, max_return_fraction, planned_step_counts):
+    """The leader decides what the returns of the deferred clients 0 and 1 keep of windows of one row."""
+
+    def run_epoch(epoch):
+        def draw_offsets(sequence_length, slot_count, *_):
+            return np.array(
+                epoch.choose(itertools.combinations(range(sequence_length + slot_count), slot_count))
+            )
+
+        monkeypatch.setattr(readmission, "draw_return_offsets", draw_offsets)
+        settings = RunSettings(TrainingSettings(batch_size=1))
+        run = SimpleNamespace(
+            epoch=epoch, settings=settings, step_count=0, deferrals=epoch.schedule.deferrals
+        )
+        run.get_remaining_samples = lambda: epoch.schedule.get_remaining_counts().sum()
+        for client in range(2):
+            epoch.schedule.remove_client(client, 1, is_deferred=True)
+        for client, step_count in enumerate(planned_step_counts):
+            run.list_planned_steps = list(range(step_count + 1)).copy
+            command = readmission.plan_keeping_return(run, client, None)
+            command = command or readmission.plan_reselecting_return(run, client, None)
+            offsets, holes = (
+                np.frombuffer(values, "<u4") for values in (command.offsets, command.hole_slots)
+            )
+            epoch.schedule.readmit_client(
+                client, offsets, command.planned_steps, command.planned_slots, holes
+            )
+        epoch.commit_rest(1, 2)
+
+    monkeypatch.setattr(rules, "MAX_RETURN_FRACTION", max_return_fraction)
+    monkeypatch.setattr(deferral, "MAX_TOTAL_FRACTION", 1.0)
+    return apply_sample_orders(enumerate_epochs(monkeypatch, [1, 2, 2], run_epoch), [1, 2, 2])
+
+
+@pytest.mark.parametrize(
+    ("max_return_fraction", "planned_step_counts", "first_row_clients"),
+    [
+        pytest.param(2, [1, 1], {2}, marks=pytest.mark.slow),
+        pytest.param(2, [1, 2], {2}, marks=pytest.mark.slow),
+        (1, [1, 1], {0, 2}),
+        (0.5, [1, 1], {0, 1, 2}),
+    ],
+    ids=["both keep", "second keeps what the first kept", "only the second keeps", "neither keeps"],
+)
+def test_every_order_is_equally_likely_after_two_returns(
+    monkeypatch, max_return_fraction, planned_step_counts, first_row_clients
+):
+    probabilities = enumerate_two_returns(monkeypatch, max_return_fraction, planned_step_counts)
+    samples = [(0, 0), (1, 0), (1, 1), (2, 0), (2, 1)]
+    orders = [order for order in itertools.permutations(samples) if order[0][0] in first_row_clients]
+    assert probabilities == dict.fromkeys(orders, Fraction(1, len(orders)))
+
+
+def test_returns_that_depend_on_the_drawn_slots_are_biased(monkeypatch):
+    monkeypatch.setattr(returns, "MARGIN_DEVIATIONS", 0.0)
+    assert len(set(enumerate_two_returns(monkeypatch, 1.4, [2, 2]).values())) > 1
 
 
 def test_candidates_of_adjacent_rows_and_rounds_are_uniform_and_independent():

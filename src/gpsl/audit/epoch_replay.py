@@ -15,6 +15,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from gpsl.audit.deferral_totals import DeferralTotals
 from gpsl.audit.result import Promise
 from gpsl.audit.substitute_replay import replay_substitutes
 from gpsl.ledger.commands import Allocation
@@ -77,6 +78,7 @@ class EpochReplay:
         self.is_present = np.ones(client_count, bool)
         self.deferral_steps: dict[int, int] = {}
         """For each deferred client, the steps that had committed before its deferral."""
+        self.deferral_totals = DeferralTotals()
         self.first_row = 0
         self.is_closed = False
         self.absent_clients: list[int] = []
@@ -176,6 +178,7 @@ class EpochReplay:
         sample_count = int(self.remaining[client])
         self.departure_drops[client] += sample_count
         self.deferral_steps.pop(client, None)
+        self.deferral_totals.end_deferral(client, int(self.used.sum()))
         self.remove_client(client, planned_rows)
         return sample_count
 

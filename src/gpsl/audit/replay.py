@@ -5,6 +5,7 @@ import struct
 
 import numpy as np
 
+from gpsl.audit.deferral_totals import MAX_TOTAL_FRACTION
 from gpsl.audit.epoch_replay import CLIENT_DTYPE, UINT32, Array, EpochReplay, ReplayError, Slots
 from gpsl.audit.history import Commit, History, LoggedCommand, RunLog, Stratum
 from gpsl.audit.result import Drop, DropKind, Findings, format_names
@@ -332,6 +333,7 @@ class _RunReplay:
             raise ReplayError("P4", f"client {name!r} is deferred, but has no sample in the pool")
         epoch.remove_client(client, self._withdraw_client(client, withdrawal))
         epoch.deferral_steps[client], self._has_new_pool = withdrawal.step, True
+        epoch.deferral_totals.begin_deferral(client, int(epoch.used.sum()), int(epoch.remaining.sum()))
         self._add_drop("deferral", client, 0)
 
     def _withdraw_client(self, client: int, withdrawal: commands.Withdrawal) -> int:
@@ -357,24 +359,44 @@ class _RunReplay:
                     f"step {history.step_count} exceeds the limits of the deferral of client "
                     f"{history.client_names[client]!r}: {step_count} steps, {epoch.skipped[client]} slots",
                 )
+            self._check_deferral_total(client, int(epoch.used.sum()))
+
+    def _check_deferral_total(self, client: int, stop_row: int) -> None:
+        if (total := self._get_epoch().deferral_totals.get_total(client, stop_row)) > MAX_TOTAL_FRACTION:
+            self._findings.add_violation(
+                "P4",
+                f"after step {self.history.step_count}, the deferrals of client "
+                f"{self.history.client_names[client]!r} add up to {total:.1%}, over {MAX_TOTAL_FRACTION:.0%}",
+            )
+
+    def _count_kept_rows(self, client: int, planned_rows: int) -> None:
+        """They count as a deferral. A departed client cannot avoid those that an earlier return has kept."""
+        epoch = self._get_epoch()
+        totals, first_row = epoch.deferral_totals, int(epoch.used.sum())
+        totals.begin_deferral(client, first_row, int(epoch.remaining.sum()))
+        if planned_rows > (0 if client in epoch.deferral_steps else totals.kept_rows):
+            self._check_deferral_total(client, planned_rows)
+        totals.end_deferral(client, max(first_row, planned_rows))
+        totals.kept_rows = planned_rows
 
     def _readmit_client(self, command: commands.ReadmitClient) -> None:
         name, epoch = self._begin_change(command.client, command.step), self._get_epoch()
         offsets = np.frombuffer(command.offsets, UINT32)
         if epoch.is_present[command.client] or epoch.allocations[command.client] is None:
             raise ReplayError("P4", f"client {name!r} returns, but is not an absent member of the epoch")
-        if (skipped_count := epoch.skipped[command.client]) > MAX_RETURN_FRACTION * epoch.sequence_length:
+        later_slots = epoch.sequence_length - command.planned_slots
+        if len(offsets) > MAX_RETURN_FRACTION * later_slots:
             self._findings.add_violation(
                 "P4",
-                f"client {name!r} returns after step {command.step} with {skipped_count} skipped slots, "
-                f"over {MAX_RETURN_FRACTION:.0%} of the remaining {epoch.sequence_length}",
+                f"client {name!r} returns after step {command.step} with {len(offsets)} missed slots, "
+                f"over {MAX_RETURN_FRACTION:.0%} of the remaining {later_slots}",
             )
         self._departed_clients.discard(command.client)
         self._has_new_pool = True
-        later_slots = epoch.sequence_length - command.planned_slots
         epoch.release_slots(command.client, command.planned_slots, np.frombuffer(command.hole_slots, UINT32))
         planned_slots = epoch.sequence_length - later_slots
         planned_rows = self._count_epoch_rows(command.planned_steps)
+        self._count_kept_rows(command.client, planned_rows)
         sample_count = epoch.readmit_client(command.client, offsets, planned_rows, planned_slots)
         self._add_drop("return", command.client, sample_count)
 

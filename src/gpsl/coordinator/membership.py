@@ -9,7 +9,7 @@ import numpy as np
 from gpsl.coordinator.blocks import propose_block
 from gpsl.coordinator.drop_guard import GuardedLoss, check_departures
 from gpsl.coordinator.proposer import Proposer
-from gpsl.coordinator.readmission import can_keep_planned_windows, plan_readmission
+from gpsl.coordinator.readmission import plan_keeping_return, plan_reselecting_return
 from gpsl.coordinator.row_changes import RowChanges
 from gpsl.coordinator.sessions import Sessions
 from gpsl.coordinator.timeouts import ClientTimers, get_departure_limit_s
@@ -45,6 +45,7 @@ class Membership:
         self._sessions = sessions
         self._changes = changes
         self._returning_clients: set[int] = set()
+        self._propose_block = functools.partial(propose_block, proposer)
 
     def get_candidates(self) -> list[int]:
         """Return the clients that may enter the next epoch."""
@@ -133,17 +134,16 @@ class Membership:
         """A departed client that would change a window with a complete sum waits for that window's commit."""
         run, changes = self._run, self._changes
         for client in sorted(self._returning_clients):
-            readmit_client = functools.partial(self._readmit_client, client, on_return)
             if client not in self._sessions or self._get_returnable_allocation(client) is None:
                 self._returning_clients.remove(client)
             elif not changes.is_idle:
                 return
-            elif can_keep_planned_windows(run, client):
+            elif command := plan_keeping_return(run, client, self._propose_block):
                 self._returning_clients.remove(client)
-                readmit_client()
+                self._propose_return(command, True, on_return)
             elif client in run.deferrals or not changes.sum_history.find_summed_windows():
                 self._returning_clients.remove(client)
-                changes.submit_change((), readmit_client)
+                changes.submit_change((), functools.partial(self._readmit_client, client, on_return))
 
     def check_timeouts(self, now: float, awaited_clients: set[int] | None) -> list[int]:
         """Depart the clients that timed out, if the guard allows. Return those that had departed before."""
@@ -183,11 +183,17 @@ class Membership:
     def _readmit_client(self, client: int, on_return: Callable[[int], None]) -> None:
         if self._get_returnable_allocation(client) is None:
             return
-        while (command := plan_readmission(self._run, client)) is None:
-            propose_block(self._proposer)
-        self._changes.propose_return(command, can_keep_planned_windows(self._run, client))
-        self.timers.record_progress(client)
-        on_return(client)
+        if command := plan_keeping_return(self._run, client, self._propose_block):
+            self._propose_return(command, True, on_return)
+        elif command := plan_reselecting_return(self._run, client, self._propose_block):
+            self._propose_return(command, False, on_return)
+
+    def _propose_return(
+        self, command: commands.ReadmitClient, keeps_planned_windows: bool, on_return: Callable[[int], None]
+    ) -> None:
+        self._changes.propose_return(command, keeps_planned_windows)
+        self.timers.record_progress(command.client)
+        on_return(command.client)
 
     def _may_return(self, client: int, reason: commands.DepartureReason) -> bool:
         """A client that keeps failing while it is connected must not cost one timeout after another."""

@@ -128,16 +128,10 @@ class Pipeline:
         """Return the deferred clients without which `window`, or the next one to train, may not commit."""
         if (window := window or self.windows.get(self._next_to_train)) is None:
             return set()
-        last_step, batch_size = (
-            window.spec.completed_steps + window.step_count,
-            self._run.settings.training.batch_size,
-        )
         return {
             client
-            for client, step in self._run.deferrals.items()
-            if not is_within_deferral_limits(
-                self._schedule, client, (last_step - step) * batch_size, window.selection.end
-            )
+            for client in self._run.deferrals
+            if not is_within_deferral_limits(self._schedule, client, window.selection.end)
         }
 
     def add_rows(self, result: local.ForwardResult) -> Window | None:

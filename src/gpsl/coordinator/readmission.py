@@ -1,40 +1,74 @@
-"""Chooses where a returning client's missed slots go."""
+"""Chooses where a returning client's missed slots go.
+
+Rules:
+- The missed slots, with those of the windows that the return keeps, are at most 1% of the later sequence.
+- Kept windows lack a client's slots. Moving their rows would bias later windows, so every return keeps them.
+- A return therefore keeps the planned windows only if every absent client can still return after them,
+  within its total in `gpsl.sampling.deferral`.
+"""
 
 import itertools
+from collections.abc import Callable
+
+import numpy as np
 
 from gpsl.ledger.commands import ReadmitClient
 from gpsl.ledger.run_state import RunState
 from gpsl.sampling import schedule as rules
+from gpsl.sampling.deferral import is_within_total_limit
 from gpsl.sampling.draws import draw_return_offsets
 from gpsl.sampling.permutation import INDEX_DTYPE
+from gpsl.sampling.returns import can_return_after
 
 
-def can_keep_planned_windows(run: RunState, client: int) -> bool:
-    """Return whether enough of the epoch follows the planned windows to take the missed slots of `client`.
-
-    It uses their expected count. Deciding by the drawn slots would bias the windows that are selected anew.
-    """
+def plan_keeping_return(run: RunState, client: int, append_block: Callable[[], None]) -> ReadmitClient | None:
+    """Return the entry that keeps all planned windows, if the limits allow it."""
     assert run.epoch
-    schedule = run.epoch.schedule
-    planned_rows = (run.list_planned_steps()[-1] - run.step_count) * run.settings.training.batch_size
-    is_eligible = schedule.used_counts.sum() >= schedule.planned_rows
-    remaining_rows = int(schedule.get_remaining_counts()[is_eligible].sum())
-    if remaining_rows <= planned_rows:
-        return False
-    skipped_count, unused_count = schedule.skipped_counts[client], schedule.get_unused_counts()[client]
-    missed_count = skipped_count + (unused_count - skipped_count) * planned_rows / remaining_rows
-    return bool(missed_count <= rules.MAX_RETURN_FRACTION * (remaining_rows - planned_rows))
+    schedule, steps = run.epoch.schedule, run.list_planned_steps()
+    row_count = (steps[-1] - run.step_count) * run.settings.training.batch_size
+    stop_row = int(schedule.used_counts.sum()) + row_count
+    can_return = can_return_after(schedule, row_count)
+    if not all(
+        can_return[other] and is_within_total_limit(schedule.get_deferral(other), stop_row)
+        for other in np.flatnonzero(~schedule.is_active).tolist()
+        if schedule.can_readmit(other)
+    ):
+        return None
+    command = _plan_return(run, client, steps, append_block)
+    return command if _is_within_return_limit(run, command) else None
 
 
-def plan_readmission(run: RunState, client: int) -> ReadmitClient | None:
-    """Return None if the planned windows need another block."""
+def plan_reselecting_return(
+    run: RunState, client: int, append_block: Callable[[], None]
+) -> ReadmitClient | None:
+    """Return the entry that keeps only what earlier returns have kept, or None if the drop stands."""
+    assert run.epoch
+    schedule, batch_size = run.epoch.schedule, run.settings.training.batch_size
+    row_count = max(0, min(schedule.kept_rows - schedule.used_counts.sum(), run.get_remaining_samples()))
+    steps = [step for step in run.list_planned_steps() if (step - run.step_count) * batch_size <= row_count]
+    command = _plan_return(run, client, steps, append_block)
+    if not command.planned_slots or _is_within_return_limit(run, command):
+        return command
+    # A deferred client gets here only with a draw beyond the margin of `can_return_after`. It loses nothing.
+    return _plan_return(run, client, steps[:1], append_block) if client in run.deferrals else None
+
+
+def _is_within_return_limit(run: RunState, command: ReadmitClient) -> bool:
+    assert run.epoch
+    later_count = len(run.epoch.schedule.sequence) - command.planned_slots
+    return len(command.offsets) // INDEX_DTYPE.itemsize <= rules.MAX_RETURN_FRACTION * later_count
+
+
+def _plan_return(
+    run: RunState, client: int, steps: list[int], append_block: Callable[[], None]
+) -> ReadmitClient:
+    """Keep the windows between `steps`. `append_block` must add the next block to `run`."""
     assert run.epoch
     schedule, training = run.epoch.schedule, run.settings.training
-    steps = _list_kept_steps(run, client)
     cursor, hole_slots = schedule.cursor, b""
     for start, stop in itertools.pairwise(steps):
-        if (selection := schedule.select_samples((stop - start) * training.batch_size, cursor)) is None:
-            return None
+        while (selection := schedule.select_samples((stop - start) * training.batch_size, cursor)) is None:
+            append_block()
         if len(selection.hole_offsets):
             hole_slots += (
                 schedule.find_hole_slots(client, len(selection.clients), cursor).astype(INDEX_DTYPE).tobytes()
@@ -56,12 +90,3 @@ def plan_readmission(run: RunState, client: int) -> ReadmitClient | None:
         planned_slots,
         hole_slots,
     )
-
-
-def _list_kept_steps(run: RunState, client: int) -> list[int]:
-    assert run.epoch
-    schedule, steps = run.epoch.schedule, run.list_planned_steps()
-    if can_keep_planned_windows(run, client):
-        return steps
-    row_count = min(schedule.kept_rows - schedule.used_counts.sum(), run.get_remaining_samples())
-    return [step for step in steps if (step - run.step_count) * run.settings.training.batch_size <= row_count]

@@ -58,6 +58,17 @@ class EpochCounts(msgspec.Struct):
     unreadable: Array
 
 
+class Deferral(msgspec.Struct, frozen=True):
+    first_row: int
+    pool_size: int
+    """The samples that were neither used nor dropped at `first_row`."""
+    earlier_fraction: float
+
+    def get_total_fraction(self, stop_row: int) -> float:
+        """Sum, over the client's deferrals in this epoch, the missed rows as a fraction of `pool_size`."""
+        return self.earlier_fraction + (stop_row - self.first_row) / self.pool_size
+
+
 class _Rows(NamedTuple):
     """The slots that are not skipped."""
 
@@ -80,8 +91,6 @@ class EpochSchedule(msgspec.Struct):
     skipped_counts: Array
     unreadable_counts: Array
     is_active: Array
-    is_deferred: Array
-    """A deferred client is not active, but its samples are not dropped."""
     planned_rows: Array
     """The rows that were planned when the client last left or returned. It has no sample in them."""
     void_keys: Array
@@ -90,6 +99,10 @@ class EpochSchedule(msgspec.Struct):
     """For each of them, the rows within which its slot is a hole."""
     kept_rows: int = 0
     """The rows that a return has kept. They lack a client's slots, so no later return may move them."""
+    deferrals: dict[int, Deferral] = {}
+    """A deferred client is not active, but its samples are not dropped."""
+    deferred_fractions: dict[int, float] = {}
+    """`Deferral.get_total_fraction` at the end of each client's last deferral."""
 
     @classmethod
     def from_counts(cls, sample_counts: Array, head_counts: Array, seed: int = 0, epoch: int = 0) -> Self:
@@ -104,7 +117,6 @@ class EpochSchedule(msgspec.Struct):
             skipped_counts=np.zeros_like(sample_counts),
             unreadable_counts=np.zeros_like(sample_counts),
             is_active=np.ones(len(sample_counts), bool),
-            is_deferred=np.zeros(len(sample_counts), bool),
             planned_rows=np.zeros_like(sample_counts),
             void_keys=_EMPTY,
             void_planned_rows=_EMPTY,
@@ -126,7 +138,8 @@ class EpochSchedule(msgspec.Struct):
         return counts
 
     def get_dropped_counts(self) -> Array:
-        counts: Array = self.get_unused_counts() * ~(self.is_active | self.is_deferred)
+        counts: Array = self.get_unused_counts() * ~self.is_active
+        counts[list(self.deferrals)] = 0
         return np.add(counts, self.unreadable_counts)
 
     def count_samples(self) -> EpochCounts:
@@ -162,9 +175,20 @@ class EpochSchedule(msgspec.Struct):
         self._add_void_keys(keys, _ALL_ROWS if is_substituted else 0)
 
     def remove_client(self, client: int, planned_rows: int = 0, is_deferred: bool = False) -> None:
+        if is_deferred:
+            self.deferrals[client] = self.get_deferral(client)
+        else:
+            self._end_deferral(client, 0)
         if self.is_active[client]:
             self.is_active[client], self.planned_rows[client] = False, planned_rows
-        self.is_deferred[client] = is_deferred
+
+    def get_deferral(self, client: int) -> Deferral:
+        """Return the client's current deferral, or one that begins now."""
+        if client in self.deferrals:
+            return self.deferrals[client]
+        first_row = int(self.used_counts.sum())
+        pool_size = int((self.sample_counts - self.get_dropped_counts()).sum()) - first_row
+        return Deferral(first_row, max(pool_size, 1), self.deferred_fractions.get(client, 0.0))
 
     def can_readmit(self, client: int, cursor: Cursor | None = None) -> bool:
         """Return whether the sequence after `cursor` may take back the slots that `client` has missed."""
@@ -193,8 +217,15 @@ class EpochSchedule(msgspec.Struct):
         first_offset = planned_slots - removed_count + len(hole_slots)
         self.sequence.reinsert_slots(client, offsets.astype(np.int64) + first_offset)
         self.skipped_counts = np.where(np.arange(len(self.positions)) == client, 0, self.skipped_counts)
-        self.is_active[client], self.is_deferred[client] = True, False
+        self._end_deferral(client, planned_rows)
+        self.is_active[client] = True
         self.planned_rows[client] = self.kept_rows = planned_rows
+
+    def _end_deferral(self, client: int, planned_rows: int) -> None:
+        """The rows that a return keeps defer its client, after a departure too."""
+        stop_row = max(planned_rows, int(self.used_counts.sum()))
+        self.deferred_fractions[client] = self.get_deferral(client).get_total_fraction(stop_row)
+        self.deferrals.pop(client, None)
 
     def _add_void_keys(self, keys: Array, planned_rows: int) -> None:
         """A key that is void already takes the new `planned_rows`."""

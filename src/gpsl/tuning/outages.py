@@ -6,7 +6,7 @@ After a deferral or a departure, other clients serve the slots. The model gives 
 import math
 from typing import NamedTuple
 
-from gpsl.sampling.deferral import MAX_DEFERRAL_FRACTION
+from gpsl.sampling.deferral import MAX_DEFERRAL_FRACTION, MAX_TOTAL_FRACTION
 from gpsl.sampling.schedule import MAX_RETURN_FRACTION
 from gpsl.schedule.windows import WindowPlan
 from gpsl.simulation.workload import Workload
@@ -48,6 +48,7 @@ class Outages:
         if share > cluster.max_drop_fraction:
             return math.inf
         remaining_rows = -self._scaled_end_row % pool_size
-        if row_count > min(MAX_DEFERRAL_FRACTION * pool_size, MAX_RETURN_FRACTION * remaining_rows / share):
+        max_fraction = min(MAX_TOTAL_FRACTION, MAX_RETURN_FRACTION / share)
+        if row_count > min(MAX_DEFERRAL_FRACTION * pool_size, max_fraction * remaining_rows):
             return cluster.departure_timeout_s
         return min(cluster.deferral_timeout_s, cluster.departure_timeout_s)
