@@ -189,6 +189,7 @@ class History:
                     run.continuation_count = self.run.continuation_count
                 if self.run:
                     self.run.check_end()
+                    run.earlier_holdings = self.run.get_known_counts()
                     self._coverage["second runs"] += 1
                 self.runs[command.run_id] = run
                 self.requested_run_count += command.predecessor is None

@@ -44,6 +44,7 @@ class RunChecker:
         self.departures = {}
         self.ever_departed_clients = set()
         self.barred_clients = set()
+        self.earlier_holdings = {}
         self.dropped_count = 0
         self.evaluated_step = None
         self.epoch = self.opening = None
@@ -90,6 +91,9 @@ class RunChecker:
             and epoch.index == self._training.epochs - 1
             and not (epoch.count_remaining_samples() or epoch.deferral_steps)
         )
+
+    def get_known_counts(self):
+        return self.earlier_holdings | dict(self._guard.holdings)
 
     def get_limits(self):
         return self._training.epochs, self._training.max_steps
@@ -210,7 +214,7 @@ class RunChecker:
         self._check_loss(counts, self.departures, {})
         self._recorded_drops = Counter({c: self._recorded_drops[c] for c in self.departures})
         self.epoch, self._provisional_index = self.epoch.reopen_epoch(counts), None
-        self._missing_count = self._guard.holdings.total() - sum(self.epoch.sample_counts.values())
+        self._missing_count = self._count_missing_samples()
 
     def _check_members(self, command):
         allocations = {
@@ -263,9 +267,15 @@ class RunChecker:
                 self.opening.sample_counts.keys() - self.epoch.sample_counts.keys() - self.departures.keys()
             )
         self.epoch, self.opening = self.opening, None
-        self._missing_count = self._guard.holdings.total() - sum(self.epoch.sample_counts.values())
+        self._missing_count = self._count_missing_samples()
         self._coverage["returns at an epoch"] += len(self.departures.keys() & self.epoch.sample_counts.keys())
         self.departures = {c: d for c, d in self.departures.items() if c not in self.epoch.sample_counts}
+
+    def _count_missing_samples(self):
+        holdings = {c: d.last_known_count or 0 for c, d in self.departures.items()} | dict(
+            self._guard.holdings
+        )
+        return sum(holdings.values()) - sum(self.epoch.sample_counts.values())
 
     def _close_epoch(self):
         epoch = self.epoch
@@ -369,6 +379,14 @@ class RunChecker:
                 self.barred_clients.add(client)
             if departure.sample_count is not None:
                 self._guard.record_sample_counts({client: departure.sample_count})
+            elif client not in self._guard.holdings:
+                count = departure.last_known_count
+                self._coverage["departures with a last known count"] += count is not None
+                require(
+                    count == self.earlier_holdings.get(client)
+                    or (client, count) in self._replies.sample_counts,
+                    f"P4: {departure} lacks the client's last known sample count",
+                )
         guarded_clients = {d.client for d in departures if d.reason in GUARDED_REASONS}
         unknown_clients = guarded_clients - self._guard.holdings.keys()
         is_last_epoch = self.epoch and self.epoch.index == self._training.epochs - 1

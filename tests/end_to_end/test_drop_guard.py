@@ -65,7 +65,7 @@ def test_run_waits_for_a_client_that_is_offline_at_the_start(expected, cluster, 
 
 
 @pytest.mark.slow
-def test_client_that_the_operator_started_without_is_reported_and_enters_the_next_epoch(cluster):
+def test_client_that_the_operator_started_without_is_reported_and_enters_the_next_epoch(expected, cluster):
     cluster.act_on_clients("kill", [0])
     cluster.start_run(epochs=2, cluster=SHORT_TIMEOUT, pause_step=4, is_awaited=False)
     assert cluster.accept_loss() == api.GuardedLoss(["0"])
@@ -74,7 +74,8 @@ def test_client_that_the_operator_started_without_is_reported_and_enters_the_nex
     cluster.wait_until(lambda status: status.leader.connected_clients == CLIENT_COUNT)
     cluster.resume_run()
     result = cluster.finish_run()
-    assert [loss.unknown_client_count for loss in result.audit.epoch_losses] == [1, 0]
+    assert list_dropped_counts(result) == [len(expected.list_indices(0, 0)), 0]
+    assert not any(loss.unknown_client_count for loss in result.audit.epoch_losses)
     assert result.list_indices(1, 0) == list(range(SAMPLE_COUNTS[0]))
 
 

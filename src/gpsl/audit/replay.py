@@ -42,6 +42,7 @@ class _RunReplay:
         self._early_stopping = EarlyStopping.from_settings(log.start.settings.training)
         self.history.predecessor = predecessor = log.start.predecessor
         self._holdings = dict(predecessor.holdings) if predecessor else {}
+        self._last_known_counts: dict[int, int | None] = {}
         self._has_new_pool = True
         self._is_eligible: Array = np.empty(0, bool)
         self._has_unreadable_heads = False
@@ -290,8 +291,9 @@ class _RunReplay:
             self._add_drop("return", client, 0, "new epoch")
         self._departed_clients -= members
         epoch.absent_clients = sorted(self._departed_clients)
-        epoch.holdings = np.array([self._holdings.get(c, 0) for c in range(len(epoch.registered))], np.int64)
-        epoch.unknown_client_count = len(self._departed_clients - self._holdings.keys())
+        holdings = {c: n for c, n in self._last_known_counts.items() if n is not None} | self._holdings
+        epoch.holdings = np.array([holdings.get(c, 0) for c in range(len(epoch.registered))], np.int64)
+        epoch.unknown_client_count = len(self._departed_clients - holdings.keys())
         self._expected_members, self._opening, self._has_new_pool = members, None, True
 
     def _update_holdings(self, client: int, sample_count: int | None) -> None:
@@ -324,6 +326,7 @@ class _RunReplay:
             )
         self._departed_clients.add(departure.client)
         self._update_holdings(departure.client, departure.sample_count)
+        self._last_known_counts[departure.client] = departure.last_known_count
         self._has_new_pool = True
         self._add_drop("departure", departure.client, sample_count, departure.reason, departure.detail)
 

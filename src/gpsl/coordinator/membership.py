@@ -40,6 +40,8 @@ class Membership:
         choose the client again, so it waits for the epoch after."""
         self.outage_clients: set[int] = set()
         """The clients whose last problem was an outage."""
+        self.reported_counts: dict[int, int] = {}
+        """Each client's last sample count in an inventory round of this leader, even a discarded one."""
         self._run = run
         self._proposer = proposer
         self._sessions = sessions
@@ -76,9 +78,8 @@ class Membership:
             if run.opening and reason in (*commands.TIMEOUT_REASONS, "accepted"):
                 self.boundary_failures.add((run.opening.epoch, client))
             may_return, detail = self._may_return(client, reason), self.problems.get(client, "")
-            departures.append(
-                build_departure(run, client, reason, may_return, detail, sample_counts.get(client))
-            )
+            counts = sample_counts.get(client), self.reported_counts.get(client)
+            departures.append(build_departure(run, client, reason, may_return, detail, *counts))
         self._changes.propose_change(
             commands.DepartClients(departures, self._changes.build_withdrawal()), operator
         )
@@ -234,14 +235,21 @@ def build_departure(
     may_return: bool,
     detail: str = "",
     sample_count: int | None = None,
+    reported_count: int | None = None,
 ) -> commands.Departure:
     is_member = run.epoch is not None and run.epoch.get_allocation(client) is not None
     has_samples = is_member and client not in run.departures
     dropped_samples = int(run.epoch.schedule.get_unused_counts()[client]) if run.epoch and has_samples else 0
-    if sample_count is None and client not in run.holdings and not detail:
-        detail = "its sample count is unknown"
+    last_known_count = None
+    if sample_count is None and client not in run.holdings:
+        last_known_count = run.earlier_holdings.get(client) if reported_count is None else reported_count
+        detail = detail or (
+            "its sample count is unknown"
+            if last_known_count is None
+            else f"it last reported {last_known_count:,} samples"
+        )
     return commands.Departure(
-        client, reason, run.step_count, dropped_samples, may_return, detail, sample_count
+        client, reason, run.step_count, dropped_samples, may_return, detail, sample_count, last_known_count
     )
 
 

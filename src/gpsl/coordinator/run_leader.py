@@ -385,6 +385,7 @@ class RunLeader:
         match event:
             case wire.Inventory():
                 if self.opener.inventory and self.opener.inventory.add_inventory(client, event):
+                    self.membership.reported_counts[client] = event.sample_count
                     self.membership.timers.record_progress(client)
             case wire.InputOutlier() if self.pipeline:
                 self.reports.handle_input_outlier(self.pipeline, client, event, self._environment.get_time())

@@ -200,6 +200,8 @@ class Departure(msgspec.Struct, frozen=True):
     detail: str = ""
     sample_count: int | None = None
     """The client's answer to the inventory round that this departure ends, if any."""
+    last_known_count: int | None = None
+    """Stands for its holdings in the reports of losses, while it has none in this run."""
 
 
 class Withdrawal(msgspec.Struct, frozen=True):

@@ -1,11 +1,11 @@
 """The replicated state of one epoch."""
 
-from collections.abc import Mapping, Set
+from collections.abc import Mapping
 
 import msgspec
 import numpy as np
 
-from gpsl.ledger.commands import Allocation
+from gpsl.ledger.commands import Allocation, Departure
 from gpsl.ledger.epoch_loss import EpochLoss
 from gpsl.sampling.draws import Array
 from gpsl.sampling.schedule import EpochCounts, EpochSchedule
@@ -16,9 +16,9 @@ class Epoch(msgspec.Struct):
     allocations: list[Allocation | None] = msgspec.field(name="shares")
     schedule: EpochSchedule
     holdings: Array
-    """`RunState.holdings` when the epoch began, indexed by client."""
+    """`RunState.holdings` when the epoch began, or else `Departure.last_known_count`, indexed by client."""
     unknown_client_count: int
-    """The absent clients that had no holdings then."""
+    """The absent clients that had neither."""
     returned_clients: set[int] = set()
 
     @classmethod
@@ -28,16 +28,20 @@ class Epoch(msgspec.Struct):
         allocations: list[Allocation | None],
         seed: int,
         holdings: Mapping[int, int],
-        departed_clients: Set[int],
+        departures: Mapping[int, Departure],
     ) -> "Epoch":
         sample_counts: Array = np.array([a.sample_count if a else 0 for a in allocations], np.int64)
         head_counts: Array = np.array([a.head_count if a else 0 for a in allocations], np.int64)
+        known_counts = {
+            c: d.last_known_count for c, d in departures.items() if d.last_known_count is not None
+        }
+        known_counts.update(holdings)
         return cls(
             index,
             allocations,
             EpochSchedule.from_counts(sample_counts, head_counts, seed, index),
-            np.array([holdings.get(client, 0) for client in range(len(allocations))], np.int64),
-            len(departed_clients - holdings.keys()),
+            np.array([known_counts.get(client, 0) for client in range(len(allocations))], np.int64),
+            len(departures.keys() - known_counts.keys()),
         )
 
     def get_allocation(self, client: int) -> Allocation | None:

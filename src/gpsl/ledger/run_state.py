@@ -72,6 +72,8 @@ class RunState(msgspec.Struct):
     timers: commands.RecordTimers = msgspec.field(default_factory=commands.RecordTimers)
     holdings: dict[int, int] = {}
     """The largest sample count that each client has reported in this run."""
+    earlier_holdings: dict[int, int] = {}
+    """Each client's holdings in the last earlier run that has any. This run's Task may load other data."""
     closed_epoch_losses: list[EpochLoss] = []
     accepted_shortfalls: dict[int, int] = {}
     accepted_unreadable_counts: dict[int, int] = {}
@@ -453,7 +455,7 @@ class RunState(msgspec.Struct):
 
     def _set_epoch(self, index: int, allocations: list[Allocation | None]) -> None:
         seed = self.settings.training.get_order_seed()
-        self.epoch = Epoch.from_allocations(index, allocations, seed, self.holdings, self.departures.keys())
+        self.epoch = Epoch.from_allocations(index, allocations, seed, self.holdings, self.departures)
 
     def _end_departures(self, allocations: list[Allocation | None]) -> None:
         members = get_sample_counts(allocations)
