@@ -97,11 +97,8 @@ def _show_progress(pool: "WorkerPool") -> Iterator[None]:
     def print_progress() -> None:
         started_at, elapsed_s = time.monotonic(), 0.0
         while not finished.wait(min(PROGRESS_INTERVAL_S + elapsed_s / 10, MAX_PROGRESS_INTERVAL_S)):
-            elapsed_s, count, completed = (
-                time.monotonic() - started_at,
-                len(pool.progress),
-                sum(pool.progress),
-            )
+            elapsed_s = time.monotonic() - started_at
+            count, completed = len(pool.progress), sum(pool.progress)
             line = f"{completed:.1f} of {count} queued rehearsals done in {format_duration(elapsed_s)}"
             if completed:
                 line += f"; the rest takes about {format_duration(elapsed_s * (count / completed - 1))}"

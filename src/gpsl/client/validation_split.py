@@ -84,12 +84,11 @@ class CheckedDatasets:
 
     def _check_split(self, training: Dataset[Any], validation: Dataset[Any], sizes: list[int]) -> None:
         """A key in both datasets names two samples, such as equal paths in different directories."""
-        first, second = self._list_keys(training), self._list_keys(validation)
-        training_keys, validation_keys, sizes = (
-            first - second,
-            second - first,
-            [] if first and second else sizes,
-        )
+        all_training_keys, all_validation_keys = self._list_keys(training), self._list_keys(validation)
+        training_keys = all_training_keys - all_validation_keys
+        validation_keys = all_validation_keys - all_training_keys
+        if all_training_keys and all_validation_keys:
+            sizes = []
         if saved := self._read_split():
             has_moved = training_keys & saved.validation_keys or validation_keys & saved.training_keys
             if has_moved or (
@@ -99,7 +98,8 @@ class CheckedDatasets:
             training_keys |= saved.training_keys
             validation_keys |= saved.validation_keys
             sizes = sizes if any(sizes) else saved.permutation_sizes
-        if (split := _Split(1, training_keys, validation_keys, sizes)) != saved and (first or sizes):
+        split = _Split(1, training_keys, validation_keys, sizes)
+        if split != saved and (all_training_keys or sizes):
             create_directory(self._path.parent)
             write_file_atomically(self._path, msgspec.msgpack.encode(split))
 

@@ -16,6 +16,7 @@ from torch.utils._pytree import tree_leaves, tree_map_only
 
 from gpsl.model.change_guard import MAX_COPIED_BYTES, ChangeGuard, Objects
 from gpsl.model.hidden_state import Queries
+from gpsl.model.model_part import join_path
 from gpsl.model.namespaces import AttributePath, IndexedItems, Namespaces, is_plain_data
 from gpsl.model.object_kinds import is_process_local
 from gpsl.model.state_codec import decode_tree, encode_tree
@@ -91,7 +92,7 @@ class AttributeStore:
         values = (
             value
             for space in self._list_namespaces().values()
-            for value in (getattr(space.values, "owner", space.values), *space.values.values())
+            for value in (space.owner, *space.values.values())
         )
         return {id(value) for value in values if not isinstance(value, int | float | str | tuple | None)}
 
@@ -130,7 +131,7 @@ class AttributeStore:
             if values or deleted_names:
                 saved[key] = values, self._describe_values(key, values), deleted_names
             if self._restored_keys is not None and key not in self._restored_keys:
-                late_namespaces[key] = getattr(namespace.values, "owner", namespace.values), values
+                late_namespaces[key] = namespace.owner, values
         local_paths = list(self._select_local_objects(objects))
         prefixes = tuple(map(_format_prefix, local_paths))
         for key, (owner, values) in late_namespaces.items():
@@ -286,4 +287,4 @@ def _select_objects(values: Objects) -> Objects:
 
 def _format_prefix(path: AttributePath) -> str:
     """Return the beginning of the paths of all that the attribute holds."""
-    return ".".join(filter(None, path)) + "."
+    return join_path(*path) + "."

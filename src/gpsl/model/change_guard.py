@@ -12,6 +12,7 @@ from torch.optim.lr_scheduler import LRScheduler
 
 from gpsl.errors import TaskError
 from gpsl.model.hidden_state import ARGUMENT, Queries, encode_hidden_state, has_hidden_state
+from gpsl.model.model_part import join_path
 from gpsl.model.namespaces import AttributePath, is_searched_object
 from gpsl.model.object_kinds import read_opaque_state
 from gpsl.model.state_codec import encode_tree
@@ -76,7 +77,7 @@ class ChangeGuard:
     def check_hidden_states(self, objects: Objects, local_paths: Container[AttributePath]) -> None:
         """A step has created the objects at `local_paths`, so none of their attributes is saved."""
         for path, value in objects.items():
-            key = ".".join(filter(None, path))
+            key = join_path(*path)
             *owner_names, name = key.removesuffix(".cell_contents").split(".")
             members = self._queries.get(name, set())
             if not members and not self._queries.keys().isdisjoint(owner_names[-1:]):
@@ -144,7 +145,7 @@ class ChangeGuard:
                 )
 
     def _refuse_change(self, path: AttributePath, change: str, advice: str = "") -> None:
-        name = ".".join(filter(None, path)).removesuffix(".cell_contents")
+        name = join_path(*path).removesuffix(".cell_contents")
         if list_declared_names(self._task).isdisjoint(name.split(".")):
             raise TaskError(
                 f"the attribute {name!r} {change}, which a failover could not restore; "

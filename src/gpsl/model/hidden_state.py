@@ -24,7 +24,7 @@ from typing import Any
 import numpy as np
 import torch
 
-from gpsl.model.object_kinds import WRAPPER_TYPES, is_process_local, is_searched_module
+from gpsl.model.object_kinds import WRAPPER_TYPES, is_process_local, is_searched_module, list_slot_names
 
 Queries = dict[str, set[str]]
 """By the name of an attribute or a variable, those of its members whose value the code uses."""
@@ -125,15 +125,9 @@ def _is_internal(value: object) -> bool:
 
 def _is_extension_object(value: object) -> bool:
     """Return whether `value` has more fields than its slots, its `__dict__` and its weak references."""
-    kind = type(value)
-    slot_count = sum(
-        isinstance(member, types.MemberDescriptorType)
-        for cls in kind.__mro__
-        if "__slots__" in vars(cls)
-        for member in vars(cls).values()
-    )
-    pointer_count = slot_count + (kind.__dictoffset__ > 0) + (kind.__weakrefoffset__ > 0)
-    return kind.__basicsize__ > object.__basicsize__ + pointer_count * struct.calcsize("P")
+    kind: Any = type(value)
+    pointer_count = len(list_slot_names(kind)) + (kind.__dictoffset__ > 0) + (kind.__weakrefoffset__ > 0)
+    return bool(kind.__basicsize__ > object.__basicsize__ + pointer_count * struct.calcsize("P"))
 
 
 @functools.lru_cache(64)

@@ -20,6 +20,7 @@ from gpsl.model.object_kinds import (
     is_process_local,
     is_searched_module,
     is_user_module,
+    list_slot_names,
 )
 from gpsl.model.read_values import list_instructions
 
@@ -81,6 +82,11 @@ class Namespace(NamedTuple):
     internal_names: frozenset[str] = frozenset()
     """PyTorch's own attributes, whose state is in a `state_dict`."""
     is_library_object: bool = False
+
+    @property
+    def owner(self) -> object:
+        """An object whose identity, unlike that of `values`, is the same in every search."""
+        return getattr(self.values, "owner", self.values)
 
     def list_items(self) -> list[tuple[str, Any]]:
         return [(name, self.values[name]) for name in sorted(self.values.keys() - self.internal_names)]
@@ -154,7 +160,7 @@ def _get_attributes(owner: Any) -> MutableMapping[str, Any]:
     if isinstance(owner, types.FunctionType):
         has_mutable_default = any(isinstance(value, list | dict) for value in owner.__defaults__ or ())
         return ObjectAttributes(owner, [*values, "__defaults__"]) if has_mutable_default else values
-    slot_names = _list_slot_names(type(owner))  # type: ignore[arg-type]
+    slot_names = list_slot_names(type(owner))  # type: ignore[arg-type]
     return ObjectAttributes(owner, [*values, *slot_names]) if slot_names else values
 
 
@@ -189,12 +195,6 @@ def _iterate_cells(function: types.FunctionType) -> Iterator[tuple[str, types.Ce
 @functools.lru_cache(1024)
 def _list_assigned_cells(code: types.CodeType) -> set[str]:
     return {item.argval for item in list_instructions(code) if item.opname == "STORE_DEREF"}
-
-
-@functools.lru_cache(1024)
-def _list_slot_names(kind: type) -> list[str]:
-    members = (item for cls in kind.__mro__ if "__slots__" in vars(cls) for item in vars(cls).items())
-    return [name for name, member in members if isinstance(member, types.MemberDescriptorType)]
 
 
 def is_searched_object(value: object, task: object) -> bool:

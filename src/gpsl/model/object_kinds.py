@@ -29,7 +29,7 @@ MAX_SEARCHED_ITEMS = 1000
 WRAPPER_TYPES = (types.MethodType, types.BuiltinMethodType, types.MethodWrapperType, functools.partial)
 
 _LIBRARY_DIRECTORIES = tuple(map(sysconfig.get_path, ("stdlib", "purelib", "platlib")))
-_UNSEARCHED_PACKAGES = sys.stdlib_module_names | {"gpsl", "numpy", "pandas", "scipy", "torch"}
+UNSEARCHED_PACKAGES = sys.stdlib_module_names | {"gpsl", "numpy", "pandas", "scipy", "torch"}
 _SEARCHED_MODULES = ("argparse", "collections", "queue", "torch.amp", "torch.cuda.amp", "torch.distributions")
 """The exceptions in those packages, whose other objects are constants or internals."""
 _UNSEARCHED_TYPES = (Optimizer, LRScheduler, torch.Tensor, torch.utils.data.Dataset, enum.Enum, type)
@@ -44,7 +44,7 @@ _MAX_ITERATOR_DEPTH = 6
 def is_user_module(module_name: str, task_class: type) -> bool:
     """Return whether the module is in the Task's own package, or in one that is not installed."""
     package = module_name.partition(".")[0]
-    return package not in _UNSEARCHED_PACKAGES and (
+    return package not in UNSEARCHED_PACKAGES and (
         package == task_class.__module__.partition(".")[0] or not is_installed_module(module_name)
     )
 
@@ -62,7 +62,7 @@ def is_module_namespace(value: object) -> bool:
 
 
 def is_searched_module(module_name: str) -> bool:
-    return module_name.partition(".")[0] not in _UNSEARCHED_PACKAGES or module_name.startswith(
+    return module_name.partition(".")[0] not in UNSEARCHED_PACKAGES or module_name.startswith(
         _SEARCHED_MODULES
     )
 
@@ -115,6 +115,12 @@ def read_opaque_state(value: Any, depth: int = 0, is_in_iterator: bool = False) 
     is_in_iterator |= own_state is not None
     states = [read_opaque_state(item, depth + 1, is_in_iterator) for item in items[:MAX_SEARCHED_ITEMS]]
     return (own_state, states) if own_state or any(states) else None
+
+
+@functools.lru_cache(1024)
+def list_slot_names(kind: type) -> list[str]:
+    members = (item for cls in kind.__mro__ if "__slots__" in vars(cls) for item in vars(cls).items())
+    return [name for name, member in members if isinstance(member, types.MemberDescriptorType)]
 
 
 def has_names(mapping: dict[Any, Any]) -> bool:

@@ -11,7 +11,6 @@ import gc
 import itertools
 import logging
 import random
-import sys
 import types
 from collections import Counter, deque
 from collections.abc import Iterable, Iterator
@@ -21,7 +20,7 @@ import msgspec
 import numpy as np
 import torch
 
-from gpsl.model.object_kinds import is_installed_module, is_module_namespace
+from gpsl.model.object_kinds import UNSEARCHED_PACKAGES, is_installed_module, is_module_namespace
 from gpsl.model.randomness import derive_seed
 
 MAX_VISITED_ITEMS = 10_000
@@ -36,7 +35,6 @@ _PROCESS_WIDE_TYPES = (types.ModuleType, types.FrameType, logging.Logger)
 _CODE_TYPES = (types.FunctionType, type)
 _WRAPPER_TYPES = (types.MethodType, types.BuiltinMethodType, property, staticmethod, classmethod)
 _GLOBAL_GENERATORS = (torch.default_generator, vars(np.random.mtrand)["_rand"], vars(random)["_inst"])
-_PACKAGES_WITHOUT_GENERATORS = sys.stdlib_module_names | {"gpsl", "numpy", "pandas", "scipy", "torch"}
 
 
 class PrivateGenerators:
@@ -138,7 +136,7 @@ def _iterate_names(code: types.CodeType) -> Iterator[str]:
 
 
 def _is_library(module_name: object) -> bool:
-    return str(module_name).partition(".")[0] in _PACKAGES_WITHOUT_GENERATORS
+    return str(module_name).partition(".")[0] in UNSEARCHED_PACKAGES
 
 
 def _seed_generator(generator: _Generator, seed: int) -> None:

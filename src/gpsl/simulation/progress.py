@@ -60,7 +60,7 @@ class ProgressDisplay(logging.Handler):
 
     def show_status(self, status: ReplicaStatus | None) -> None:
         if status and (run := status.run) and run.run_id != self._run_id:
-            self._run_id, self._estimator = run.run_id, None
+            self._run_id = run.run_id
             if run.predecessor:
                 logger.warning("%s; a new run starts at step 1, without a trial", run.predecessor)
         line, now = self._format_line(status), time.monotonic()

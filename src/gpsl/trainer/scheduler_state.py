@@ -30,7 +30,7 @@ def list_scheduler_namespaces(
     """Omit the objects of `shared_ids`, which another store saves at another time."""
     namespaces: Namespaces = {}
     for path, namespace in list_namespaces(functions, task, halves).items():
-        if id(getattr(namespace.values, "owner", namespace.values)) not in shared_ids:
+        if id(namespace.owner) not in shared_ids:
             shared_names = {name for name, value in namespace.list_items() if id(value) in shared_ids}
             namespaces[path] = namespace._replace(internal_names=namespace.internal_names | shared_names)
     return namespaces

@@ -85,7 +85,7 @@ class FrameCodec:
         payload_bytes = len(frames) - offset
         if self._budget and self._is_enabled and MIN_PAYLOAD_BYTES <= payload_bytes <= MAX_PAYLOAD_BYTES:
             compressed = self._budget.compress_payload(memoryview(frames)[offset:])
-            if compressed and len(compressed) <= MAX_SIZE_RATIO * payload_bytes:
+            if compressed:
                 frames[offset:] = compressed
 
     def decompress_payload(self, payload: memoryview, max_frame_bytes: int) -> bytes | memoryview:
