@@ -6,6 +6,7 @@ import pytest
 import torch
 
 from gpsl.ledger.layout import QUANTIZED_BITS, RowType, is_finite
+from gpsl.model import quantization
 from gpsl.model.tensors import decode_rows, encode_rows
 from gpsl.settings import PipelineSettings
 from tests.training.reference import assert_weights_close
@@ -44,6 +45,17 @@ def test_row_has_the_same_bytes_in_any_batch_and_memory_format(dtype):
     expected = b"".join(encode_rows(row, dtype) for row in rows.split(1))
     assert encode_rows(rows, dtype) == expected
     assert encode_rows(rows.contiguous(memory_format=torch.channels_last), dtype) == expected
+
+
+def test_slices_and_the_format_of_the_output_do_not_change_the_values(dtype, monkeypatch):
+    rows, row_type = generate_rows((3, 5, 5)), RowType(dtype, (3, 5, 5))
+    data = quantization.quantize_rows(rows, row_type)
+    expected = quantization.dequantize_rows(data, row_type)
+    monkeypatch.setattr(quantization, "CACHED_SLICE_BYTES", 1)
+    assert quantization.quantize_rows(rows, row_type).equal(data)
+    output = torch.zeros_like(rows, dtype=torch.bfloat16, memory_format=torch.channels_last)
+    quantization.dequantize_rows(data, row_type, output)
+    assert output.equal(expected.bfloat16())
 
 
 def test_resnet_row_size(dtype):

@@ -51,7 +51,7 @@ def test_threaded_transfers_equal_blocking_ones(monkeypatch, settings):
         return ownerships[-1]
 
     monkeypatch.setattr(threaded_transfers, "_is_sole_owner", record_ownership)
-    monkeypatch.setattr(threaded_transfers, "MIN_STEP_BYTES", 1)
+    monkeypatch.setattr(threaded_transfers, "MIN_STEP_VALUES", 1)
     monkeypatch.setattr(threaded_transfers, "SLICE_BYTES", 1)
     assert train_window(*settings) == expected
     assert (ownerships[0], ownerships[-1]) == (IS_TESTED_VERSION, False)

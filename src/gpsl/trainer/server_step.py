@@ -47,6 +47,12 @@ class ServerTrainer:
         self._device = device
         self._has_threads = needs_threads(layout, training.batch_size, device)
         self._are_batches_allocated = False
+        self._accepts_dequantized_rows = (
+            layout.activation.is_quantized
+            and layout.compute_dtype == "float32"
+            and not training.channels_last
+        )
+        """Whether dequantized rows, which are a new tensor, are in the server model's input format."""
         self._replayed_step = ReplayedStep(server.optimizer) if server.optimizer else None
         self._passes = {
             needs_input_gradient: CapturedPass(
@@ -98,7 +104,7 @@ class ServerTrainer:
         """Run the window's steps and yield between them. Return their losses and the last curvature."""
         curvatures = [LossCurvature()]
         training, device, transfers = self._training, self._device, batches.rows
-        self._are_batches_allocated = transfers.allocates_batches
+        self._are_batches_allocated = transfers.allocates_batches or self._accepts_dequantized_rows
         # Reading a loss would wait for the device.
         losses = torch.empty(batches.step_count, dtype=torch.float64, device=device)
         captured_pass = self._passes[batches.needs_gradients]

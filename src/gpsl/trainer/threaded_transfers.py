@@ -6,17 +6,19 @@ writes to the arena outside a call of this module or the block of `overlap_pass`
 
 import contextlib
 import functools
+import math
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 
 import torch
 
 from gpsl.ledger.layout import Layout
+from gpsl.model.quantization import dequantize_rows
 from gpsl.model.torch_version import IS_TESTED_VERSION
 from gpsl.processes import count_usable_cores
 from gpsl.trainer.row_transfers import RowTransfers
 
-MIN_STEP_BYTES = 8 * 2**20
+MIN_STEP_VALUES = 2**21
 SLICE_BYTES = 12 * 2**20
 MAX_THREADS = 6
 CORES_PER_THREAD = 2
@@ -24,7 +26,7 @@ CORES_PER_THREAD = 2
 
 def needs_threads(layout: Layout, batch_size: int, device: torch.device) -> bool:
     """With `training.trainer_threads`, PyTorch divides each operation itself."""
-    is_large = batch_size * layout.activation.row_bytes >= MIN_STEP_BYTES
+    is_large = batch_size * math.prod(layout.activation.shape) >= MIN_STEP_VALUES
     return is_large and device.type == "cpu" and torch.get_num_threads() == 1
 
 
@@ -79,13 +81,22 @@ class ThreadedRowTransfers(RowTransfers):
 
     def _start_reading(self, step: int) -> list[Future[None]]:
         self._next_batch = self._allocate_batch()
-        return _start_copies(self._next_batch, self._sources[step], self._decode_rows)
+        return _start_copies(self._next_batch, self._sources[step], self._decode_slice)
 
     def _start_writing(self) -> list[Future[None]]:
         if self._unwritten is None:
             return []
         (step, rows), self._unwritten = self._unwritten, None
-        return _start_copies(self._destinations[step], rows, self._encode_rows)
+        return _start_copies(self._destinations[step], rows, self._encode_slice)
+
+    def _decode_slice(self, destination: torch.Tensor, source: torch.Tensor) -> None:
+        if self._activation_type.is_quantized:
+            dequantize_rows(source, self._activation_type, destination)
+        else:
+            destination.copy_(source)
+
+    def _encode_slice(self, destination: torch.Tensor, source: torch.Tensor) -> None:
+        destination.copy_(self._encode_rows(source))
 
 
 def _is_sole_owner(tensor: torch.Tensor) -> bool:
@@ -102,11 +113,8 @@ def _is_sole_owner(tensor: torch.Tensor) -> bool:
 
 
 def _start_copies(
-    destination: torch.Tensor, source: torch.Tensor, convert: Callable[[torch.Tensor], torch.Tensor]
+    destination: torch.Tensor, source: torch.Tensor, copy_slice: Callable[[torch.Tensor, torch.Tensor], None]
 ) -> list[Future[None]]:
-    def copy_slice(destination_slice: torch.Tensor, source_slice: torch.Tensor) -> None:
-        destination_slice.copy_(convert(source_slice))
-
     row_count = max(1, len(source) * SLICE_BYTES // max(source.nbytes, destination.nbytes))
     slices = zip(destination.split(row_count), source.split(row_count), strict=True)
     return [_get_thread_pool().submit(copy_slice, *pair) for pair in slices]
