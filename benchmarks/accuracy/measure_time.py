@@ -11,20 +11,19 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from gpsl.trainer.cpu.sgemm import load_native_sgemm
+from gpsl.schedule.forecast import forecast_windows
+from gpsl.schedule.limits import choose_pipeline_settings
+from gpsl.simulation.population import build_population
+from gpsl.simulation.workload_files import load_workload
+from gpsl.tuning.candidates import estimate_train_s
+from gpsl.tuning.costs import CostRequest, measure_task
+from gpsl.tuning.workers import WorkerPool
 
 REFERENCE_PATH = Path(__file__).parents[2] / "workloads/reference.toml"
 LEADER_MBIT_S = 10_000
 
 
 def measure_time(workload_path: str, overrides: list[str]) -> dict:
-    from gpsl.schedule.forecast import forecast_windows
-    from gpsl.schedule.limits import choose_pipeline_settings
-    from gpsl.simulation.population import build_population
-    from gpsl.simulation.workload_files import load_workload
-    from gpsl.tuning.candidates import estimate_train_s
-    from gpsl.tuning.costs import CostRequest, measure_costs, open_dataset
-
     own, reference = (
         load_workload(Path(workload_path), overrides, None),
         load_workload(REFERENCE_PATH, [], None),
@@ -33,11 +32,13 @@ def measure_time(workload_path: str, overrides: list[str]) -> dict:
     population = replace(reference.population, total_samples=total_steps * own.training.batch_size)
     workload = replace(reference, training=own.training, task=own.task, population=population)
     request = CostRequest(workload, [], "cpu", LEADER_MBIT_S, None)
-    measurement = measure_costs(request, *open_dataset(request))
+    with WorkerPool() as pool:
+        measurement = pool.submit_call(measure_task, request).result()
     sample_counts = build_population(population, own.training.seed).sample_counts
     result = {
         "workload": Path(workload_path).stem,
         "overrides": overrides,
+        "trainer_threads": measurement.thread_count,
         "step_s": measurement.costs.step_s,
     }
     for key, has_trial in (("ramp_s", False), ("trial_s", True)):
@@ -50,5 +51,4 @@ def measure_time(workload_path: str, overrides: list[str]) -> dict:
 
 
 if __name__ == "__main__":
-    load_native_sgemm()
     print(json.dumps(measure_time(sys.argv[1], sys.argv[2:])))

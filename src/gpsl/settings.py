@@ -57,7 +57,7 @@ class TrainingSettings(Table, frozen=True):
     """Off because a model that calls `view` on its feature maps fails with it. See journal/gpu.md."""
     client_chunk_size: PositiveInt | None = None
     client_threads: PositiveInt = 1
-    trainer_threads: PositiveInt = 1
+    trainer_threads: PositiveInt | None = None
     checkpoint_interval_steps: PositiveInt = 10_000
     keep_checkpoints: PositiveInt | None = None
     """None keeps all, since a deleted checkpoint cannot be recomputed."""
@@ -155,6 +155,7 @@ class PipelineSettings(Table, frozen=True):
     client_optimizer_steps: int = 1
     client_lr_gain: float = 1.0
     """Only stored runs have other values of these two."""
+    automatic_trainer_threads: int = 1
 
     @property
     def is_integrated(self) -> bool:
@@ -164,6 +165,9 @@ class PipelineSettings(Table, frozen=True):
     @property
     def max_staleness_steps(self) -> int:
         return self.window_steps * self.pipeline_depth
+
+    def get_trainer_threads(self, training: TrainingSettings) -> int:
+        return training.trainer_threads or self.automatic_trainer_threads
 
     def get_window_steps(self, completed_steps: int, planned_steps: int | None = None) -> int:
         """Return the length that the ramp leaves of a window that starts after `completed_steps`."""

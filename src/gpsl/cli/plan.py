@@ -71,10 +71,11 @@ def run_plan(
         print_json(plan)
         return
     print_lines(*format_plan(plan, workload))
-    is_single_threaded = device == "cpu" and step_ms is None and workload.training.trainer_threads == 1
-    if is_single_threaded and plan.costs.step_s > SLOW_STEP_S:
+    if device == "cpu" and step_ms is None and plan.costs.step_s > SLOW_STEP_S:
         print_lines(
-            "", "note: the trainer has one thread; raise training.trainer_threads, or use --device cuda"
+            "",
+            f"note: training.trainer_threads is {plan.trainer_threads}; raise it if the replicas have more "
+            "cores, or use --device cuda",
         )
 
 

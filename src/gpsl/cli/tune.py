@@ -52,9 +52,8 @@ def run_tune(
     goals = list(map(parse_metric_goal, metrics or []))
     workload, _, directories = plan.load_inputs(path, clients, population, overrides, data_dir)
     request = CostRequest(workload, directories, device, leader_mbit_s, step_ms and step_ms / 1000)
-    job_count = jobs or (
-        max(1, count_usable_cores() // workload.training.trainer_threads) if device == "cpu" else 1
-    )
+    thread_count = workload.training.trainer_threads or 1
+    job_count = jobs or (max(1, count_usable_cores() // thread_count) if device == "cpu" else 1)
     with WorkerPool() as pool:
         cost = pool.submit_call(measure_tune_cost, request).result()
     print_lines(*_describe_cost(cost, workload.length, seeds, job_count), to_stderr=True)

@@ -73,8 +73,9 @@ class Evaluation:
             MAX_REPLY_BYTES, run.settings.training.max_in_flight_bytes * MEMORY_FRACTION / len(members)
         )
         self._max_rows = min(max(1, int(reply_bytes / self._row_bytes)), MAX_REPLY_ROWS)
+        thread_count = run.initialization.pipeline.get_trainer_threads(run.settings.training)
         environment.send_to_trainer(
-            trainer.BeginEvaluation(evaluation_id, self._layout, checkpoint.state_digest)
+            trainer.BeginEvaluation(evaluation_id, self._layout, checkpoint.state_digest, thread_count)
         )
 
     @property

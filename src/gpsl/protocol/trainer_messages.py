@@ -88,6 +88,7 @@ class BeginEvaluation(Message):
     evaluation_id: int
     layout: Layout
     state_digest: bytes
+    thread_count: int = 1
 
 
 class EvaluateRows(Message):

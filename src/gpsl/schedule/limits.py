@@ -16,6 +16,7 @@ from gpsl.schedule import trial
 from gpsl.schedule.controller import DEPTH, OVERLAPPING_DEPTH, divide_staleness
 from gpsl.schedule.memory import TensorSizes, describe_memory_excess
 from gpsl.schedule.staleness import choose_round_factor, compute_max_staleness
+from gpsl.schedule.threads import choose_trainer_threads
 from gpsl.settings import PipelineSettings, TrainingSettings
 
 MIN_ROUNDS_PER_EPOCH = 2
@@ -40,7 +41,13 @@ def choose_pipeline_settings(
     training: TrainingSettings, total_steps: int, sample_counts: np.ndarray, sizes: TensorSizes
 ) -> PipelineSettings:
     """Raise ConfigurationError if explicit values, or a single step, exceed the memory limit."""
+    pipeline = _choose_window_settings(training, total_steps, sample_counts, sizes)
+    return replace(pipeline, automatic_trainer_threads=choose_trainer_threads(training.batch_size, sizes))
 
+
+def _choose_window_settings(
+    training: TrainingSettings, total_steps: int, sample_counts: np.ndarray, sizes: TensorSizes
+) -> PipelineSettings:
     def is_within_limit(window_steps: int, depth: int, sizes: TensorSizes = sizes) -> bool:
         return describe_memory_excess(window_steps, depth, training, sample_counts, sizes) is None
 

@@ -15,7 +15,8 @@ from gpsl.simulation.workload import Workload
 from gpsl.storage.files import write_file_atomically
 
 MANIFEST_FORMAT_VERSION = 2
-"""Format 1 stores the default of `training.client_update` as "optimizer"."""
+FORMAT_1_DEFAULTS = {"client_update": "optimizer", "trainer_threads": 1}
+"""The keys of `[training]` whose default is now automatic."""
 
 
 class Manifest(msgspec.Struct):
@@ -28,10 +29,11 @@ class Manifest(msgspec.Struct):
     """Whether the run failed with no step observed. If its logs have none either, another may replace it."""
 
     def has_same_run(self, other: "Manifest") -> bool:
-        workload, training = self.workload, self.workload.training
-        is_default_update = self.format_version == 1 and training.client_update == "optimizer"
-        if is_default_update and other.workload.training.client_update is None:
-            workload = replace(workload, training=replace(training, client_update=None))
+        training = self.workload.training
+        for key, default in FORMAT_1_DEFAULTS.items() if self.format_version == 1 else ():
+            if getattr(training, key) == default and getattr(other.workload.training, key) is None:
+                training = replace(training, **{key: None})
+        workload = replace(self.workload, training=training)
         migrated = replace(self, format_version=other.format_version, workload=workload)
         return msgspec.json.encode(migrated, order="sorted") == msgspec.json.encode(other, order="sorted")
 

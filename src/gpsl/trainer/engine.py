@@ -16,7 +16,7 @@ from gpsl.model.state_codec import Snapshot, decode_state
 from gpsl.protocol.trainer_messages import RunPlan
 from gpsl.settings import PipelineSettings, RunSettings, WindowSchedule
 from gpsl.trainer.client_update import ClientUpdater, TrainedWindow, WindowPosition
-from gpsl.trainer.cpu.sgemm import set_thread_count
+from gpsl.trainer.cpu.threads import set_trainer_threads
 from gpsl.trainer.halves import SplitModel
 from gpsl.trainer.server_step import ServerTrainer, WindowBatches
 
@@ -36,7 +36,7 @@ class Window(NamedTuple):
 class TrainingEngine:
     def __init__(self, settings: RunSettings, device: torch.device) -> None:
         self._training, self._device = settings.training, device
-        set_thread_count(self._training.trainer_threads)
+        self._set_threads(PipelineSettings())
         self.model = SplitModel(load_task(settings), self._training.seed, device)
         self.model.reset_optimizers(PipelineSettings(), None)  # The first optimizer imports much of torch.
         self.plan: RunPlan
@@ -49,6 +49,7 @@ class TrainingEngine:
         self, pipeline: PipelineSettings, total_steps: int, initial_weights: bytes | None = None
     ) -> None:
         """Build the state of step 0. Training begins with a `restore_state` of it."""
+        self._set_threads(PipelineSettings())  # The followers have built their models with that count.
         self.model = SplitModel(self.model.task, self._training.seed, self._device)
         if initial_weights is not None:
             self.model.load_initial_weights(initial_weights)
@@ -57,6 +58,7 @@ class TrainingEngine:
 
     def restore_state(self, state: memoryview, plan: RunPlan) -> None:
         self.plan, model, change, trees = plan, self.model, plan.rate_change, decode_state(state)
+        self._set_threads(plan.pipeline)
         model.prepare_restore(trees, plan.pipeline, plan.total_steps, plan.layout)
         model.load_state(trees, plan.learning_rate_factor, change.completed_steps if change else None)
         self.server_trainer = ServerTrainer(model, self._training, plan.layout, self._device)
@@ -108,6 +110,9 @@ class TrainingEngine:
         self.save_server_state(snapshot)
         self.save_client_state(snapshot)
         return memoryview(snapshot.encode_state())
+
+    def _set_threads(self, pipeline: PipelineSettings) -> None:
+        set_trainer_threads(pipeline.get_trainer_threads(self._training), self._device)
 
     def _reset_client_updater(self, total_steps: int) -> None:
         model = self.model

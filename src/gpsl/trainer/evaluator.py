@@ -32,6 +32,7 @@ from gpsl.model.tensors import WeightsCodec, decode_rows, get_torch_dtype
 from gpsl.protocol import trainer_messages as messages
 from gpsl.settings import RunSettings
 from gpsl.storage.blobs import BlobError
+from gpsl.trainer.cpu.threads import set_trainer_threads
 from gpsl.trainer.halves import SplitModel
 from gpsl.trainer.task_state import TaskState, create_local_objects
 
@@ -84,6 +85,8 @@ class Evaluator:
             with self._preserve_shared_state():
                 match request:
                     case messages.BeginEvaluation():
+                        # A new leader may evaluate before it restores a state.
+                        set_trainer_threads(request.thread_count, self._device)
                         weights, version = self.load_state(read_blob(request.state_digest), request.layout)
                         return messages.EvaluationBegun(request.evaluation_id, weights, version)
                     case messages.EvaluateRows():

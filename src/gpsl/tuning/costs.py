@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 import msgspec
 import numpy as np
 import torch
+from msgspec.structs import replace
 
 from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.engine import ClientEngine
@@ -19,6 +20,7 @@ from gpsl.ledger.layout import Layout
 from gpsl.model.loading import convert_task_errors, select_device
 from gpsl.model.tensors import encode_tensor
 from gpsl.schedule.memory import TensorSizes
+from gpsl.schedule.threads import choose_trainer_threads
 from gpsl.settings import PipelineSettings
 from gpsl.simulation.population import build_population
 from gpsl.simulation.workload import Workload
@@ -55,6 +57,8 @@ class Measurement(msgspec.Struct, frozen=True):
     local_step_s: float = 0.0
     """The server-side step on this machine, which a request may replace in `costs`."""
     has_validation: bool = False
+    thread_count: int = 1
+    """The trainer's."""
 
 
 class _Batch(NamedTuple):
@@ -77,6 +81,10 @@ def open_dataset(request: CostRequest) -> tuple[ClientEngine, SampleLoader]:
     raise DataError("no client has a readable sample")
 
 
+def measure_task(request: CostRequest) -> Measurement:
+    return measure_costs(request, *open_dataset(request))
+
+
 def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoader) -> Measurement:
     settings = build_run_settings(request.workload)
     assert loader.layout
@@ -87,17 +95,21 @@ def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoad
         batch, forward_s, backward_s = _measure_client(
             engine, loader, layout, trainer.initialized.weights.content
         )
-    torch.set_num_threads(settings.training.trainer_threads)
+    sizes, batch_size = trainer.prepared.get_tensor_sizes(layout), settings.training.batch_size
+    pipeline = PipelineSettings(automatic_trainer_threads=choose_trainer_threads(batch_size, sizes))
+    trainer.begin_run(pipeline, TOTAL_STEPS)
     trainer.train_window(*batch, 1)  # The first step also allocates the optimizer's state.
     exact = _measure_windows(trainer, batch, 1)
     step_limit = min(
         MAX_WINDOW_STEPS, MAX_WINDOW_BYTES // len(batch.activations), MEASUREMENT_S / exact.step_s
     )
     client_update = settings.training.client_update or "integrated"
-    trainer.begin_run(PipelineSettings(MAX_WINDOW_STEPS, client_update=client_update), TOTAL_STEPS)
+    trainer.begin_run(
+        replace(pipeline, window_steps=MAX_WINDOW_STEPS, client_update=client_update), TOTAL_STEPS
+    )
     trainer.train_window(*batch, 1)
     stale = _measure_windows(trainer, batch, max(2, int(step_limit)))
-    network, batch_size = request.workload.network, settings.training.batch_size
+    network = request.workload.network
     count_bytes = measure_compressed_bytes if network.bandwidth_mbit_s or network.uplinks_mbit_s else len
 
     def count_row_bytes(*batches: bytes) -> int:
@@ -121,9 +133,8 @@ def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoad
         weight_gradient_bytes=trainer.gradient_format.encoded_bytes,
         state_bytes=trainer.state_bytes,
     )
-    return Measurement(
-        costs, trainer.prepared.get_tensor_sizes(layout), stale.step_s, trainer.prepared.has_validation
-    )
+    thread_count = pipeline.get_trainer_threads(settings.training)
+    return Measurement(costs, sizes, stale.step_s, trainer.prepared.has_validation, thread_count)
 
 
 def _measure_windows(trainer: LocalTrainer, batch: _Batch, step_count: int) -> WindowCosts:

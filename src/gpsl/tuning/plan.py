@@ -62,6 +62,7 @@ class Plan(Forecast, frozen=True):
     link_upgrades: list[LinkUpgrade]
     in_flight_bytes: int
     costs: Costs
+    trainer_threads: int
     clients: list[ClientLoad]
     cuts: list[Cut]
     exposure: Exposure | None
@@ -123,6 +124,7 @@ def build_plan(request: PlanRequest) -> Plan:
             for step_count, delay_windows, has_backward_phase in {plan[:3] for plan in windows + best_windows}
         ),
         costs=costs,
+        trainer_threads=measurement.thread_count,
         clients=clients,
         cuts=_measure_cuts(engine, loader, request.reconstruction_iterations),
         exposure=_measure_exposure(length, windows, loader, sizes.client_gradient_bytes // 4),

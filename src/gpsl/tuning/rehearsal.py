@@ -75,13 +75,21 @@ def rehearse_run(
     return Rehearsal(metrics, windows, run.get_schedule(run.engine.plan.total_steps))
 
 
+def limit_threads(workload: Workload) -> Workload:
+    """A rehearsal has one thread by default, because parallel rehearsals use the cores more efficiently."""
+    training = msgspec.structs.replace(
+        workload.training, trainer_threads=workload.training.trainer_threads or 1
+    )
+    return msgspec.structs.replace(workload, training=training)
+
+
 class LocalRun:
     def __init__(
         self, workload: Workload, data_directories: Sequence[Path] = (), device: torch.device = CPU
     ) -> None:
         self.is_abandoned = False
         self._workload, self._device = workload, device
-        self._settings = settings = build_run_settings(workload)
+        self._settings = settings = build_run_settings(limit_threads(workload))
         self._client_engine = ClientEngine(settings, device)
         self._data = data = PooledData(workload, data_directories, self._client_engine)
         self.engine = engine = TrainingEngine(settings, device)

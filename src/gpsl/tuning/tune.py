@@ -21,7 +21,7 @@ from gpsl.tuning.candidates import (
 )
 from gpsl.tuning.costs import CostRequest, Measurement, measure_costs, open_dataset
 from gpsl.tuning.pooled_data import PooledData
-from gpsl.tuning.rehearsal import Rehearsal, rehearse_run
+from gpsl.tuning.rehearsal import Rehearsal, limit_threads, rehearse_run
 from gpsl.tuning.search import EXACT_SETTINGS, Candidate, Settings, Verdict, search_candidates
 from gpsl.tuning.workers import WorkerPool
 
@@ -60,7 +60,10 @@ def measure_tune_cost(request: CostRequest) -> TuneCost:
     sample_count = length.pool_size
     if directories := list(map(Path, request.data_directories)):
         sample_count = sum(PooledData(request.workload, directories, engine).row_counts)
-    rehearsal_s = length.total_steps * (measurement.local_step_s + costs.window_s + client_s)
+    local, workload = measurement, limit_threads(request.workload)
+    if measurement.thread_count != workload.training.trainer_threads:
+        local = measure_costs(msgspec.structs.replace(request, workload=workload), engine, loader)
+    rehearsal_s = length.total_steps * (local.local_step_s + local.costs.window_s + client_s)
     return TuneCost(measurement, rehearsal_s, sample_count)
 
 

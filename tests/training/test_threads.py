@@ -1,0 +1,84 @@
+"""The trainer's automatic thread count, and the repeatability of steps on several threads."""
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+from gpsl.protocol import trainer_messages as messages
+from gpsl.schedule.limits import choose_pipeline_settings
+from gpsl.schedule.memory import TensorSizes
+from gpsl.settings import PipelineSettings, TrainingSettings
+from gpsl.trainer.cpu.threads import set_trainer_threads
+from tests.training.tasks import CLASSES, CUT, ConfigurableTask
+from tests.training.test_trainer import CPU, DIGEST, SplitRun, fail_over
+
+pytestmark = pytest.mark.filterwarnings("ignore:Detected call of `lr_scheduler.step")
+
+PIPELINE = PipelineSettings(automatic_trainer_threads=2)
+
+
+class IndexedBias(nn.Linear):
+    """Like a relative position bias, it reads each value of a table many times."""
+
+    def __init__(self):
+        super().__init__(CUT, CLASSES)
+        self.table = nn.Parameter(torch.randn(7))
+        self.register_buffer("thread_count", torch.zeros(()))
+
+    def forward(self, inputs):
+        self.thread_count.fill_(torch.get_num_threads())
+        positions = torch.arange(2**18).view(CLASSES, -1)
+        return super().forward(inputs) + (self.table[positions % 7] * positions.sin()).sum(1)
+
+
+class IndexedBiasTask(ConfigurableTask):
+    def build_server_model(self):
+        return IndexedBias()
+
+
+@pytest.fixture(autouse=True)
+def restore_threads():
+    yield
+    set_trainer_threads(1, CPU)
+
+
+def build_run(**training):
+    return SplitRun({}, PIPELINE, task_name=f"{__name__}:IndexedBiasTask", **training)
+
+
+@pytest.mark.parametrize(
+    ("batch_size", "parameter_count", "cut_value_count", "expected"),
+    [
+        (2048, 22_542, 32, 1),
+        (256, 200_000, 64, 1),
+        (256, 200_000, 4096, 4),
+        (16, 11_000_000, 3136, 8),
+        (256, 11_000_000, 200_704, 16),
+    ],
+)
+@pytest.mark.parametrize("window_steps", [None, 1])
+def test_thread_count_follows_the_work_of_a_step(
+    batch_size, parameter_count, cut_value_count, expected, window_steps
+):
+    sizes = TensorSizes(100, 100, 100, 100, parameter_count, cut_value_count=cut_value_count)
+    training = TrainingSettings(batch_size, window_steps=window_steps)
+    pipeline = choose_pipeline_settings(training, 1000, np.full(10, 10**6), sizes)
+    assert pipeline.get_trainer_threads(training) == expected
+
+
+@pytest.mark.parametrize(("setting", "expected"), [(None, 2), (1, 1)])
+def test_steps_use_the_committed_count_unless_one_is_set(setting, expected):
+    assert build_run(trainer_threads=setting).train_windows([12])["server.thread_count"] == expected
+
+
+def test_weights_on_several_threads_are_bit_identical_through_failovers():
+    expected = build_run().train_windows([4] * 3)
+    torch.testing.assert_close(build_run().train_windows([4] * 3, fail_over), expected, rtol=0, atol=0)
+
+
+def test_new_leader_evaluates_on_the_runs_threads_before_it_restores():
+    run = build_run()
+    run.replace_trainer()
+    (reply,) = run.send_request(messages.BeginEvaluation(1, run.layout, DIGEST, 2))
+    assert isinstance(reply, messages.EvaluationBegun) and torch.get_num_threads() == 2
