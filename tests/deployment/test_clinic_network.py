@@ -20,13 +20,14 @@ CLIENTS = ["North", "South"]
 TEST_TIMEOUT_S = 900
 HOURS_PERIOD_S = 30
 OFF_HOURS_S = 8
+MAX_TRAINED_LOSS = 0.2
+"""An untrained model has about 0.7."""
 # Early stopping never triggers, but has every checkpoint evaluated and the best one kept.
 SETTINGS = {
     "training.task": TASK_NAME,
     "training.epochs": 3,
     "training.window_steps": 2,
     "training.pipeline_depth": 2,
-    "training.client_update": "optimizer",
     "training.early_stopping_metric": "loss",
     "training.early_stopping_evaluations": 9,
     "training.keep_checkpoints": 1,
@@ -79,7 +80,7 @@ def compute_validation_loss(deployment, model):
     directories = map(deployment.get_data_directory, CLIENTS)
     samples = [sample for directory in directories for sample in load_images(directory, "validation.csv")]
     images, labels = torch.utils.data.default_collate(samples)
-    return compute_masked_bce_loss(model.eval()(images), labels).item()
+    return compute_masked_bce_loss(model(images), labels).item()
 
 
 @pytest.mark.timm
@@ -121,8 +122,11 @@ def test_proxy_hours_and_replica_change_leave_the_weights_unchanged(tmp_path):
         torch.testing.assert_close([best_weights, last_weights], expected_weights, rtol=0, atol=0)
         model = build_unsplit_model()
         model.load_state_dict(best_weights)
-        assert compute_validation_loss(deployment, model) == pytest.approx(min(losses.values()), rel=1e-3)
-        assert min(losses.values()) < losses[10]
+        best_loss = compute_validation_loss(deployment, model.eval())
+        assert best_loss == pytest.approx(min(losses.values()), rel=1e-3)
+        # After 40 steps, BatchNorm's running statistics still lag the weights, also in exact training.
+        model.load_state_dict(last_weights)
+        assert compute_validation_loss(deployment, model.train()) < MAX_TRAINED_LOSS
         assert deployment.get_status()["run"]["dropped_samples"] == 0
         operator_bundle = deployment.bundles / "operator"
         deployment.run_operator("audit", "--bundle", operator_bundle, "--records", tmp_path / "records")
