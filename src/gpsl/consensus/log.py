@@ -69,6 +69,9 @@ class ReplicatedLog:
 
     def get_replicas(self, index: int) -> ReplicaSet:
         """Return the set in effect at `index`, which is at least the stable index."""
+        last_start, last_replicas = self._replica_sets[-1]
+        if last_start <= index:  # Every event asks for this one.
+            return last_replicas
         return next(replicas for start, replicas in reversed(self._replica_sets) if start <= index)
 
     def get_position(self, index: int) -> LogPosition:

@@ -31,8 +31,8 @@ def seed_generators(device: torch.device, *keys: int | str) -> None:
 def encode_generator_states() -> bytes:
     """Return a value that changes with every draw from the global CPU generators."""
     _, key, *counters = np.random.get_state()
-    states = (torch.get_rng_state().tolist(), np.asarray(key).tolist(), counters, random.getstate())
-    return repr(states).encode()
+    arrays = torch.get_rng_state().numpy(), np.asarray(key)
+    return b"".join(array.tobytes() for array in arrays) + repr((counters, random.getstate())).encode()
 
 
 def save_generators() -> Callable[[], None]:
