@@ -106,6 +106,7 @@ def test_seeds_replay_exactly(capsys):
     assert replay_seeds() == (logs, trace)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("plant_bug", "violation", "message"),
     [
@@ -116,15 +117,8 @@ def test_seeds_replay_exactly(capsys):
         (planted_bugs.commit_without_one_gradient, SafetyViolation, "without the gradients|the reference"),
         (planted_bugs.disable_drop_guard, SafetyViolation, "drop guard"),
         (planted_bugs.drop_samples_without_drop_guard, SafetyViolation, "drop guard"),
-        pytest.param(
-            planted_bugs.append_returned_slots, SafetyViolation, "P6: window", marks=pytest.mark.slow
-        ),
-        pytest.param(
-            planted_bugs.ignore_timeouts_of_reentering_clients,
-            LivenessViolation,
-            "_are_runs_finished",
-            marks=pytest.mark.slow,
-        ),
+        (planted_bugs.append_returned_slots, SafetyViolation, "P6: window"),
+        (planted_bugs.ignore_timeouts_of_reentering_clients, LivenessViolation, "_are_runs_finished"),
     ],
 )
 def test_random_faults_detect_a_planted_bug(plant_bug, violation, message, monkeypatch):
@@ -134,6 +128,7 @@ def test_random_faults_detect_a_planted_bug(plant_bug, violation, message, monke
             run_seed(seed)
 
 
+@pytest.mark.slow
 def test_random_faults_detect_an_acknowledgment_before_the_blob_write(monkeypatch):
     consensus_bugs.acknowledge_before_blob_write(monkeypatch)
     with pytest.raises(SafetyViolation, match="durable on"):

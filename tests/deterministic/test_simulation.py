@@ -44,6 +44,7 @@ def test_a_seed_replays_exactly(capsys):
     assert results[0] == results[1]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "plant_bug",
     [

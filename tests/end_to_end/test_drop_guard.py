@@ -163,6 +163,7 @@ def test_shorter_sample_list_holds_the_next_epoch_until_it_is_complete(expected,
     assert_same_result(cluster.finish_run(), expected)
 
 
+@pytest.mark.slow
 def test_accepted_shortfall_is_reported_in_every_later_epoch(cluster, task, overrides):
     cluster.start_run(task, pause_step=4, epochs=3)
     overrides.write_content({"sample_counts": [100, *SAMPLE_COUNTS[1:]]})

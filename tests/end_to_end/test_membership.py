@@ -149,6 +149,7 @@ def test_nobody_is_dropped_when_an_outage_that_tripped_the_guard_ends_gradually(
     assert not cluster.finish_run().list_departures()
 
 
+@pytest.mark.slow
 def test_one_small_silent_client_departs_after_the_timeout(cluster):
     cluster.start_run(pause_step=2, cluster={"departure_timeout_s": DEPARTURE_TIMEOUT_S})
     cluster.act_on_clients("kill", [4])

@@ -180,7 +180,7 @@ def test_silently_dead_connection_is_replaced_before_the_timeout(expected, clust
 @pytest.mark.parametrize(
     "fault",
     [
-        pytest.param(fault, id=name, marks=[pytest.mark.slow] * (name in ("never_answers", "always_nan")))
+        pytest.param(fault, id=name, marks=[pytest.mark.slow] * (name != "never_reads"))
         for name, fault in (MISSING_REPLIES | {"always_nan": INVALID_REPLIES["nan_activations"][0]}).items()
     ],
 )

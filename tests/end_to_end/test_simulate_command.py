@@ -139,6 +139,7 @@ def test_run_whose_replicas_lost_their_disks_is_not_replaced(tmp_path):
     assert read_files(simulation.output_directory) == files
 
 
+@pytest.mark.slow
 def test_membership_faults_appear_in_the_output_and_the_summary(tmp_path):
     faults = [(10, "depart", [1]), (20, "join", [2])]
     simulation = Simulation(tmp_path, faults, training={"epochs": 2}, task=RANDOM_TASK)
