@@ -43,13 +43,21 @@ def test_audit_counts_the_slots_of_kept_windows(tmp_path):
     assert_violation(run.commit_windows().audit(tmp_path), "P4", "over 1% of the remaining")
 
 
-def test_client_that_cannot_return_after_kept_windows_is_neither_deferred_nor_readmitted():
+def test_client_that_cannot_return_after_kept_windows_is_not_deferred():
     run = start_run(2)
     assert may_defer_client(run, LARGE_CLIENT)
     assert defer_and_readmit_clients(run, [SMALL_CLIENT])[0].planned_steps
     assert not may_defer_client(run, LARGE_CLIENT)
+
+
+@pytest.mark.parametrize("missed_window_count", [0, 1])
+def test_large_client_returns_into_kept_windows_unless_it_has_missed_a_slot(tmp_path, missed_window_count):
+    run = start_run(2)
+    defer_and_readmit_clients(run, [SMALL_CLIENT])
     run.depart_client(LARGE_CLIENT)
-    assert run.readmit_client(LARGE_CLIENT) is None
+    run.commit_windows(missed_window_count).readmit_client(LARGE_CLIENT)
+    result = run.commit_windows().audit(tmp_path)
+    assert result.passed and bool(result.dropped_samples) == missed_window_count, format_audit(result)
 
 
 def test_kept_windows_count_toward_the_total_of_deferrals():

@@ -36,7 +36,7 @@ class ReferenceEpoch:
         """For each used sample, those that its client computes with it."""
         self._planned_rows = {}
         """For each absent or returned client and each void sample, the rows in which its slots are holes."""
-        self._kept_rows = 0
+        self._kept_rows = dict.fromkeys(shares, 0)
         self.skipped_counts = dict.fromkeys(shares, 0)
         self._seed = seed
         counts, eligible_counts = np.zeros((2, max(shares) + 1), np.int64)
@@ -164,7 +164,10 @@ class ReferenceEpoch:
 
     def readmit_client(self, client, step, planned_row_counts, scenario):
         """Return whether all planned windows keep their samples."""
-        kept_count = min(self._kept_rows - len(self.used_samples), self.count_remaining_samples())
+        kept_rows = max(self._kept_rows.values())
+        if self.skipped_counts[client] == 0 and kept_rows <= self._planned_rows[client]:
+            kept_rows = self._kept_rows[client]
+        kept_count = min(kept_rows - len(self.used_samples), self.count_remaining_samples())
         kept_row_counts = list(planned_row_counts)
         while kept_row_counts and sum(kept_row_counts) > kept_count:
             kept_row_counts.pop()
@@ -185,7 +188,7 @@ class ReferenceEpoch:
             for i, owner in enumerate(planned)
             if owner != client or i in dict(slots)
         ] + later
-        self._planned_rows[client] = self._kept_rows = len(self.used_samples) + sum(window_row_counts)
+        self._planned_rows[client] = self._kept_rows[client] = len(self.used_samples) + sum(window_row_counts)
         self.skipped_counts[client] = 0
         self.end_deferral(client, sum(window_row_counts))
         self.departed_clients.discard(client)

@@ -156,7 +156,7 @@ def test_every_order_is_equally_likely_if_the_client_of_a_substitute_leaves_and_
     }
 
 
-def enumerate_two_returns(monkeypatch, max_return_fraction, planned_step_counts):
+def enumerate_two_returns(monkeypatch, max_return_fraction, planned_step_counts, hole_rows=1):
     """The leader decides what the returns of the deferred clients 0 and 1 keep of windows of one row."""
 
     def run_epoch(epoch):
@@ -172,7 +172,7 @@ def enumerate_two_returns(monkeypatch, max_return_fraction, planned_step_counts)
         )
         run.get_remaining_samples = lambda: epoch.schedule.get_remaining_counts().sum()
         for client in range(2):
-            epoch.schedule.remove_client(client, 1, is_deferred=True)
+            epoch.schedule.remove_client(client, hole_rows, is_deferred=True)
         for client, step_count in enumerate(planned_step_counts):
             run.list_planned_steps = list(range(step_count + 1)).copy
             command = readmission.plan_keeping_return(run, client, None)
@@ -191,19 +191,17 @@ def enumerate_two_returns(monkeypatch, max_return_fraction, planned_step_counts)
 
 
 @pytest.mark.parametrize(
-    ("max_return_fraction", "planned_step_counts", "first_row_clients"),
+    ("arguments", "first_row_clients"),
     [
-        pytest.param(2, [1, 1], {2}, marks=pytest.mark.slow),
-        pytest.param(2, [1, 2], {2}, marks=pytest.mark.slow),
-        (1, [1, 1], {0, 2}),
-        (0.5, [1, 1], {0, 1, 2}),
+        pytest.param((2, [1, 1]), {2}, id="both keep", marks=pytest.mark.slow),
+        pytest.param((2, [1, 2], 0), {2}, id="second keeps what the first kept", marks=pytest.mark.slow),
+        pytest.param((2, [1, 2]), {1, 2}, id="second takes back its holes"),
+        pytest.param((1, [1, 1]), {0, 2}, id="only the second keeps", marks=pytest.mark.slow),
+        pytest.param((0.5, [1, 1]), {0, 1, 2}, id="neither keeps"),
     ],
-    ids=["both keep", "second keeps what the first kept", "only the second keeps", "neither keeps"],
 )
-def test_every_order_is_equally_likely_after_two_returns(
-    monkeypatch, max_return_fraction, planned_step_counts, first_row_clients
-):
-    probabilities = enumerate_two_returns(monkeypatch, max_return_fraction, planned_step_counts)
+def test_every_order_is_equally_likely_after_two_returns(monkeypatch, arguments, first_row_clients):
+    probabilities = enumerate_two_returns(monkeypatch, *arguments)
     samples = [(0, 0), (1, 0), (1, 1), (2, 0), (2, 1)]
     orders = [order for order in itertools.permutations(samples) if order[0][0] in first_row_clients]
     assert probabilities == dict.fromkeys(orders, Fraction(1, len(orders)))

@@ -6,7 +6,7 @@ MAX_TOTAL_FRACTION = 0.2
 class DeferralTotals:
     def __init__(self) -> None:
         self.kept_rows = 0
-        """The rows that the last return has kept."""
+        """The rows that the returns so far have kept."""
         self._totals: dict[int, float] = {}
         self._starts: dict[int, tuple[int, int]] = {}
 

@@ -380,7 +380,7 @@ class _RunReplay:
         if planned_rows > (0 if client in epoch.deferral_steps else totals.kept_rows):
             self._check_deferral_total(client, planned_rows)
         totals.end_deferral(client, max(first_row, planned_rows))
-        totals.kept_rows = planned_rows
+        totals.kept_rows = max(totals.kept_rows, planned_rows)
 
     def _readmit_client(self, command: commands.ReadmitClient) -> None:
         name, epoch = self._begin_change(command.client, command.step), self._get_epoch()

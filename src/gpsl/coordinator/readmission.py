@@ -2,7 +2,7 @@
 
 Rules:
 - The missed slots, with those of the windows that the return keeps, are at most 1% of the later sequence.
-- Kept windows lack a client's slots. Moving their rows would bias later windows, so every return keeps them.
+- Kept windows lack a client's slots. Shifting their rows would bias later windows, so no return does.
 - A return therefore keeps the planned windows only if every absent client can still return after them,
   within its total in `gpsl.sampling.deferral`.
 """
@@ -44,7 +44,10 @@ def plan_reselecting_return(
     """Return the entry that keeps only what earlier returns have kept, or None if the drop stands."""
     assert run.epoch
     schedule, batch_size = run.epoch.schedule, run.settings.training.batch_size
-    row_count = max(0, min(schedule.kept_rows - schedule.used_counts.sum(), run.get_remaining_samples()))
+    kept_rows = schedule.kept_rows.max()
+    if not schedule.skipped_counts[client] and schedule.planned_rows[client] >= kept_rows:
+        kept_rows = schedule.kept_rows[client]  # It only takes back its holes, which shifts no row.
+    row_count = max(0, min(kept_rows - schedule.used_counts.sum(), run.get_remaining_samples()))
     steps = [step for step in run.list_planned_steps() if (step - run.step_count) * batch_size <= row_count]
     command = _plan_return(run, client, steps, append_block)
     if not command.planned_slots or _is_within_return_limit(run, command):

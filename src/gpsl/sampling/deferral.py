@@ -28,12 +28,12 @@ def is_within_total_limit(deferral: Deferral, stop_row: int) -> bool:
 def may_defer_client(schedule: EpochSchedule, client: int, row_count: int) -> bool:
     """Return whether the next `row_count` rows are expected to be within the limits.
 
-    The client would also miss the rows that a return has kept, however soon it returns.
+    Once it has missed a slot, the client also misses all rows that a return has kept.
     """
     deferral, counts = schedule.get_deferral(client), schedule.get_remaining_counts()
-    if schedule.kept_rows > deferral.first_row and not (
-        is_within_total_limit(deferral, schedule.kept_rows)
-        and can_return_after(schedule, schedule.kept_rows - deferral.first_row)[client]
+    if (kept_rows := int(schedule.kept_rows.max())) > deferral.first_row and not (
+        is_within_total_limit(deferral, kept_rows)
+        and can_return_after(schedule, kept_rows - deferral.first_row)[client]
     ):
         return False
     other_count = int(counts.sum() - counts[client])

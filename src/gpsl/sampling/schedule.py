@@ -93,12 +93,12 @@ class EpochSchedule(msgspec.Struct):
     is_active: Array
     planned_rows: Array
     """The rows that were planned when the client last left or returned. It has no sample in them."""
+    kept_rows: Array
+    """The rows that the client's last return has kept. They lack its slots, so no return may shift them."""
     void_keys: Array
     """Sorted. The unreadable samples and the committed substitutes whose slots no commit has passed."""
     void_planned_rows: Array
     """For each of them, the rows within which its slot is a hole."""
-    kept_rows: int = 0
-    """The rows that a return has kept. They lack a client's slots, so no later return may move them."""
     deferrals: dict[int, Deferral] = {}
     """A deferred client is not active, but its samples are not dropped."""
     deferred_fractions: dict[int, float] = {}
@@ -118,6 +118,7 @@ class EpochSchedule(msgspec.Struct):
             unreadable_counts=np.zeros_like(sample_counts),
             is_active=np.ones(len(sample_counts), bool),
             planned_rows=np.zeros_like(sample_counts),
+            kept_rows=np.zeros_like(sample_counts),
             void_keys=_EMPTY,
             void_planned_rows=_EMPTY,
         )
@@ -219,7 +220,7 @@ class EpochSchedule(msgspec.Struct):
         self.skipped_counts = np.where(np.arange(len(self.positions)) == client, 0, self.skipped_counts)
         self._end_deferral(client, planned_rows)
         self.is_active[client] = True
-        self.planned_rows[client] = self.kept_rows = planned_rows
+        self.planned_rows[client] = self.kept_rows[client] = planned_rows
 
     def _end_deferral(self, client: int, planned_rows: int) -> None:
         """The rows that a return keeps defer its client, after a departure too."""
