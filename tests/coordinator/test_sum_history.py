@@ -45,3 +45,8 @@ def test_client_beyond_max_steps_rules_nothing_out():
         [PlannedWindow(2, 0, True)],
     )
     assert find_summed_windows(run, [(0, 1), (0, 1), (0, 0)]) == [0]
+
+
+def test_client_that_lost_its_record_does_not_hide_the_sum_of_a_later_window():
+    run = Leader(depth=3, slots=[0, 0, 1, 1, 2, 2]).run
+    assert find_summed_windows(run, [(1, 0), (0, 2), (1, 0)]) == [0, 1]

@@ -37,7 +37,7 @@ class SumHistory:
 
     def find_summed_windows(self, is_changed: Callable[[Selection], bool] = lambda _: True) -> list[int]:
         """Return those from the first window that `is_changed` on."""
-        run, summed_windows, has_change = self._run, [], self._run.opening is not None
+        run, changed_windows, summed_count, has_change = self._run, [], 0, self._run.opening is not None
         stop = max([self._inherited_window_count, *(window + 1 for window in self._discarded_windows)])
         windows = zip(
             range(run.window_count, stop), run.planned_windows, self._select_windows(), strict=False
@@ -46,19 +46,25 @@ class SumHistory:
             has_change = has_change or is_changed(selection)
             if not plan.trains_client:
                 continue
-            if window not in self._discarded_windows and not (
+            is_summed = window in self._discarded_windows or (
                 window < self._inherited_window_count
                 and self._has_inherited_sum(window, plan.weights_version, completed_steps, selection)
-            ):
+            )
+            if is_summed is False:
                 break  # Sums complete in window order.
             if has_change:
-                summed_windows.append(window)
-        return summed_windows
+                changed_windows.append(window)
+            if is_summed:
+                summed_count = len(changed_windows)
+        return changed_windows[:summed_count]
 
     def _has_inherited_sum(
         self, window: int, version: int, completed_steps: int, selection: Selection
-    ) -> bool:
-        """It has if one participant has sent its gradient and none is sure that it has not."""
+    ) -> bool | None:
+        """It has if one participant has sent its gradient and none is sure that it has not.
+
+        Return None if neither is known. A later window's sum then shows that a participant lost its record.
+        """
         clients = (
             self._client_histories.keys()
             & np.union1d(selection.clients, decode_sample_keys(selection.moved_keys)[0]).tolist()
@@ -71,7 +77,9 @@ class SumHistory:
             )
             return may_have_opened and not run.is_finished
         others = [history for history in histories if history.window_count <= window]
-        return len(others) < len(histories) and all(version < history.first_link_count for history in others)
+        if any(version >= history.first_link_count for history in others):
+            return False
+        return True if len(others) < len(histories) else None
 
     def _select_windows(self) -> Iterator[tuple[int, Selection]]:
         """Yield the completed steps and the rows of each planned window that can open."""
