@@ -1,5 +1,7 @@
 """The trainer's automatic thread count, and the repeatability of steps on several threads."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pytest
 import torch
@@ -9,7 +11,7 @@ from gpsl.protocol import trainer_messages as messages
 from gpsl.schedule.limits import choose_pipeline_settings
 from gpsl.schedule.memory import TensorSizes
 from gpsl.settings import PipelineSettings, TrainingSettings
-from gpsl.trainer.cpu.threads import set_trainer_threads
+from gpsl.trainer.cpu.threads import serialize_kernels, set_trainer_threads
 from tests.training.tasks import CLASSES, CUT, ConfigurableTask
 from tests.training.test_trainer import CPU, DIGEST, SplitRun, fail_over
 
@@ -82,3 +84,9 @@ def test_new_leader_evaluates_on_the_runs_threads_before_it_restores():
     run.replace_trainer()
     (reply,) = run.send_request(messages.BeginEvaluation(1, run.layout, DIGEST, 2))
     assert isinstance(reply, messages.EvaluationBegun) and torch.get_num_threads() == 2
+
+
+def test_pool_thread_runs_its_kernels_alone():
+    set_trainer_threads(2, CPU)
+    with ThreadPoolExecutor(1, initializer=serialize_kernels) as pool:
+        assert (pool.submit(torch.get_num_threads).result(), torch.get_num_threads()) == (1, 2)

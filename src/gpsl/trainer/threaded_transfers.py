@@ -16,6 +16,7 @@ from gpsl.ledger.layout import Layout
 from gpsl.model.quantization import dequantize_rows
 from gpsl.model.torch_version import IS_TESTED_VERSION
 from gpsl.processes import count_usable_cores
+from gpsl.trainer.cpu.threads import serialize_kernels
 from gpsl.trainer.row_transfers import RowTransfers
 
 MIN_STEP_VALUES = 2**21
@@ -25,9 +26,8 @@ CORES_PER_THREAD = 2
 
 
 def needs_threads(layout: Layout, batch_size: int, device: torch.device) -> bool:
-    """With `training.trainer_threads`, PyTorch divides each operation itself."""
     is_large = batch_size * math.prod(layout.activation.shape) >= MIN_STEP_VALUES
-    return is_large and device.type == "cpu" and torch.get_num_threads() == 1
+    return is_large and device.type == "cpu"
 
 
 class ThreadedRowTransfers(RowTransfers):
@@ -130,4 +130,5 @@ def _finish_copies(copies: list[Future[None]]) -> None:
 @functools.cache
 def _get_thread_pool() -> ThreadPoolExecutor:
     """Its threads inherit the first caller's floating-point mode."""
-    return ThreadPoolExecutor(min(MAX_THREADS, max(1, count_usable_cores() // CORES_PER_THREAD)))
+    thread_count = min(MAX_THREADS, max(1, count_usable_cores() // CORES_PER_THREAD))
+    return ThreadPoolExecutor(thread_count, initializer=serialize_kernels)

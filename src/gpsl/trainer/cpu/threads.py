@@ -1,5 +1,7 @@
 """Runs PyTorch's CPU kernels on several threads, with results that depend only on their count."""
 
+import ctypes
+
 import torch
 
 from gpsl.trainer.cpu.sgemm import set_thread_count
@@ -11,3 +13,10 @@ def set_trainer_threads(thread_count: int, device: torch.device) -> None:
     if device.type == "cpu":
         torch.set_deterministic_debug_mode("warn" if thread_count > 1 else "default")
         torch.utils.deterministic.fill_uninitialized_memory = False  # type: ignore[attr-defined]
+
+
+def serialize_kernels() -> None:
+    """Let the calling thread run its kernels alone. `torch.set_num_threads` would affect other threads."""
+    torch.get_num_threads()  # A thread's first call applies the process's count.
+    if set_count := getattr(ctypes.CDLL(torch._C.__file__), "omp_set_num_threads", None):
+        set_count(1)
