@@ -33,6 +33,28 @@ client. Those windows now stay. In 20 such runs the audit passes, and the 120 ra
 Whether a return keeps the planned windows depends on the client's expected slots in them. The drawn count would select the
 windows anew exactly when the client has many.
 
+## The 1% limit of overlapping returns
+
+The [history check](separate-machines.md#substitution-deferral-and-replica-changes) found a return of 2.6%. The audit and the simulation
+had compared only the skipped slots with the whole sequence, which was the leader's own condition. Counting what the entry inserts, 3
+of 120 seeds with outages failed. There were two causes.
+
+**A second return had to keep the first one's windows,** whatever its slots in them.
+
+| Option | Verdict |
+| --- | --- |
+| Select those windows anew | Their rows spill into later windows, which is the bias above. |
+| Undo the first return | Exact, but the ledger would have to take back slots that are already interleaved. |
+| Keep windows only if every client could return after them | With a client of 20% of the pool, almost no return would keep them. |
+| Keep them only if every absent client can, and defer no other that cannot | **Chosen.** |
+
+A large client may still depart while such windows are in flight. Its slots in them are all holes, so it takes them back if it has
+skipped none. Otherwise its drop stands, as it would have once those windows had committed.
+
+**The drawn count could exceed the expected one.** The decision now adds six standard deviations, and the drawn count is checked too.
+That check biases about one in a million returns at the threshold. The enumeration drives the leader's own decision through five kinds
+of two returns, and finds every order equally likely. Without the margin it finds the bias. The simulation runs without it, to reach that check.
+
 ## Two sums
 
 | Source | Rule | Rival |
@@ -61,6 +83,9 @@ which showed that. Every commit now requires that the check saw its sum. It then
 The check exempts a sum whose client has lost its disk, but missed a loss while the gradient was in transit. It now follows
 each gradient from its sending, and grants the exemption only across a failover.
 
+One seed in 10,000 wiped the disk of a window's only client. Its missing record counted as proof that no later sum was complete either,
+which exposed another client's. Only a client that is sure now ends the search.
+
 Other seeds found a progress timer that ran while the leader held the request back, a departed client that stayed awaited for
 an empty request, and a tail whose holes became skipped slots that were not drawn.
 
@@ -79,3 +104,6 @@ same version without an event (3.40 and 3.15 GB), because the new one also compr
 
 That Task's weight gradients are tiny. A window that is trained again uploads all of them again, so large windows stop training
 once a client has been silent for 1.5 heartbeats. Selecting an undisturbed window of 32,768 rows takes 1.5 ms instead of 1.1.
+
+New fixed-point units still end the attempt, because they are rare. `outages.toml` needed none in 117,188 steps. The X-ray example, with
+its 32-bit words and 64-pixel phantoms, needed one in 64 windows, at step 216 of 512, after its gradients had shrunk.
