@@ -130,6 +130,9 @@ class ClientProcess:
         for endpoint in self.endpoints.values():
             endpoint.send(wire.Heartbeat())
 
+    def get_time(self):
+        return self._scheduler.now
+
     def was_recently_blocked(self):
         return bool(self._jobs)
 

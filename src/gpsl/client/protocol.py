@@ -33,6 +33,9 @@ from gpsl.transport.key_agreement import MaskingKey
 
 logger = logging.getLogger(__name__)
 
+MIN_RECONNECT_INTERVAL_S = 2.0
+"""A leader requests a reconnection only after a longer silence, so never for a newer connection."""
+
 
 class Priority(NamedTuple):
     """Lower runs first: oldest window first, and backward before forward."""
@@ -92,6 +95,7 @@ class Worker(Protocol):
 class ClientEnvironment(Protocol):
     def send(self, replica: int, message: wire.ClientMessage) -> None: ...
     def send_heartbeats(self) -> None: ...
+    def get_time(self) -> float: ...
     def was_recently_blocked(self) -> bool: ...
     def reconnect(self, replica: int) -> None: ...
     def schedule_job(self, priority: Priority, job: Iterator[None]) -> None: ...
@@ -113,6 +117,7 @@ class ClientProtocol:
         self._masker = masker
         self._neighbor_keys: dict[int, MaskingKey] = {}
         self._announcements: dict[int, wire.Announcement] = {}
+        self._connection_times: dict[int, float] = {}
         self.leader: int | None = None
         """The replica with which the client has a session."""
         self._worker: Worker | None = None
@@ -137,6 +142,7 @@ class ClientProtocol:
         self._send(wire.Leave("announced"))
 
     def handle_connected(self, replica: int) -> None:
+        self._connection_times[replica] = self._environment.get_time()
         self._environment.send(replica, wire.HELLO)
 
     def handle_disconnected(self, replica: int) -> None:
@@ -166,7 +172,7 @@ class ClientProtocol:
             elif isinstance(message, wire.Probe):
                 self._environment.send_heartbeats()
                 if message.unreachable_replica is not None:
-                    self._environment.reconnect(message.unreachable_replica)
+                    self._replace_connection(message.unreachable_replica)
             elif isinstance(message, wire.Refusal):
                 self._environment.report_failure(
                     RefusedError(f"replica {replica} refused the client: {message.detail}")
@@ -177,6 +183,13 @@ class ClientProtocol:
             self._handle_failure(error)
             if isinstance(message, wire.ChainUpdate):
                 self.leader = None  # The session's later requests need the links that are now missing.
+
+    def _replace_connection(self, replica: int) -> None:
+        """Every follower relays the same request, and the client may have reconnected by itself meanwhile."""
+        now = self._environment.get_time()
+        if now >= self._connection_times.get(replica, -math.inf) + MIN_RECONNECT_INTERVAL_S:
+            self._connection_times[replica] = now
+            self._environment.reconnect(replica)
 
     def _join_leader(self, replica: int, announcement: wire.Announcement) -> None:
         self._discard_work()

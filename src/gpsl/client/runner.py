@@ -200,6 +200,9 @@ class ClientRunner:
         for link in self._links.values():
             link.connection.send(wire.Heartbeat())
 
+    def get_time(self) -> float:
+        return time.monotonic()
+
     def was_recently_blocked(self) -> bool:
         return time.monotonic() < self._resources.backlog_until
 
