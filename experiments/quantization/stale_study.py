@@ -23,7 +23,12 @@ from gpsl.tuning.rehearsal import rehearse_run
 
 EXACT = ["training.window_steps=1", "training.pipeline_depth=1"]
 BOTTLENECK = ["task.bottleneck_channels=80", "training.activation_dtype=qint4"]
-ARMS = {"plain": EXACT, "exact": EXACT + BOTTLENECK, "automatic": BOTTLENECK}
+ARMS = {
+    "plain": EXACT,
+    "exact": EXACT + BOTTLENECK,
+    "automatic": BOTTLENECK,
+    "bfloat16": [*BOTTLENECK, "training.client_mixed_precision=true"],
+}
 
 
 class DrawnFindings(torch.utils.data.Dataset):

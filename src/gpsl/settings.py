@@ -53,6 +53,9 @@ class TrainingSettings(Table, frozen=True):
     gradient_dtype: Literal["float32", "bfloat16", "qint8", "qint4"] | None = None
     mixed_precision: bool = False
     """Off because it changes the rounding, and is slower without bfloat16 hardware. See journal/gpu.md."""
+    client_mixed_precision: bool = False
+    """Halves a CNN's time on CPUs with bfloat16 instructions. Off because it changes the rounding, which
+    hardly matters with quantized activations. See journal/xray-bytes.md."""
     channels_last: bool = False
     """Off because a model that calls `view` on its feature maps fails with it. See journal/gpu.md."""
     client_chunk_size: PositiveInt | None = None

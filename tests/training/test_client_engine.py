@@ -108,9 +108,9 @@ def build_converting_layer():
 
 @pytest.fixture
 def start_engine(monkeypatch):
-    def start(build_model):
+    def start(build_model, **training):
         monkeypatch.setitem(VARIANTS, "custom", Variant(build_model))
-        settings = RunSettings(TrainingSettings(task=TASK_NAME), task={"variant": "custom"})
+        settings = RunSettings(TrainingSettings(task=TASK_NAME, **training), task={"variant": "custom"})
         engine = ClientEngine(settings, torch.device("cpu"))
         return engine, SampleLoader(ClientDataset(0, 8, Variant().build_item, False, ()), engine).layout
 
@@ -155,6 +155,30 @@ def test_passes_with_new_weights_equal_plain_pytorch(start_engine, build_model):
         gradient = engine.run_backward(weights, INPUTS, KEY, encode_tensor(output_gradients), layout, attempt)
         expected = torch.cat([p.grad.flatten() for p in model.parameters() if p.requires_grad])
         torch.testing.assert_close(gradient, expected, rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("has_bfloat16", [False, True])
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_mixed_precision_follows_the_processor_and_survives_a_restart(
+    start_engine, monkeypatch, has_bfloat16, is_restarted
+):
+    monkeypatch.setattr("gpsl.model.precision.has_native_bfloat16", lambda: has_bfloat16)
+    monkeypatch.setattr("gpsl.client.engine.MIN_RETAINED_PASS_S", 0)
+
+    def build_model():
+        return nn.Sequential(nn.Linear(FEATURES, CUT), nn.Tanh(), nn.Linear(CUT, CUT))
+
+    model, (engine, layout) = build_model(), start_engine(build_model, client_mixed_precision=True)
+    weights = memoryview(WeightsCodec(model).encode_weights())
+    with torch.autocast("cpu", torch.bfloat16, enabled=has_bfloat16):
+        outputs = model(INPUTS).float()
+    outputs.backward(output_gradients := torch.randn_like(outputs))
+    assert layout.compute_dtype == "float32"
+    assert engine.run_forward(weights, INPUTS, KEY, 1) == encode_tensor(outputs)
+    if is_restarted:
+        engine, _ = start_engine(build_model, client_mixed_precision=True)
+    gradient = engine.run_backward(weights, INPUTS, KEY, encode_tensor(output_gradients), layout, 1)
+    assert gradient.equal(torch.cat([parameter.grad.flatten() for parameter in model.parameters()]))
 
 
 class SelectOutputs(nn.Module):

@@ -31,6 +31,7 @@ from gpsl.ledger.layout import Layout, RowType
 from gpsl.model.gradients import compute_gradient
 from gpsl.model.loading import build_client_model, compute_fingerprint, get_trainable_parameters, load_task
 from gpsl.model.model_part import list_model_parts
+from gpsl.model.precision import run_client_model
 from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import save_generators, seed_generators
 from gpsl.model.tensors import (
@@ -233,7 +234,9 @@ class ClientEngine:
         keys = (self.training.seed, "client pass", *key)
         seed_generators(self.device, *keys)
         self._model_generators.seed_all(*keys)
-        outputs: torch.Tensor = self._model(self._copy_to_device(inputs))
+        outputs: torch.Tensor = run_client_model(
+            self._model, self._copy_to_device(inputs), self.training, self.device
+        )
         return outputs
 
     def _check_weights(self, weights: memoryview) -> None:

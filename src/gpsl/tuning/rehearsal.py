@@ -23,6 +23,7 @@ from gpsl.model.loading import (
     get_trainable_parameters,
     load_task,
 )
+from gpsl.model.precision import run_client_model
 from gpsl.model.quantization import dequantize_rows, quantize_rows
 from gpsl.model.tensors import WeightsCodec, encode_tensor, get_torch_dtype
 from gpsl.protocol.trainer_messages import RunPlan
@@ -156,6 +157,7 @@ class _PooledClient(RowSource):
         self, settings: RunSettings, layout: Layout, batches: Iterator[Batch], device: torch.device
     ) -> None:
         self._layout, self._batches, self._device = layout, batches, device
+        self._training = settings.training
         self._model = build_client_model(load_task(settings), settings.training.seed, device)
         self._parameters = get_trainable_parameters(self._model)
         self._codec = WeightsCodec(self._model)
@@ -175,7 +177,7 @@ class _PooledClient(RowSource):
             batch = tree_map_only(torch.Tensor, lambda tensor: tensor.to(self._device), batch)
         inputs, self._labels = batch
         with torch.set_grad_enabled(self._has_backward_phase):
-            self._outputs = self._model(inputs)
+            self._outputs = run_client_model(self._model, inputs, self._training, self._device)
         return _round_rows(self._outputs.detach(), self._layout.activation)
 
     def read_labels(self, step: int) -> torch.Tensor:
