@@ -47,15 +47,28 @@ def test_row_has_the_same_bytes_in_any_batch_and_memory_format(dtype):
     assert encode_rows(rows.contiguous(memory_format=torch.channels_last), dtype) == expected
 
 
-def test_slices_and_the_format_of_the_output_do_not_change_the_values(dtype, monkeypatch):
+@pytest.mark.skipif(not quantization._library, reason="the native module is not built")
+@pytest.mark.parametrize("shape", [(), (1,), (33,), (3, 5), (7, 1), (9, 15, 15), (80, 28, 28)])
+def test_native_conversion_has_the_bits_of_pytorch(dtype, shape, monkeypatch):
+    rows, row_type = generate_rows(shape), RowType(dtype, shape)
+    ties = torch.randint(2 ** (QUANTIZED_BITS[dtype] + 1) - 1, rows.shape) / 2
+    rows = torch.cat([rows, rows.abs(), -rows.abs(), 0 * rows, 1e-25 * rows, 3e38 * rows.sign(), ties])
+
+    def convert_rows():
+        data = encode_rows(rows, dtype)
+        return bytes(data), bytes(encode_rows(decode_rows(data, row_type), "float32"))
+
+    actual = convert_rows()
+    monkeypatch.setattr(quantization, "_library", None)
+    assert actual == convert_rows()
+
+
+@pytest.mark.parametrize("options", [{}, {"dtype": torch.bfloat16}, {"memory_format": torch.channels_last}])
+def test_output_may_have_any_type_and_memory_format(dtype, options):
     rows, row_type = generate_rows((3, 5, 5)), RowType(dtype, (3, 5, 5))
-    data = quantization.quantize_rows(rows, row_type)
-    expected = quantization.dequantize_rows(data, row_type)
-    monkeypatch.setattr(quantization, "CACHED_SLICE_BYTES", 1)
-    assert quantization.quantize_rows(rows, row_type).equal(data)
-    output = torch.zeros_like(rows, dtype=torch.bfloat16, memory_format=torch.channels_last)
+    data, output = quantization.quantize_rows(rows, row_type), torch.zeros_like(rows, **options)
     quantization.dequantize_rows(data, row_type, output)
-    assert output.equal(expected.bfloat16())
+    assert output.equal(quantization.dequantize_rows(data, row_type).to(output))
 
 
 def test_resnet_row_size(dtype):

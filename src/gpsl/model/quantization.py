@@ -2,44 +2,62 @@
 
 A code c stands for (c - zero point) x scale. Each channel's range includes zero, which is therefore exact.
 Rounding is to the nearest code, and a row's bytes depend on that row alone.
+
+A CPU uses `_quantization.c`, if a C compiler was present at installation. See journal/xray-bytes.md.
 """
 
+import ctypes
+import importlib.util
 import math
-from collections.abc import Iterable
+from collections.abc import Callable
 
 import torch
 from torch.nn import functional
 
 from gpsl.ledger.layout import QUANTIZED_BITS, RowType
 
-CACHED_SLICE_BYTES = 2 * 2**20
-"""A conversion makes many passes over its values, so a CPU converts slices that stay in its cache."""
+_spec = importlib.util.find_spec("gpsl.model._quantization")
+_library = ctypes.CDLL(_spec.origin) if _spec else None
 
 
 def quantize_rows(rows: torch.Tensor, row_type: RowType) -> torch.Tensor:
     """Return uint8 rows of `row_type.row_bytes`. A channel with NaN or infinity gets a non-finite scale."""
-    data = rows.new_empty((len(rows), row_type.row_bytes), dtype=torch.uint8)
-    for rows_slice, data_slice in _split_rows(rows, data):
-        data_slice.copy_(_quantize_slice(rows_slice, row_type))
+    if not (_library and rows.is_cpu):
+        return _quantize_with_torch(rows, row_type)
+    data = rows.new_zeros((len(rows), row_type.row_bytes), dtype=torch.uint8)
+    _call_kernel(_library.quantize_rows, rows.detach().float().contiguous(), data, row_type)
     return data
 
 
 def dequantize_rows(data: torch.Tensor, row_type: RowType, out: torch.Tensor | None = None) -> torch.Tensor:
     """Return the float32 values of uint8 rows. `out` may have any type and memory format."""
-    rows = data.new_empty((len(data), *row_type.shape), dtype=torch.float32) if out is None else out
-    for rows_slice, data_slice in _split_rows(rows, data):
-        rows_slice.copy_(_dequantize_slice(data_slice, row_type))
-    return rows
+    if not (_library and data.is_cpu):
+        rows = _dequantize_with_torch(data, row_type)
+    else:
+        if out is not None and out.dtype == torch.float32 and out.is_contiguous():
+            rows = out
+        else:
+            rows = data.new_empty((len(data), *row_type.shape), dtype=torch.float32)
+        _call_kernel(_library.dequantize_rows, rows, data.contiguous(), row_type)
+    return rows if out is None else out.copy_(rows)
 
 
-def _split_rows(rows: torch.Tensor, data: torch.Tensor) -> Iterable[tuple[torch.Tensor, torch.Tensor]]:
-    if rows.nbytes <= CACHED_SLICE_BYTES or not rows.is_cpu:
-        return [(rows, data)]
-    row_count = max(1, len(rows) * CACHED_SLICE_BYTES * torch.get_num_threads() // rows.nbytes)
-    return zip(rows.split(row_count), data.split(row_count), strict=True)
+def _call_kernel(
+    kernel: Callable[..., object], rows: torch.Tensor, data: torch.Tensor, row_type: RowType
+) -> None:
+    assert rows.shape == (len(data), *row_type.shape) and data.nbytes == len(data) * row_type.row_bytes
+    channel_size = math.prod(row_type.shape) // row_type.channel_count
+    sizes = (
+        len(data),
+        row_type.row_bytes,
+        row_type.channel_count,
+        channel_size,
+        QUANTIZED_BITS[row_type.dtype],
+    )
+    kernel(ctypes.c_void_p(rows.data_ptr()), ctypes.c_void_p(data.data_ptr()), *map(ctypes.c_int64, sizes))
 
 
-def _quantize_slice(rows: torch.Tensor, row_type: RowType) -> torch.Tensor:
+def _quantize_with_torch(rows: torch.Tensor, row_type: RowType) -> torch.Tensor:
     bits = QUANTIZED_BITS[row_type.dtype]
     max_code = 2**bits - 1
     values = rows.detach().float().reshape(len(rows), row_type.channel_count, -1)
@@ -55,7 +73,7 @@ def _quantize_slice(rows: torch.Tensor, row_type: RowType) -> torch.Tensor:
     return torch.cat([scale_bytes, zero_points.to(torch.uint8).flatten(1), codes], dim=1)
 
 
-def _dequantize_slice(data: torch.Tensor, row_type: RowType) -> torch.Tensor:
+def _dequantize_with_torch(data: torch.Tensor, row_type: RowType) -> torch.Tensor:
     channel_count = row_type.channel_count
     scale_bytes, zero_points, codes = data.tensor_split([4 * channel_count, 5 * channel_count], dim=1)
     if QUANTIZED_BITS[row_type.dtype] == 4:
