@@ -121,11 +121,11 @@ def test_mode_of_a_gpu_refuses_a_nondeterministic_kernel(monkeypatch):
     """`put_` has no deterministic kernel on the CPU either."""
 
     def compute_loss(outputs, labels):
+        require_deterministic_kernels(torch.device("cuda"))  # A CPU trainer resets the mode at each restore.
         return outputs.mean() * torch.zeros(CLASSES).put_(labels, labels.float()).sum()
 
     monkeypatch.setitem(VARIANTS, "custom", Variant(compute_loss=compute_loss))
     monkeypatch.setattr(torch.backends, "cudnn", mock.Mock())
-    require_deterministic_kernels(torch.device("cuda"))
     try:
         with pytest.raises(TrainerFailedError, match="put_ has no deterministic kernel"):
             SplitRun({"variant": "custom"}).train_windows()
