@@ -47,5 +47,12 @@ def pytest_collection_modifyitems(config, items):
         items[:] = distribute_long_tests(items, config.workerinput["workercount"])
 
 
-def pytest_collection_finish():
-    gc.freeze()  # Otherwise every full garbage collection traverses torch and all test modules.
+@pytest.hookimpl(wrapper=True)
+def pytest_collection():
+    """Garbage collections would traverse torch and all test modules again and again, and find nothing."""
+    gc.disable()
+    try:
+        return (yield)
+    finally:
+        gc.freeze()
+        gc.enable()

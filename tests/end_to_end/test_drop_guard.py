@@ -119,7 +119,7 @@ def test_client_whose_outage_outlasted_the_timeout_returns_by_itself(cluster, ta
     [
         ("missing", MOUNT_INDICES),
         pytest.param("missing", list(range(100, 110)), marks=pytest.mark.slow),
-        ("no_memory", [3, 100, 200]),
+        pytest.param("no_memory", [3, 100, 200], marks=pytest.mark.slow),
     ],
     ids=["large mount", "small mount", "no memory"],
 )

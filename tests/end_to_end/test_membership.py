@@ -208,7 +208,7 @@ def test_sample_that_becomes_unreadable_in_the_head_is_replaced(cluster, overrid
     assert result.audit.dropped_samples == 1
 
 
-@pytest.mark.parametrize("defect", ["unreadable", "non_finite"])
+@pytest.mark.parametrize("defect", ["unreadable", pytest.param("non_finite", marks=pytest.mark.slow)])
 def test_client_whose_only_sample_is_unreadable_costs_that_sample(cluster, defect):
     cluster.start_run({defect: {"0": [17], "5": [0]}}, epochs=2)
     status = cluster.wait_until(lambda s: s.leader.client_problems or s.run.phase == "finished")

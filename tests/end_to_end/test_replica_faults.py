@@ -228,7 +228,7 @@ def test_corrupt_data_that_only_an_operator_reads_is_repaired(replicated):
     assert cluster.poll_until(read_local_copies) == (expected_entries, expected_blob)
 
 
-@pytest.mark.parametrize("fraction", [0, 0.5], ids=["header", "link"])
+@pytest.mark.parametrize("fraction", [pytest.param(0, marks=pytest.mark.slow), 0.5], ids=["header", "link"])
 def test_corrupt_chain_of_a_client_is_rebuilt(expected, cluster, fraction):
     cluster.start_run(TASK, pause_step=40, epochs=2)
     cluster.act_on_clients("kill", [0])

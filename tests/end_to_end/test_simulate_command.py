@@ -78,7 +78,7 @@ def mark_slow(*values):
     ("override", "cause"),
     [
         ("training.task=no_such_module:Task", "No module named 'no_such_module'"),
-        ("task.variant=client_batch_norm", "GroupNorm"),
+        mark_slow("task.variant=client_batch_norm", "GroupNorm"),
         mark_slow("task.failing_method=load_dataset", "injected failure in load_dataset"),
         mark_slow("training.task=tests.training.tasks:Missing", "Missing"),
         mark_slow("training.task=gpsl:Task", "abstract"),

@@ -30,10 +30,10 @@ def list_rows(batches):
     [
         ([0, 1, 48, 20, 11, 0], 3),
         ([0, 1, 48, 20, 11, 1], 3),
-        ([0, 1, 48, 20, 10, 0], 3),
+        pytest.param([0, 1, 48, 20, 10, 0], 3, marks=pytest.mark.slow),
         ([2, 1, 0, 1, 3, 1], 3),
-        ([2, 1, 0, 1, 4, 1], 9),
-        ([0, 0, 0, 0, 0, 15], 9),
+        pytest.param([2, 1, 0, 1, 4, 1], 9, marks=pytest.mark.slow),
+        pytest.param([0, 0, 0, 0, 0, 15], 9, marks=pytest.mark.slow),
     ],
     ids=["remainder_0", "remainder_1", "remainder_7", "pool_of_b", "pool_of_b_plus_1", "one_client"],
 )
@@ -68,8 +68,10 @@ def test_synchronous_run_equals_plain_pytorch(cluster, variant):
     [
         ({"optimizer": "adamw", "scheduler": "sequential"}, 6, 3, 5, 0.5, None),
         ({"optimizer": "momentum", "scheduler": "one_cycle", "variant": "cnn"}, 4, 2, 0, 1.0, 3),
-        ({"scheduler": "multi_step", "has_ids": True}, 1, 7, 0, 0.5, None),
-        ({"optimizer": "adamw"}, 64, 4, 0, 0.0, 1),
+        pytest.param(
+            {"scheduler": "multi_step", "has_ids": True}, 1, 7, 0, 0.5, None, marks=pytest.mark.slow
+        ),
+        pytest.param({"optimizer": "adamw"}, 64, 4, 0, 0.0, 1, marks=pytest.mark.slow),
     ],
     ids=["ramp", "cnn_in_chunks", "depth_only", "window_longer_than_an_epoch"],
 )

@@ -29,12 +29,13 @@ def run_on_emulated_device(directory, keywords):
     return subprocess.run(command, cwd=REPOSITORY_ROOT, env=environment, capture_output=True, text=True)
 
 
+@pytest.mark.slow
 @pytest.mark.skipif(not IS_TESTED_VERSION, reason="the emulation uses a private interface of PyTorch")
 @pytest.mark.parametrize(
     "keywords",
     [
         pytest.param(QUICK_TESTS, id="quick"),
-        pytest.param(f"not ({QUICK_TESTS} or {EXCLUDED_TESTS})", id="others", marks=pytest.mark.slow),
+        pytest.param(f"not ({QUICK_TESTS} or {EXCLUDED_TESTS})", id="others"),
     ],
 )
 def test_device_tests_pass_on_the_emulated_device(tmp_path, keywords):
