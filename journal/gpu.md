@@ -21,7 +21,7 @@ NumPy. PyTorch's entry point for backends loads it into every process, so the co
 36 of the 39 tests passed on it at once, the X-ray example across a leader kill included (234 s). The other three need
 sparse tensors or the fused LSTM cell, which it lacks. So no placement error was found. Six planted ones were all caught:
 labels, inputs, activation gradients and weight gradients left on the CPU, and results and validation outputs left on the
-device. `make test` runs 35 of the tests in about 30 s. This says nothing about CUDA's kernels, generators or memory.
+device. `make test-slow` runs 35 of the tests. This says nothing about CUDA's kernels, generators or memory.
 
 ## Checks on the CPU
 
