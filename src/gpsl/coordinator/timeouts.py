@@ -51,6 +51,11 @@ class _TimerSet:
     def get_elapsed_s(self, client: int, now: float) -> float:
         return now - self.start_times.get(client, now) + self._inherited_s.get(client, 0.0)
 
+    def find_expired_clients(self, now: float, timeout_s: float) -> set[int]:
+        """Every tick calls this, so it avoids a function call for each client."""
+        clients = {client for client, time in self.start_times.items() if now - time >= timeout_s}
+        return clients | {c for c in self._inherited_s if self.get_elapsed_s(c, now) >= timeout_s}
+
     def get_inheritable_s(self, now: float, limit_s: float) -> dict[int, float]:
         """An expired timer restarts: the drop guard has postponed that departure, not a failover."""
         return {
@@ -100,17 +105,14 @@ class ClientTimers:
     def find_silent_clients(self, clients: Iterable[int], timeout_s: float) -> list[int]:
         """Return those that have been both awaited and without contact for `timeout_s`."""
         now = self._elapsed_s
-        return sorted(
-            client
-            for client in clients
-            if min(self._silence.get_elapsed_s(client, now), self._waits.get_elapsed_s(client, now))
-            >= timeout_s
-        )
+        silent_clients = self._silence.find_expired_clients(now, timeout_s)
+        return sorted(silent_clients.intersection(clients, self._waits.find_expired_clients(now, timeout_s)))
 
     def find_timeouts(self, clients: Iterable[int], timeout_s: float) -> dict[int, Timeout]:
-        timeouts, now = {}, self._elapsed_s
-        for client in clients:
-            self._silence.start_times.setdefault(client, now)
+        timeouts, now, clients = {}, self._elapsed_s, set(clients)
+        self._silence.start_times |= dict.fromkeys(clients.difference(self._silence.start_times), now)
+        silent_clients = self._silence.find_expired_clients(now, timeout_s)
+        for client in clients & (silent_clients | self._waits.find_expired_clients(now, timeout_s)):
             silent_s = self._silence.get_elapsed_s(client, now)
             waiting_s = self._waits.get_elapsed_s(client, now) if client in self._waits.start_times else 0.0
             if max(silent_s, waiting_s) >= timeout_s:

@@ -9,7 +9,7 @@ VACANT_SLOT = MAX_CLIENTS
 """A hole whose client has returned, and has got the slot back at a later offset."""
 
 
-class SlotSequence(msgspec.Struct):
+class SlotSequence(msgspec.Struct, dict=True):
     """Drawn slots, followed by undrawn ones with the reinserted slots of returned clients among them."""
 
     undrawn_counts: Array
@@ -34,7 +34,7 @@ class SlotSequence(msgspec.Struct):
         merged = np.insert(slots, self.reinserted_after[:due_count], self.reinserted[:due_count])
         self.reinserted = self.reinserted[due_count:]
         self.reinserted_after = self.reinserted_after[due_count:] - len(slots)
-        self.drawn = np.concatenate([self.drawn, merged])
+        self._extend_drawn(merged)
         self.block_count += 1
 
     def consume_slots(self, slot_count: int) -> None:
@@ -62,3 +62,15 @@ class SlotSequence(msgspec.Struct):
         self.drawn = np.insert(self.drawn, preceding_counts[is_drawn], client)
         self.reinserted = np.insert(self.reinserted, indices, client)
         self.reinserted_after = np.insert(self.reinserted_after, indices, undrawn_offsets - indices)
+
+    def _extend_drawn(self, slots: Array) -> None:
+        """Append in amortized linear time. A view of `drawn` never changes."""
+        buffer: Array
+        buffer, stop = getattr(self, "_capacity", (slots[:0], 0))
+        if self.drawn.base is not buffer or stop + len(slots) > len(buffer):
+            stop = len(self.drawn)
+            buffer = np.empty(stop + stop // 4 + len(slots), SLOT_DTYPE)
+            buffer[:stop] = self.drawn
+        buffer[stop : stop + len(slots)] = slots
+        self.drawn = buffer[stop - len(self.drawn) : stop + len(slots)]
+        self._capacity = buffer, stop + len(slots)
