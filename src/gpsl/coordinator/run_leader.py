@@ -37,6 +37,8 @@ from gpsl.training_hours import TrainingHours
 
 MIN_EVALUATION_INTERVAL_S = 60.0
 """Evaluations share the trainer with training, so checkpoints that come faster than this are passed over."""
+CLIENTS_PER_EVALUATION_INTERVAL = 2000
+"""More clients lengthen the interval: each costs the trainer 0.7 ms, however small its validation set."""
 FIRST_EVALUATION_DELAY_S = 5.0
 """Keeps an evaluation from delaying a new leader's first commit."""
 
@@ -333,7 +335,7 @@ class RunLeader:
     def _record_reply(self, window: Window, client: int) -> None:
         self.membership.timers.record_progress(client)
         duration_s = self._environment.get_time() - window.phase_started_at
-        self.speed_meter.add_reply(window.spec.window, client, duration_s)
+        self.speed_meter.clients.add_reply(window.spec.window, client, window.count_rows(client), duration_s)
 
     def _get_blocking_evaluation(self) -> Evaluation | None:
         evaluation = self.evaluation
@@ -349,7 +351,8 @@ class RunLeader:
             and (now >= self._next_evaluation_at or run.awaits_evaluation or self.phase is LeaderPhase.IDLE)
             and (checkpoint := find_unevaluated_checkpoint(run))
         ):
-            self._next_evaluation_at = now + MIN_EVALUATION_INTERVAL_S
+            interval_count = max(1, len(run.holdings) / CLIENTS_PER_EVALUATION_INTERVAL)
+            self._next_evaluation_at = now + interval_count * MIN_EVALUATION_INTERVAL_S
             self.evaluation = Evaluation(next(self._ids), run, checkpoint, self._environment, self.sessions)
 
     def _open_session(self, gateway: int, event: local.SessionOpened) -> None:

@@ -78,6 +78,9 @@ class Window:
         request = self._requests[client]
         return request if needs_rows else replace(request, first_row=_count_rows(request))
 
+    def count_rows(self, client: int) -> int:
+        return _count_rows(self._requests[client])
+
     def get_requested_positions(self, client: int, revision: int) -> list[int]:
         """Return an empty list unless the window awaits a reply to that revision."""
         if client not in self.missing_clients or self._requests[client].revision != revision:

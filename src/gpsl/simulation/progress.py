@@ -10,7 +10,7 @@ from rich.live import Live
 from rich.text import Text
 
 from gpsl.protocol.operator_messages import ReplicaStatus
-from gpsl.schedule.eta import estimate_remaining_s
+from gpsl.schedule.eta import estimate_remaining_s, estimate_successor_s
 
 logger = logging.getLogger(__name__)
 
@@ -27,9 +27,14 @@ def describe_speed(status: ReplicaStatus) -> list[str]:
     run, speed = status.run, status.leader and status.leader.speed
     if not (run and run.pipeline and run.phase == "training" and speed):
         return []
-    remaining_s = estimate_remaining_s(speed, run.pipeline, run.committed_steps)
-    eta = timedelta(seconds=round(min(remaining_s, timedelta.max.days * 86_400)))
+    eta = _format_seconds(estimate_remaining_s(speed, run.pipeline, run.committed_steps))
+    if run.schedule and run.schedule.awaits_verdict:
+        eta += f" (+ {_format_seconds(estimate_successor_s(speed, run.pipeline))} if the trial fails)"
     return [format_rate(speed.steps_per_second), f"ETA {eta}"]
+
+
+def _format_seconds(seconds: float) -> str:
+    return str(timedelta(seconds=round(min(seconds, timedelta.max.days * 86_400))))
 
 
 class ProgressDisplay(logging.Handler):
