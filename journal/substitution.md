@@ -105,5 +105,6 @@ same version without an event (3.40 and 3.15 GB), because the new one also compr
 That Task's weight gradients are tiny. A window that is trained again uploads all of them again, so large windows stop training
 once a client has been silent for 1.5 heartbeats. Selecting an undisturbed window of 32,768 rows takes 1.5 ms instead of 1.1.
 
-New fixed-point units still end the attempt, because they are rare. `outages.toml` needed none in 117,188 steps. The X-ray example, with
+New fixed-point units still end the attempt, because they are rare. `outages.toml` needed none in 117,188 steps,
+nor did `xray.toml` in 96 steps with 12 clients. The X-ray example, with
 its 32-bit words and 64-pixel phantoms, needed one in 64 windows, at step 216 of 512, after its gradients had shrunk.
