@@ -1,3 +1,5 @@
+from unittest import mock
+
 import msgspec
 import pytest
 
@@ -103,6 +105,21 @@ def test_outage_costs_the_timeout_that_applies_to_it(cluster, window_count, expe
     assert link.get_resume_time(0) > 1000
     actual_s = estimate_timing(workload, [WindowPlan(100, 0)] * window_count, Costs()).train_s
     assert actual_s == pytest.approx(expected_s or link.get_resume_time(0))
+
+
+def test_deferral_during_the_backward_phase_repeats_that_phase(monkeypatch):
+    def build_links(*arguments):
+        links = build_link_profiles(*arguments)
+        links[1] = mock.Mock(one_way_delay_s=0, bytes_per_s=None, downlink_bytes_per_s=None)
+        links[1].get_resume_time = lambda time_s: time_s if time_s < 1 else 1000
+        links[1].get_running_period = lambda: (0, 1)
+        return links
+
+    monkeypatch.setattr("gpsl.tuning.client_timing.build_link_profiles", build_links)
+    costs = Costs(step_s=0.02, weight_gradient_bytes=7)
+    timing = estimate_timing(build_workload([98_000, 2000]), [WindowPlan(100, 0)] * 2, costs)
+    assert timing.train_s == pytest.approx(2 + 45 + 2 + 2)
+    assert timing.upload_bytes[0] == 3 * 7
 
 
 def test_each_direction_of_a_link_has_its_own_bandwidth():

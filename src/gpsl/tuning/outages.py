@@ -3,6 +3,7 @@
 After a deferral or a departure, other clients serve the slots. The model gives them the absent one's speed.
 """
 
+import bisect
 import math
 from typing import NamedTuple
 
@@ -24,6 +25,9 @@ class Outages:
     def __init__(self, workload: Workload) -> None:
         self._cluster, self._length = workload.cluster, workload.length
         self._stalls: dict[int, _Stall] = {}
+        self._expired_stalls: set[_Stall] = set()
+        self._removal_times_s: list[float] = []
+        """When each of those caused a deferral or a departure, in ascending order."""
         self._first_row = self._end_row = 0
         self._scaled_end_row = 0.0
 
@@ -40,7 +44,15 @@ class Outages:
         if stall is None or stall.resume_s != resume_s:
             stall = self._stalls[client] = _Stall(resume_s, time_s, self._first_row)
         timeout_s = self._get_timeout_s(share, self._end_row - stall.first_row)
-        return min(resume_s, max(time_s, stall.awaited_s + timeout_s))
+        end_s = min(resume_s, max(time_s, stall.awaited_s + timeout_s))
+        if end_s < resume_s and stall not in self._expired_stalls:
+            self._expired_stalls.add(stall)
+            bisect.insort(self._removal_times_s, end_s)
+        return end_s
+
+    def count_removals(self, time_s: float) -> int:
+        """Return the number of deferrals and departures up to and including `time_s`."""
+        return bisect.bisect(self._removal_times_s, time_s)
 
     def _get_timeout_s(self, share: float, row_count: int) -> float:
         """Return the wait before `row_count` rows may lack a client with `share` of the samples."""

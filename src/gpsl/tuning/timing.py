@@ -115,6 +115,7 @@ class _Simulation:
         self._trainer, self._disk, self._egress, self._ingress = (Resource() for _ in range(4))
         self._events: list[tuple[float, int, Callable[[float, int], None]]] = []
         self._participants: dict[int, tuple[Indices, Indices]] = {}
+        self._trained_at_s: dict[int, float] = {}
         self._update_counts = list(
             itertools.accumulate((plan.trains_client for plan, _ in windows), initial=0)
         )
@@ -176,6 +177,7 @@ class _Simulation:
     def _request_gradients(self, time_s: float, window: int) -> None:
         costs, (_, quotas) = self._costs, self._participants[window]
         if self._windows[window][0].trains_client:
+            self._trained_at_s[window] = time_s
             time_s = self._exchange_messages(
                 time_s,
                 window,
@@ -183,9 +185,17 @@ class _Simulation:
                 np.full(len(quotas), costs.weight_gradient_bytes),
                 is_backward=True,
             )
-        del self._participants[window]
         self._last_gradients_s = max(self._last_gradients_s, time_s)
-        heapq.heappush(self._events, (self._last_gradients_s, window, self._replicate_state))
+        heapq.heappush(self._events, (self._last_gradients_s, window, self._sum_gradients))
+
+    def _sum_gradients(self, time_s: float, window: int) -> None:
+        """A window that has lost a client during its backward phase trains again."""
+        count_removals = self._clients.outages.count_removals
+        if count_removals(time_s) > count_removals(self._trained_at_s.pop(window, time_s)):
+            self._train_window(time_s, window)
+        else:
+            del self._participants[window]
+            self._replicate_state(time_s, window)
 
     def _replicate_state(self, time_s: float, window: int) -> None:
         costs, weight = self._costs, self._windows[window][1]
