@@ -39,8 +39,8 @@ _PR_SET_CHILD_SUBREAPER = 36
 _CHILD_ENVIRONMENT = {
     # Thread counts are run settings. Without this, each process starts one idle thread for each core.
     "OPENBLAS_NUM_THREADS": "1",
-    # Threads that spin at a barrier take the cores from those that they wait for: 30 times as long a step.
-    "OMP_WAIT_POLICY": "passive",
+    # Threads spin through the gap between two kernels. The default of 300,000 starves a busy machine.
+    "GOMP_SPINCOUNT": "10000",
     # Reuse the memory of large frames instead of mapping and faulting in new pages for each.
     "MALLOC_MMAP_THRESHOLD_": str(32 * 2**20),
     "MALLOC_TRIM_THRESHOLD_": str(128 * 2**20),
