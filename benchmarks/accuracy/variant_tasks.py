@@ -38,3 +38,19 @@ class UnfreezingTask(RandomTask):
         return torch.optim.lr_scheduler.LambdaLR(
             optimizer, lambda step: (step >= first_step) * (1 - step / total_steps)
         )
+
+
+class OverfittingTask(RandomTask):
+    """Each client repeats 1,000 samples, so the plain accuracy depends on a wide client layer's decay."""
+
+    def generate_samples(self, source, indices):
+        return super().generate_samples(source, indices % 1000 if source else indices)
+
+    def build_client_model(self):
+        return nn.Sequential(nn.Linear(self.recipe.input_size, 128), nn.ReLU())
+
+    def build_server_model(self):
+        return nn.Linear(128, self.recipe.class_count)
+
+    def build_optimizer(self, parameters):
+        return torch.optim.AdamW(parameters, 1e-3, weight_decay=self.config.get("weight_decay", 0.5))

@@ -109,9 +109,9 @@ def test_larger_client_half_gets_more_rounds_unless_the_server_half_dominates():
         < choose_factor(32, 100)
         < choose_factor(64, 100)
         < choose_factor(512, 100)
-        < 56
+        <= 8
     )
-    assert choose_factor(10**5, 10**7) == 3.5 < choose_factor(10**5, 10**4) < choose_factor(10**5, 100)
+    assert choose_factor(10**5, 10**7) == 3.5 < choose_factor(10**5, 40_000) < choose_factor(10**5, 100)
 
 
 @pytest.mark.parametrize(
@@ -164,13 +164,13 @@ def test_exact_training_needs_no_memory_for_the_integrated_update():
 
 def test_large_client_half_trains_exactly_where_little_staleness_is_safe():
     sizes = replace(MLP_SIZES, client_gradient_bytes=10**6)
-    assert "too short" in choose_settings(20_000, sizes).limit_reason
-    assert choose_settings(100_000, sizes).max_staleness_steps == 12
+    assert "too short" in choose_settings(4000, sizes).limit_reason
+    assert choose_settings(8000, sizes).max_staleness_steps == 12
 
 
-def test_large_client_half_with_most_of_the_parameters_trains_exactly():
+def test_large_client_half_with_most_of_the_parameters_gets_the_least_staleness():
     transformer = TensorSizes(3080, 164_000, 164_000, 10**6, 19_500, cut_value_count=768)
-    assert choose_settings(sizes=transformer).max_staleness_steps == 1
+    assert choose_settings(sizes=transformer).max_staleness_steps == 182
 
 
 def test_high_rate_gets_more_rounds_only_with_adam():

@@ -76,7 +76,8 @@ def test_delayed_windows_converge_only_with_the_damping():
 
 
 def test_meter_distinguishes_converged_layers_from_lagging_ones():
-    converged, lagging = (fit_regression(target_drift=drift)[1][-10:] for drift in (0, 0.01))
+    settings = DEFAULT_SETTINGS._replace(inertia=0.55)  # With more, no layer would lag.
+    converged, lagging = (fit_regression(settings, target_drift=drift)[1][-10:] for drift in (0, 0.01))
     assert max(value.drift for value in converged) < 0.3 < min(value.drift for value in lagging)
     assert 3 * max(value.residual for value in converged) < min(value.residual for value in lagging)
 
@@ -91,6 +92,21 @@ def test_damping_adapts_to_an_underestimated_curvature():
 def test_inertia_follows_a_moving_optimum():
     lagging_loss, _ = fit_regression(DEFAULT_SETTINGS._replace(inertia=0), target_drift=0.005)
     assert fit_regression(target_drift=0.005)[0] < lagging_loss / 2
+
+
+def test_inertia_does_not_amplify_the_noise_around_a_fixed_optimum():
+    assert fit_regression()[0] < 4 * fit_regression(DEFAULT_SETTINGS._replace(inertia=0))[0]
+
+
+def test_weight_decay_settles_where_the_optimizer_would():
+    """A step's gradient has a mean of -0.05 and a deviation of 1, so a decay of 0.1 balances it at 0.5."""
+    model = nn.Linear(64, 1, bias=False)
+    nn.init.constant_(model.weight, 0.5)
+    update = IntegratedUpdate(model, optim.AdamW(model.parameters(), weight_decay=0.1), None)
+    for index in range(300):
+        gradient = torch.randn(1, 64) / 8 - 0.05
+        update.apply_gradients({model.weight: gradient}, WindowStep(64 * index, 64, 2, [0.1], 16))
+    assert model.weight.mean().item() == pytest.approx(0.5, rel=0.1)
 
 
 def measure_movement(gradient, rate_sum, window_count=1, max_norm=None, scale=1.0):

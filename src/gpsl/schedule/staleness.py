@@ -15,11 +15,9 @@ RAMP_ROUND_COUNT = 20
 INITIAL_ROUND_COUNT = 2500
 ROUND_FACTOR_PER_SHARE = 56.0
 SMALL_SHARE_ROUND_FACTOR = 3.5
+MAX_ROUND_FACTOR = 8.0
 SMALL_CLIENT_SIZE = 200_000
 """In trainable parameters times values at the cut."""
-LARGE_SHARE = 0.25
-LARGE_SIZE_FACTOR = 50
-"""Beyond both, the rounds grow quickly towards exact training: a transformer there lost at any staleness."""
 HIGH_ADAM_RATE = 0.003
 MAX_RATE_ROUND_FACTOR = 3.0
 LEVELS_PER_DOUBLING = 4
@@ -39,10 +37,9 @@ def choose_round_factor(sizes: TensorSizes) -> float:
     """
     size_factor, share = compute_size_factor(sizes), sizes.client_parameter_share
     share_factor = max(SMALL_SHARE_ROUND_FACTOR, ROUND_FACTOR_PER_SHARE * share)
-    share_factor *= 1 + max(0.0, share - LARGE_SHARE) * (size_factor / LARGE_SIZE_FACTOR) ** 2
     adam_rate = 0.0 if sizes.has_sgd_client_optimizer else sizes.client_learning_rate
     rate_factor = min(math.sqrt(adam_rate / HIGH_ADAM_RATE), MAX_RATE_ROUND_FACTOR)
-    return round(max(1.0, rate_factor, min(size_factor, share_factor)), 2)
+    return round(max(1.0, rate_factor, min(size_factor, share_factor, MAX_ROUND_FACTOR)), 2)
 
 
 def compute_max_staleness(total_steps: int, round_factor: float) -> int:

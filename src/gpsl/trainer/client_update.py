@@ -57,6 +57,8 @@ class ClientUpdater:
         self._loss_curvature = LossCurvature()
         self._meter = ConvergenceMeter()
         self._is_replanned = False
+        round_factor = pipeline.round_factor if pipeline.is_automatic else 1.0
+        self._settings = choose_update_settings(half.model, round_factor)
         self._integrator: IntegratedUpdate | None = None
         if half.optimizer and half.has_plain_optimizer and pipeline.is_integrated:
             self._integrator = IntegratedUpdate(half.model, half.optimizer, training.max_gradient_norm)
@@ -140,14 +142,13 @@ class ClientUpdater:
             self._loss_curvature.add_sample(window.loss_curvature),
             controller.open_trial,
         )
-        round_factor = self._pipeline.round_factor if self._pipeline.is_automatic else 1.0
         step = WindowStep(
             completed_steps - controller.state.ramp_start_step,
             step_count,
             max(delay_windows + 1, controller.get_training_schedule(completed_steps).pipeline_depth),
             rate_sums,
             self._loss_curvature.get_ratio(self._batch_size, window.mean_loss),
-            TRIAL_SETTINGS if self.is_in_trial else choose_update_settings(self._half.model, round_factor),
+            TRIAL_SETTINGS if self.is_in_trial else self._settings,
             controller.get_update_scale(completed_steps + step_count / 2),
             needs_reports=trial is not None,
         )

@@ -75,21 +75,22 @@ class GradientCovariance:
         rows = KroneckerFactor.build_identity(shape[0], has_related_rows)
         return cls(rows, KroneckerFactor.build_identity(shape[1], True), torch.zeros(shape))
 
-    def add_window(
-        self, difference: torch.Tensor, deviation: torch.Tensor, step_count: int, min_weight: float
-    ) -> None:
+    def update_variances(self, difference: torch.Tensor, deviation: torch.Tensor, min_weight: float) -> None:
         """Add a gradient's `difference` from the previous one, and its `deviation` from the recent mean.
 
         Both are scaled to the noise of one step. Only the deviation shows a slow oscillation in full.
         """
-        if (variance := difference.double().square().mean().item()) < MIN_VARIANCE:
+        if (variance := compute_mean_square(difference)) < MIN_VARIANCE:
             return
-        variances = self.rows.add_samples(difference.T, step_count, self.variances.T).T
-        variances = self.columns.add_samples(difference, step_count, variances).contiguous()
-        min_weight = max(min_weight, 1 / self.rows.window_count)
+        min_weight = max(min_weight, 1 / (self.rows.window_count + 1))
         self.mean_variance += (variance - self.mean_variance) * max(1 - FACTOR_DECAY, min_weight)
         squares = self.rotate_into_basis(deviation).square()
-        self.variances = variances.lerp(squares, max(1 - VARIANCE_DECAY, min_weight))
+        self.variances = self.variances.lerp(squares, max(1 - VARIANCE_DECAY, min_weight))
+
+    def update_basis(self, difference: torch.Tensor, step_count: int) -> None:
+        if compute_mean_square(difference) >= MIN_VARIANCE:
+            variances = self.rows.add_samples(difference.T, step_count, self.variances.T).T
+            self.variances = self.columns.add_samples(difference, step_count, variances).contiguous()
 
     def get_eigenvalues(self) -> torch.Tensor:
         """Return the larger of two estimates: an underestimate is unstable, and an overestimate only slow."""
@@ -103,6 +104,10 @@ class GradientCovariance:
     def rotate_from_basis(self, matrix: torch.Tensor) -> torch.Tensor:
         matrix = matrix if self.rows.vectors is None else self.rows.vectors @ matrix
         return matrix if self.columns.vectors is None else matrix @ self.columns.vectors.T
+
+
+def compute_mean_square(matrix: torch.Tensor) -> float:
+    return matrix.double().square().mean().item()
 
 
 def count_factor_elements(shape: torch.Size) -> int:

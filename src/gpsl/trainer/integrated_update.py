@@ -4,8 +4,9 @@ With the optimizer's preconditioner P, the sum h of the W rates and the curvatur
 
     (1 / (h P) + damping * depth * H)^-1 * gradient,
 
-a linearly implicit Euler step. Flat directions move as the optimizer would move them. Stiff ones, in which a
-delayed step would overshoot, take 1 / damping Newton steps in a round. Every correction is weighted by
+a linearly implicit Euler step. Flat directions move as the optimizer would move them, times the rate gain.
+Stiff ones, in which a delayed step would overshoot, take 1 / damping Newton steps in a round, and accelerate
+towards the speed of the flat ones while their gradient keeps its sign. Every correction is weighted by
 `WindowStep.correction`, so one step without delay is the optimizer's own. See journal/integrated-update.md.
 """
 
@@ -19,10 +20,12 @@ import torch
 from torch import nn
 from torch.optim import AdamW, Optimizer
 
-from gpsl.trainer.gradient_covariance import MIN_VARIANCE, GradientCovariance
+from gpsl.trainer.gradient_covariance import MIN_VARIANCE, GradientCovariance, compute_mean_square
 from gpsl.trainer.parameter_blocks import Gradients, find_blocks
 
 INERTIA_ROUNDS = 2.0
+REVERSED_INERTIA_FACTOR = 0.5
+"""Applies where the gradient opposes the velocity, which stops an overshoot within a few rounds."""
 MEAN_DECAY = 0.7
 MIN_SQUARE_DECAY = 0.95
 """A window gives one sample of Adam's second moment, however long it is."""
@@ -36,14 +39,14 @@ MIN_WEIGHT_MAGNITUDE = 0.02
 
 
 class UpdateSettings(NamedTuple):
-    rate_gain: float = 2.0
+    rate_gain: float = 3.0
     """Makes up for the progress that the damping takes from moderately stiff directions."""
     initial_damping: float = 4.0
     min_damping: float = 1.0
     max_damping: float = 64.0
     max_movement: float = 0.3
     """A round moves a layer by at most this many times its own magnitude."""
-    inertia: float = 0.55
+    inertia: float = 1.0
     """The share of a steady drift that is not damped."""
 
 
@@ -57,7 +60,7 @@ def choose_update_settings(model: nn.Module, round_factor: float) -> UpdateSetti
 
     An embedding's rare rows are hardly damped, so a rate gain would only fit their noise.
     """
-    settings = DEFAULT_SETTINGS._replace(min_damping=min(1.0, max(0.25, 4 / round_factor)))
+    settings = DEFAULT_SETTINGS._replace(min_damping=min(1.0, 4 / round_factor))
     has_embedding = any(isinstance(module, nn.Embedding | nn.EmbeddingBag) for module in model.modules())
     return settings._replace(rate_gain=1.0) if has_embedding else settings
 
@@ -166,7 +169,8 @@ class IntegratedUpdate:
         return reports
 
     def save_state(self) -> dict[int, Any]:
-        return {index: dataclasses.asdict(state) for index, state in self._states.items()}
+        tree: dict[int, Any] = msgspec.to_builtins(self._states, builtin_types=[torch.Tensor])
+        return tree
 
     def load_state(self, tree: Mapping[int, Any]) -> None:
         self._states = msgspec.convert(tree, dict[int, _BlockState])
@@ -176,7 +180,7 @@ class IntegratedUpdate:
     ) -> BlockReport | None:
         block, state, step_count = self._blocks[index], self._states[index], window.step_count
         group, weights = self._optimizer.param_groups[block.group_index], block.join_tensors()
-        rate_sum = window.rate_sums[block.group_index] * window.settings.rate_gain**window.correction
+        rate_sum = window.rate_sums[block.group_index] * window.settings.rate_gain ** (window.correction**2)
         is_decoupled = isinstance(self._optimizer, AdamW) or group.get("decoupled_weight_decay")
         if not is_decoupled:
             gradient = gradient + group["weight_decay"] * weights
@@ -186,7 +190,7 @@ class IntegratedUpdate:
             preconditioner = 1 / (1 / preconditioner + round_rate * group["weight_decay"])
         root, covariance = preconditioner.sqrt(), state.covariance
         deviation = (gradient - state.gradient_mean) * math.sqrt(step_count)
-        covariance.add_window(root * noise, root * deviation, step_count, window.min_weight)
+        covariance.update_variances(root * noise, root * deviation, window.min_weight)
 
         direction = root * _update_momentum(state, group, gradient, window)
         decay_rate = group["weight_decay"] if is_decoupled else 0.0
@@ -195,6 +199,7 @@ class IntegratedUpdate:
         stiffness = (state.damping * curvature + decay_rate) * round_rate
         rotated = covariance.rotate_into_basis(direction + decay_direction)
         drift = covariance.rotate_into_basis(state.velocity / root) * (window.settings.inertia * step_count)
+        drift = torch.where(drift.sign() == rotated.sign(), drift, REVERSED_INERTIA_FACTOR * drift)
         step = root * covariance.rotate_from_basis((rate_sum * rotated + stiffness * drift) / (1 + stiffness))
         # The change of basis must not move weights that are pruned or unused.
         is_unused = (gradient == 0) & (state.gradient_mean == 0)
@@ -207,12 +212,16 @@ class IntegratedUpdate:
         state.gradient_mean = state.gradient_mean.lerp(gradient, 1 - MEAN_DECAY)
         state.velocity = state.velocity.lerp(step / step_count, 1 / (INERTIA_ROUNDS * window.depth))
         _adapt_damping(state, direction + decay_direction, rotated, stiffness, window)
-        if not window.needs_reports:
-            return None
-        whitening = (curvature + decay_rate + 1e-3 * curvature.mean() + MIN_VARIANCE).rsqrt()
-        previous = rotated - covariance.rotate_into_basis(root * noise) * state.get_noise_ratio(step_count)
-        score, previous_score = (covariance.rotate_from_basis(whitening * g) for g in (rotated, previous))
-        return BlockReport(score, previous_score, min(1.0, movement))
+        report = None
+        if window.needs_reports:
+            whitening = (curvature + decay_rate + 1e-3 * curvature.mean() + MIN_VARIANCE).rsqrt()
+            difference = covariance.rotate_into_basis(root * noise) * state.get_noise_ratio(step_count)
+            score = covariance.rotate_from_basis(whitening * rotated)
+            previous_score = covariance.rotate_from_basis(whitening * (rotated - difference))
+            report = BlockReport(score, previous_score, min(1.0, movement))
+        # Last, because a basis fitted to the step's own noise costs accuracy under weight decay.
+        covariance.update_basis(root * noise, step_count)
+        return report
 
 
 def _update_preconditioner(
@@ -275,4 +284,4 @@ def _adapt_damping(
 
 
 def _compute_rms(matrix: torch.Tensor) -> float:
-    return math.sqrt(matrix.double().square().mean().item())
+    return math.sqrt(compute_mean_square(matrix))
