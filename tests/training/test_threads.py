@@ -12,6 +12,7 @@ from gpsl.schedule.limits import choose_pipeline_settings
 from gpsl.schedule.memory import TensorSizes
 from gpsl.settings import PipelineSettings, TrainingSettings
 from gpsl.trainer.cpu.threads import serialize_kernels, set_trainer_threads
+from gpsl.trainer.cpu.wait_policy import WaitPolicy
 from tests.training.tasks import CLASSES, CUT, ConfigurableTask
 from tests.training.test_trainer import CPU, DIGEST, SplitRun, fail_over
 
@@ -90,3 +91,13 @@ def test_pool_thread_runs_its_kernels_alone():
     set_trainer_threads(2, CPU)
     with ThreadPoolExecutor(1, initializer=serialize_kernels) as pool:
         assert (pool.submit(torch.get_num_threads).result(), torch.get_num_threads()) == (1, 2)
+
+
+def test_threads_spin_only_while_that_is_faster():
+    policy = WaitPolicy()
+    for spinning_s in (0.03, 0.6, 0.03):
+        steps_s = []
+        for _ in range(5000):
+            steps_s.append(spinning_s if policy.is_spinning else 0.12)
+            policy.add_step(steps_s[-1])
+        assert np.mean(steps_s[500:]) < 1.1 * min(spinning_s, 0.12)

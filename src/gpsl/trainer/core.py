@@ -7,6 +7,7 @@ commit never waits for a whole window. `Restore` discards everything that is que
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
+from contextlib import nullcontext
 from typing import NamedTuple
 
 import torch
@@ -21,6 +22,7 @@ from gpsl.protocol.window_buffer import WindowBuffer
 from gpsl.settings import RunSettings
 from gpsl.storage.blobs import BlobError
 from gpsl.trainer.client_update import TrainedWindow
+from gpsl.trainer.cpu.wait_policy import WaitPolicy, apply_wait_policy
 from gpsl.trainer.engine import CLIENT_TREE_COUNT, TrainingEngine, Window
 from gpsl.trainer.evaluator import Evaluator
 from gpsl.trainer.model_description import describe_model
@@ -63,6 +65,7 @@ class Trainer:
         self._evaluator: Evaluator
         self._restore_request: messages.Restore
         self._is_task_checked = False
+        self._wait_policy = WaitPolicy()
 
     @property
     def has_work(self) -> bool:
@@ -105,7 +108,8 @@ class Trainer:
 
     def run_next_step(self) -> None:
         try:
-            next(self._jobs[0])
+            with apply_wait_policy(self._wait_policy) if torch.get_num_threads() > 1 else nullcontext():
+                next(self._jobs[0])
         except StopIteration:
             self._jobs.popleft()
         except (Exception, SystemExit) as error:
