@@ -1,5 +1,6 @@
 """The Tasks on which the automatic schedule's constants were chosen. Each has a workload file beside it."""
 
+import functools
 import math
 from pathlib import Path
 
@@ -69,13 +70,19 @@ class SyntheticWarmupTask(SyntheticTask):
         )
 
 
+@functools.cache
+def read_crops(data_directory):
+    """The clients of one process share the padded images."""
+    images, labels = read_split(data_directory, "train")
+    padded = np.pad(images[:, 0], ((0, 0), (2, 2), (2, 2)))
+    return np.lib.stride_tricks.sliding_window_view(padded, (28, 28), axis=(1, 2)), labels
+
+
 class AugmentedFashionTask(FashionTask):
     """Each sample is a random training image, shifted by up to 2 pixels and mirrored half of the time."""
 
     def load_dataset(self, client):
-        images, labels = read_split(Path(self.options.data_dir), "train")
-        padded = np.pad(images[:, 0], ((0, 0), (2, 2), (2, 2)))
-        crops = np.lib.stride_tricks.sliding_window_view(padded, (28, 28), axis=(1, 2))
+        crops, labels = read_crops(Path(self.options.data_dir))
 
         def generate_samples(source, indices):
             draws = hash_indices(source, indices, 4) * [len(labels), 5, 5, 2]
