@@ -88,6 +88,7 @@ consensus alone, whose earlier runs had two violations (`consensus-simulation.md
 | --- | --- | --- |
 | A timeout long after the client's last fault | A deferred client with changed data refused its return offer, as a departed one does. Training waited, and the ledger said `no_progress`. | It departs at once as `sample_list_changed`, within the drop guard. |
 | The same, after a silent connection | The client had reconnected by itself. Then the leader's request to reconnect arrived from each follower, and aborted the new connection. | It ignores such a request for 2 s after a connection or an earlier request. |
+| A deferral 4.6 s after a connection fell silent | The check was wrong. The connection was still dead, because an operator had doubled the timeout to 6 s, and the heartbeat interval with it. | For that fault, a deferral is checked against the timeout in force. |
 | No end within 200 s, with 15 timeouts of one client | A NaN gradient counted as an outage, so the client returned and cost a second timeout in each epoch. | It is an invalid reply, as a NaN activation is. |
 | No end within 200 s, a few steps before the last | The limit was wrong. With a doubled timeout and two continuations, 12 consecutive timeouts of two defective clients take about 170 s. | The limit excludes the waits that these two commands add, for at most two timeouts of a client in an epoch. |
 

@@ -47,6 +47,7 @@ class Client:
         self.defect = None
         self.process_ids = itertools.count()
         self.has_failed_permanently = False
+        self.silenced_at = float("-inf")
         self.disturbed_until = 0.0
         """The end of the last fault that can have kept this client from answering."""
         self.process = None

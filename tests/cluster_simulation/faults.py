@@ -175,6 +175,7 @@ class ClusterFaultInjector(FaultInjector):
 
     def _silence_connection(self, client, _):
         client.mark_disturbed()
+        client.silenced_at = self._scheduler.now
         for endpoint in self._choose_endpoints(client):
             endpoint.is_discarding = True
 

@@ -201,7 +201,13 @@ class History:
         if isinstance(command, commands.DepartClients):
             self._record_added_timeout(command.departures[0])  # The timeouts of one entry ran concurrently.
         for index in command.clients if isinstance(command, commands.DeferClients) else ():
-            self._check_timeout(commands.Departure(index, "no_contact", 0, 0, True, "deferred"), record.time)
+            self._check_deferral(index, record.time)
+
+    def _check_deferral(self, index, time):
+        """The time to replace a silent connection grows with the timeout, which an operator may raise."""
+        timeout_s = self.run.cluster_settings.departure_timeout_s
+        if self._simulation.clients[index].silenced_at <= time - timeout_s:
+            self._check_timeout(commands.Departure(index, "no_contact", 0, 0, True, "deferred"), time)
 
     def _record_added_timeout(self, departure):
         run, client = self.run, self._simulation.clients[departure.client]
