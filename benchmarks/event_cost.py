@@ -4,6 +4,7 @@
 the run, as with X-rays. `PYTHONPATH` can select another release.
 """
 
+import itertools
 import json
 import subprocess
 import sys
@@ -12,7 +13,7 @@ from collections import Counter
 from pathlib import Path
 
 from gpsl.audit.ledger_file import read_ledger
-from gpsl.ledger.commands import RecordActivity, decode_record
+from gpsl.ledger.commands import CommitWindow, RecordActivity, decode_record
 
 WORKLOAD = f"""
 [training]
@@ -37,6 +38,19 @@ EVENTS = {
     "departure": "[cluster]\ndeparture_timeout_s = 12\n" + FAULT.format(100, "kill", 30),
     "return": "[cluster]\ndeparture_timeout_s = 12\n" + FAULT.format(100, "kill", 30) + "duration_s = 30\n",
 }
+EVENT_COMMANDS = ("DropSamples", "DepartClients", "DeferClients", "ReadmitClient")
+
+
+def measure_event_gaps(records: list) -> dict[str, float]:
+    """Return the longest interval between two commits that contains each kind of entry, in seconds."""
+    commit_indices = [
+        index for index, record in enumerate(records) if isinstance(record.command, CommitWindow)
+    ]
+    gaps_s = {}
+    for start, stop in itertools.pairwise(commit_indices):
+        for name in {type(record.command).__name__ for record in records[start:stop]} & set(EVENT_COMMANDS):
+            gaps_s[name] = max(gaps_s.get(name, 0.0), records[stop].time - records[start].time)
+    return gaps_s
 
 
 def measure_event(event: str) -> dict:
@@ -52,6 +66,7 @@ def measure_event(event: str) -> dict:
         "event": event,
         "entries": Counter(entry["event"] for entry in summary["membership_events"]),
         **{key: summary[key] for key in ("train_seconds", "max_commit_gap_seconds", "dropped_samples")},
+        "gap_seconds": measure_event_gaps(records),
         "uploaded_bytes": sum(
             entry.uploaded_bytes for by_client in activities for entry in by_client.values()
         ),
