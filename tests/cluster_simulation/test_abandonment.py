@@ -44,4 +44,8 @@ def test_successor_that_forgets_the_departures_is_detected(monkeypatch):
     monkeypatch.setattr(run_leader, "plan_successor", plan_without_departures)
     with pytest.raises(SafetyViolation, match=r"dropped client . is a member"):
         for seed in range(300):
-            run_seed(seed)
+            try:
+                run_seed(seed)
+            except SafetyViolation as violation:
+                if "reports RunStatus" not in str(violation):  # In some seeds, the status shows it first.
+                    raise
