@@ -7,7 +7,7 @@ import pytest
 from gpsl.ledger import commands
 from gpsl.protocol import operator_messages as api
 from tests.audit.recorded_run import get_verdict
-from tests.end_to_end.cluster import CLIENT_COUNT, SAMPLE_COUNTS, assert_same_result
+from tests.end_to_end.cluster import CLIENT_COUNT, SAMPLE_COUNTS, Cluster, assert_same_result
 from tests.training import tasks
 
 TIMEOUT_S = 2
@@ -64,8 +64,8 @@ def test_run_waits_for_a_client_that_is_offline_at_the_start(expected, cluster, 
     assert_same_result(cluster.finish_run(), expected)
 
 
-@pytest.mark.slow
-def test_client_that_the_operator_started_without_is_reported_and_enters_the_next_epoch(expected, cluster):
+def train_first_epoch_without_largest_client(cluster):
+    """Return the `EpochLoss` of both epochs, on which status and the audit agree."""
     cluster.act_on_clients("kill", [0])
     cluster.start_run(epochs=2, cluster=SHORT_TIMEOUT, pause_step=4, is_awaited=False)
     assert cluster.accept_loss() == api.GuardedLoss(["0"])
@@ -74,9 +74,23 @@ def test_client_that_the_operator_started_without_is_reported_and_enters_the_nex
     cluster.wait_until(lambda status: status.leader.connected_clients == CLIENT_COUNT)
     cluster.resume_run()
     result = cluster.finish_run()
-    assert list_dropped_counts(result) == [len(expected.list_indices(0, 0)), 0]
-    assert not any(loss.unknown_client_count for loss in result.audit.epoch_losses)
     assert result.list_indices(1, 0) == list(range(SAMPLE_COUNTS[0]))
+    return result.audit.epoch_losses
+
+
+@pytest.mark.slow
+def test_client_that_the_operator_started_without_is_reported_and_enters_the_next_epoch(expected, cluster):
+    losses = train_first_epoch_without_largest_client(cluster)
+    assert [loss.dropped_samples for loss in losses] == [len(expected.list_indices(0, 0)), 0]
+    assert not any(loss.unknown_client_count for loss in losses)
+
+
+@pytest.mark.slow
+def test_absent_client_that_never_reported_its_size_is_reported_as_unknown(tmp_path):
+    with Cluster(tmp_path, replica_count=1) as cluster:
+        losses = train_first_epoch_without_largest_client(cluster)
+    assert [(loss.unknown_client_count, loss.is_complete) for loss in losses] == [(1, False), (0, True)]
+    assert "1 clients of unknown size" in str(losses[0])
 
 
 def test_client_without_samples_is_named(cluster):
