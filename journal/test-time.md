@@ -43,3 +43,6 @@ at B = 8, means of 6 seeds:
 All three learn equally. The validation loss swings because the running statistics of the server half's BatchNorm lag the
 activations, and the integrated update failed the assertion by starting lowest. Its swings last longer, though: until step 110 in one
 seed, where exact training had settled by step 30. The test now runs the default update and bounds the loss with batch statistics.
+
+The table predates the update's acceleration of damped directions. With it, 4 of those seeds have a validation loss of 1.29 at step 10
+and 0.20 at step 40, against 1.80 and 0.31 in exact training.
