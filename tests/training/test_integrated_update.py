@@ -109,6 +109,20 @@ def test_weight_decay_settles_where_the_optimizer_would():
     assert model.weight.mean().item() == pytest.approx(0.5, rel=0.1)
 
 
+def test_damped_weights_keep_the_magnitude_that_noise_gives_them_under_weight_decay():
+    model, expected = nn.Linear(32, 32, bias=False), nn.Linear(32, 32, bias=False)
+    optimizer = optim.AdamW(expected.parameters(), 0.01, weight_decay=0.5)
+    for _ in range(640):
+        expected.weight.grad = torch.randn(32, 32)
+        optimizer.step()
+    nn.init.normal_(model.weight, std=0.3)
+    update = IntegratedUpdate(model, optim.AdamW(model.parameters(), weight_decay=0.5), None)
+    for index in range(400):
+        window = WindowStep(16 * index, 16, 2, [0.16], 64)
+        update.apply_gradients({model.weight: torch.randn(32, 32) / 4}, window)
+    assert model.weight.std().item() == pytest.approx(expected.weight.std().item(), rel=0.2)
+
+
 def measure_movement(gradient, rate_sum, window_count=1, max_norm=None, scale=1.0):
     """Return the movement in the last of several windows with the same gradient and no curvature."""
     model = nn.Linear(4, 4, bias=False)

@@ -43,7 +43,7 @@ class UpdateSettings(NamedTuple):
     """Makes up for the progress that the damping takes from moderately stiff directions."""
     initial_damping: float = 4.0
     min_damping: float = 1.0
-    max_damping: float = 64.0
+    max_damping: float = 256.0
     max_movement: float = 0.3
     """A round moves a layer by at most this many times its own magnitude."""
     inertia: float = 1.0
@@ -193,7 +193,7 @@ class IntegratedUpdate:
         covariance.update_variances(root * noise, root * deviation, window.min_weight)
 
         direction = root * _update_momentum(state, group, gradient, window)
-        decay_rate = group["weight_decay"] if is_decoupled else 0.0
+        decay_rate = _compute_decay_rate(group, weights, window, block.group_index) if is_decoupled else 0.0
         decay_direction = decay_rate * weights / root
         curvature = window.curvature_ratio * covariance.get_eigenvalues()
         stiffness = (state.damping * curvature + decay_rate) * round_rate
@@ -222,6 +222,19 @@ class IntegratedUpdate:
         # Last, because a basis fitted to the step's own noise costs accuracy under weight decay.
         covariance.update_basis(root * noise, step_count)
         return report
+
+
+def _compute_decay_rate(
+    group: Mapping[str, Any], weights: torch.Tensor, window: WindowStep, group_index: int
+) -> float:
+    """Return AdamW's weight decay, less the part that only cancels the random walk of its steps.
+
+    That walk adds the squared rate to a weight's square in each step. The damping removes it, so the full
+    decay would shrink the weights below those of exact training, and prune their features.
+    """
+    rate = window.rate_sums[group_index] / window.step_count
+    growth_rate = rate / (2 * compute_mean_square(weights) + MIN_VARIANCE)
+    return max(0.0, float(group["weight_decay"]) - window.correction * growth_rate)
 
 
 def _update_preconditioner(
