@@ -102,6 +102,16 @@ same version without an event (3.40 and 3.15 GB), because the new one also compr
 | Departure and return | 97.7 s | 14.5 s | +538 MB | 87.7 s | 13.4 s | +2.3 MB |
 | Outage of 90 s | 163.2 s | 88.9 s | +1.1 MB | 118.8 s | 45.3 s | +1.9 MB |
 
+A run's longest gap hides that of a return behind its departure's. So a second pair of runs, side by side, measured the longest gap that contains each
+kind of entry. Their times were within 2 s of those above.
+
+| Commit gap | 77b8ade | Now |
+| --- | --- | --- |
+| An unreadable sample | 4.4 s | 0.9 s |
+| A departure, timeout 12 s | 15.0, 15.1 s | 13.2, 14.6 s |
+| A return | 5.3 s | 0.6 s, and 0.8 s after a deferral |
+| An outage of 90 s | 87.9 s | 44.9 s |
+
 That Task's weight gradients are tiny. A window that is trained again uploads all of them again, so large windows stop training
 once a client has been silent for 1.5 heartbeats. Selecting an undisturbed window of 32,768 rows takes 1.5 ms instead of 1.1.
 

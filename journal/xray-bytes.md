@@ -39,7 +39,7 @@ Three times the client-side rate made the adapters worse, 0.826.
 
 Wrong guess: 400 steps suffice to rank the rivals. They favored freezing over a bottleneck. But freezing loses more the longer the run, and a bottleneck
 only learns later. At equal bytes, more channels with fewer bits won all three times. The last row was chosen after the others and tested once, on
-the same five seeds. 32 channels may suffice for a full epoch, but that rests on one seed. Staleness was not tested: for 2,000 steps, the automatic schedule is 1 x 1.
+the same five seeds. 32 channels may suffice for a full epoch, but that rests on one seed.
 
 ## Compression
 
@@ -82,6 +82,20 @@ all 90 took 1,217 s instead of 927 s. By 900 s, the clinics had uploaded 1.03 ti
 Left alone: new fixed-point units discard the activations in flight, frozen weights are sent with every window, and without pacing, a weight gradient waits behind
 a whole window's activations.
 
+## Converting codes
+
+A step has 16 million values, and the trainer took 105 ms of CPU time for it, against 59 ms for the slowest uplink. Milliseconds of one loaded core for a step's 4-bit rows:
+
+| | Encode | Decode | `xray.toml` |
+| --- | --- | --- | --- |
+| PyTorch on the whole step, in 12 and 7 passes over memory | 100 | 44 | 8.0 steps/s |
+| PyTorch on slices of 2 MiB, on the transfer threads | 25 to 50 | 10 | **3.3 steps/s**, stopped after 6 windows |
+| `_quantization.c`, on the transfer threads | 16 | 10 | 10.8 steps/s over the first 14 windows |
+
+The threads had been off, because their threshold counted the bytes of the codes, which missed it by 3%. Wrong guess: that slices and threads would do. A slice takes
+about twenty calls, and in a profile the six threads spent as long in the tiny ones as in the large ones, apparently waiting for the interpreter lock. The native kernel
+needs one call for 12 MiB and writes into the batch. It has PyTorch's bits, so a host without a compiler, or a GPU, keeps the old code.
+
 ## The clinic's processor
 
 Milliseconds for an image's forward and backward pass on one thread, without decoding, from three alternating runs of `benchmarks/client_pass.py` on a
@@ -94,6 +108,26 @@ loaded Zen 5. The best convolution ran at 175 GFLOP/s there.
 
 The noise is as large as the graph's gain, which is one forward pass: the backward pass takes 2.1 times as long as the forward pass instead of 3.2. The largest clinic has
 1,420 images in flight, so their graphs would take 23 GB, and only some fit. Their inputs take 0.9 GB, which the cache now holds, so nothing is decoded twice.
-In a profile, 46% of DenseNet's time was 1 x 1 convolutions, which PyTorch ran without oneDNN; chunks of 16 did not help. A large clinic needs several threads.
+
+Separate processes were too noisy to rank small changes, so the next variants alternated in one process. Medians of 7, with the graph retained:
+
+| Milliseconds | ResNet-18 | DenseNet-121 |
+| --- | --- | --- |
+| Channels-last, the automatic chunk of 13 | 29 | 134 |
+| The gradients in channels-last too | 29 | 133 |
+| Also chunks of 4; of 1, which fit the cache | 29; 30 | 134; 137 |
+| 1 x 1 convolutions in oneDNN, through a dilation of 2 with chunks of 13; of 4 | | 121; 114 |
+| The same through chunks of 16 | | 123 |
+| Frozen BatchNorm folded into the convolution before it, chunks of 4 (DenseNet: with the dilation) | 31 | 110 |
+| **bfloat16 autocast**, chunks of 4 | **17** | **64** |
+
+Wrong guess: that memory traffic explained the distance to the roofline. Three quarters of the time are convolutions, and oneDNN's own rate falls by half when the
+machine is busy. PyTorch bypasses oneDNN for 1 x 1 convolutions only with one thread and fewer than 16 images, so the example's 4 threads need no trick.
+The trainer's own matrix product gained nothing measurable.
+
+Only narrower arithmetic helps, so that became `training.client_mixed_precision`. [Performance](../docs/performance.md#a-clinics-processor) has its times. Each client decides by
+its own CPU, because one old host that emulated bfloat16 would slow the whole run. P6 already requires the same CPU type. The example wrote byte-identical
+weights with and without a kill of two clients and of the leader (16 steps at 2 x 2). Autocast in the example's own `forward` failed first: the comparison with the
+unsplit model refuses it.
 
 Wrong guess: a limit by available memory suits simulations too. Their client processes together grew by about 30 GB, so only `gpsl client` grows its cache.
