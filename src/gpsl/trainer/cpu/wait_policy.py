@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 import torch
 
 PERIOD_STEPS = 3
-DECAY = 0.98
+DECAY = 0.96
 """Of the other policy's time in each period, so that it is measured again: the slower, the later."""
 
 
