@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from gpsl.schedule import eta
+from gpsl.schedule.client_speed import ClientSpeedMeter
 from gpsl.schedule.forecast import forecast_windows
 from gpsl.schedule.speed import WINDOW_STEPS, Speed, SpeedMeter
 from gpsl.schedule.windows import RunLength
@@ -59,6 +60,15 @@ def test_time_per_sample_of_all_clients_is_known_before_the_windows_grow():
 
 def test_time_of_a_slow_client_for_each_window_is_not_extrapolated():
     assert list_relative_etas(RAMP, fixed_s=1 + 4 * IS_SLOW).max() < 1.4
+
+
+def test_growing_delay_of_a_shared_host_is_no_time_per_sample():
+    meter, sizes = ClientSpeedMeter(), 1 + np.arange(200) ** 2 // 500
+    for window in range(10):
+        for client, size in enumerate(sizes):
+            meter.add_reply(window, client, size * (10 + window), 1 if client % 20 else 3 + window)
+        meter.finish_window(window)
+    assert meter.estimate_step_s(32, 1.0) == 0
 
 
 def test_run_after_a_failed_trial_has_all_rounds_of_the_ramp():

@@ -15,8 +15,10 @@ MIN_CLIENT_WINDOWS = 3
 STANDARD_ERROR_COUNT = 2
 SLOPE_QUANTILE = 0.4
 """Both make the estimates low, because the largest of many is extrapolated a thousandfold."""
-SLOW_CLIENT_FACTOR = 1.5
-"""Times the upper quartile of the clients' times. The last client in a shared queue stays below that."""
+QUEUE_FACTOR = 1.5
+"""The last client in a shared queue stays below this times the upper quartile of the clients' times."""
+HOST_FACTOR = 1.25
+"""A large client on an overloaded host stays below this times the time of the small ones beside it."""
 
 
 class ClientSpeedMeter:
@@ -46,15 +48,20 @@ class ClientSpeedMeter:
         samples_s = np.zeros(len(participants))
         if sample_s:  # Each client's time is divided between the two parts as the typical client's is.
             samples_s = _compute_quantiles(times_s / (np.maximum(counts, 1) + fixed_s / sample_s), 0.25)
-        usual_s = _compute_quantiles(times_s, 0.5)
-        is_slow = usual_s > SLOW_CLIENT_FACTOR * np.quantile(usual_s, 0.75, method="lower")
+        totals = np.nansum(counts, axis=0)
+        is_slow = _find_slow_clients(totals, _compute_quantiles(times_s, 0.5))
         samples_s[is_slow] = np.fmax(
             samples_s[is_slow], _fit_windows(counts[:, is_slow], times_s[:, is_slow])
         )
         samples_s[np.isfinite(counts).sum(axis=0) < MIN_CLIENT_WINDOWS] = sample_s
-        totals = np.nansum(counts, axis=0)
         shares = np.minimum(totals / max(1, totals.sum()), max_share)
         return float(batch_size * (samples_s * shares).max())
+
+
+def _find_slow_clients(counts: np.ndarray, times_s: np.ndarray) -> np.ndarray:
+    queue_s = np.quantile(times_s, 0.75, method="lower")
+    host_s = np.quantile(times_s[counts <= np.median(counts)], 0.98, method="lower")
+    return np.flatnonzero(times_s > max(QUEUE_FACTOR * queue_s, HOST_FACTOR * host_s))
 
 
 def _fit_clients(counts: np.ndarray, times_s: np.ndarray) -> tuple[float, float]:
