@@ -90,9 +90,7 @@ def build_leader_status(state: ClusterState, leader: RunLeader, has_validation: 
         is_evaluating=has_validation and find_unevaluated_checkpoint(state.run) is not None,
         slowest_clients=[
             api.SlowClient(names[client], *msgspec.structs.astuple(activity))
-            for client, activity in commands.rank_activities(leader.activity.get_totals())[
-                :MAX_LISTED_CLIENTS
-            ]
+            for client, activity in commands.rank_activities(leader.activity.get_totals(), MAX_LISTED_CLIENTS)
         ],
         resumes_at=leader.resumes_at,
         speed=leader.speed_meter.estimate_speed(length, holdings),

@@ -3,6 +3,7 @@
 A step number counts completed steps across epochs, so a command with `step=10` takes effect before step 11.
 """
 
+import heapq
 import itertools
 from collections.abc import Iterable
 from typing import Literal
@@ -450,9 +451,13 @@ def add_activities(
         )
 
 
-def rank_activities(activities: dict[int, ClientActivity]) -> list[tuple[int, ClientActivity]]:
+def rank_activities(
+    activities: dict[int, ClientActivity], max_count: int | None = None
+) -> list[tuple[int, ClientActivity]]:
     """Return the clients that training waited for longest first."""
-    return sorted(activities.items(), key=lambda item: (-item[1].waited_s, item[0]))
+    return heapq.nsmallest(
+        max_count or len(activities), activities.items(), key=lambda item: (-item[1].waited_s, item[0])
+    )
 
 
 def encode_record(command: Command, time: float, operator: str = "") -> bytes:
