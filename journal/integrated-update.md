@@ -60,6 +60,36 @@ round is not harmless like one that lasts for a step. A measure of the distance 
   embedding rows fit noisy labels (−0.8 to −1.7), so embeddings got no gain. That cost the sequence
   and fields Tasks 1.3 and 0.8 points, since their other layers then outran the embedding. With no gain in any layer of such a half, they lose 0.3 at the same rounds.
 
+## Why a transformer still lost
+
+With two of its three layers at the client, it lost 0.95 points at a staleness of 13, whatever the gain and the least damping. Two of 216 random Tasks (2032 and 3051) lost 0.7.
+The suspects were the missing momentum and the floor on Adam's denominator. Both were wrong. Logging each layer's damping and weight norms, beside the training loss by tenths of the
+run, showed more than any accuracy had. The figures below are from 8,000 steps and 2 to 4 seeds. Exact training ends at a training loss of 0.383.
+
+- **The damping sat at its upper limit of 64,** so the least damping could not matter. The next wrong guess was a runaway: fixed at 4 or 1, the loss is 0.444 or 0.472. Eighteen blocks
+  push on the same few directions. A limit of 256 gains 0.006.
+- **More rounds were worse:** 0.392, 0.386, 0.399 and 0.418 at 135, 250, 390 and 670 rounds. Windows of 6 steps differ by 1.4 to 2.2 times the variance of their own noise, against
+  0.6 to 1.2 for windows of 50. They probably follow the server half's momentum, which longer windows average out.
+- **The weights were a third smaller than in exact training.** There, AdamW's random walk balances the decay at √(rate / (2 × decay)), or 0.1. The damping removes the walk and keeps the decay.
+  Without weight decay, Task 3051 lost nothing either.
+- **Task 2032 was only slow.** Its steps were damped by 97 to 99.9% in all directions, and no constant inertia was both fast and stable.
+
+| Change | Its own effect |
+| --- | --- |
+| The basis is updated after the step, not before | 3051: loss 0.052 → 0.046 (exact 0.044). Transformer at 670 rounds, with the variances also delayed: 0.418 → 0.406. Gaussian noise in a unit test shows no such bias, so the mechanism is unconfirmed. |
+| An inertia of 1, halved for each coordinate whose gradient opposes its velocity | 2032: −0.73 → −0.09 points |
+| A rate gain of 3 instead of 2 | Transformer at 135 rounds: 0.385 → 0.378. A gain of 4 took Task 3076 from −0.42 to +0.19. |
+| The decay is reduced by the growth that the random walk would cause | Transformer at 40,000 steps: −0.79 → −0.12 points |
+| A damping of up to 256 | The same: −0.12 → +0.24 |
+
+| What failed | Result |
+| --- | --- |
+| An inertia that rises with the damping, without the sign test | Up to −4.8 points on 2032, and −4.1 on the transformer |
+| Dropping the velocity on a reversal, instead of halving it | 0.2 to 0.6 points worse on 2032, the fields Task and the transformer |
+| A longer memory of the covariance | 0.418 → 0.401 at 670 rounds, but 0.385 → 0.395 at 135 |
+| Fading the update over the second half of the run | 2032: −0.92 |
+| Leaving the weight decay out of the rate gain | It passed the whole suite, and nearly shipped. It is simply a third of the user's decay: `OverfittingTask`, written to test that, lost up to 1.3 points. With the random-walk rule it is at −0.11 and +0.06. |
+
 ## The cost
 
 Each window's last server-side step runs eagerly, to measure the loss's curvature. A client half with two 1,024-wide layers takes 0.6 s and 69 MB of state for a

@@ -22,14 +22,9 @@ follows from the model's sizes, which also lets `gpsl plan` promise a time:
 The last row was added after those Tasks were seen, so the published suite uses yet other indices and seeds. The first row is a fit to few models: a tiny client half
 that needs many rounds gets too few.
 
-**Two of 216 fresh random Tasks still miss the gate.** Index 3051 (two classes, 16 useful inputs of 128) loses 0.68 ± 0.09. It loses 0.43 at r = 1.5 and at 2.5, 0.48 with a rate gain of 1.4,
-0.45 with a least damping of 2, and 1.36 with one of 0.4. But a least damping of 2 takes index 3076 from −0.36 to −1.23 (one seed), so it was not adopted. Index 2032 (a four-channel convolution
-before a cut of 8) loses 0.70 ± 0.14, and 0.83 on one seed at 155 rounds.
-
-**The transformer is not solved.** It passed at 8,000 steps, where its staleness was only 2. At 40,000 steps and a staleness of 13 it loses 0.95 ± 0.13, and 0.8 to 1.0 with rate gains of 0.7 to 2,
-least dampings of 0.25 to 3, and no inertia (1 to 3 seeds each). So the cause is in none of those. The next suspects are the missing momentum, the second moment from differences, and the weight decay
-in damped directions. Until one is confirmed, r grows with the square of the size above a quarter of the parameters, which makes this model exact. Two of six layers would get about 3,000 rounds,
-and were not measured.
+Two of 216 fresh random Tasks then lost 0.7 points, and the transformer 0.95 at 40,000 steps. More rounds did not cure them, so the transformer was first made exact.
+The cause was [in the update](integrated-update.md#why-a-transformer-still-lost). With that corrected, r is at most 8: the findings Task is at −0.20 ± 0.26 with r = 6 and
++0.03 ± 0.17 with r = 8, and the fields Task at −0.16 ± 0.31 with r = 4 and +0.43 ± 0.33 with r = 8. The ramp of small models kept its 133 rounds, so that the gain is a margin for unseen Tasks.
 
 Counting the ramp from step 0 lost up to 1.4 points when a scheduler unfroze the client layers after a third of the run. It now restarts there, and the worst such Task loses 0.1.
 
@@ -58,6 +53,9 @@ On random Tasks, that plan loses over 0.5 points on 63 of 136, and up to 18. The
 
 All three must hold. A failure costs only time, so the limits are strict, and **only about 3% of random Tasks pass**, although half would lose nothing. The others pay 12 to 14
 rounds, a tenth of their time, for the chance. The synthetic task itself fails at B = 128.
+
+The sign-dependent inertia, with the velocity dropped on a reversal, brings the reference to −0.19 ± 0.12 in 13 rounds. Eleven rounds with an inertia of 0.8 lose 3.6. But the drift at the verdict is then 0.3 to 0.4,
+as for the Tasks that must fail, so the trial keeps 16 rounds and no inertia. After the basis moved behind the step, about 400 random Tasks ran the trial again: 16 passed, and the worst of them lost 0.43.
 
 A test with an absurd rate showed that a model whose units have all died passes every limit, since it has no gradient. The loss must now also have fallen by a tenth.
 Departures could end a run before its verdict; it is now abandoned instead. Under a memory limit the trial first gave up depth, and the reference failed it at 512 MiB; it now keeps
