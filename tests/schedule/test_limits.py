@@ -181,6 +181,14 @@ def test_high_rate_gets_more_rounds_only_with_adam():
     assert (adam.round_factor, adam.trial, sgd.round_factor) == (2, True, 1)
 
 
+@pytest.mark.parametrize("is_sgd", [False, True])
+def test_trial_with_ten_times_the_samples_gets_over_twice_the_rounds(is_sgd):
+    sizes = replace(MLP_SIZES, has_sgd_client_optimizer=is_sgd)
+    small, large = (choose_settings(sizes=sizes, batch_size=batch_size) for batch_size in (256, 2560))
+    assert small.trial and large.trial
+    assert 2 < large.trial_round_factor / small.trial_round_factor < 3
+
+
 def test_trial_keeps_its_depth_under_a_memory_limit():
     settings = choose_settings(max_in_flight_bytes=2**29)
     assert (settings.trial, settings.pipeline_depth) == (True, 8)

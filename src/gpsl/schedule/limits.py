@@ -148,13 +148,13 @@ def _choose_automatic_limits(
     ):
         reason = pipeline.limit_reason or "the run is too short for the size of the client half"
         return PipelineSettings(is_automatic=True, limit_reason=f"exact training, because {reason}")
-    trial_factor = trial.SGD_ROUND_FACTOR if sizes.has_sgd_client_optimizer else 1.0
+    trial_factor = trial.choose_trial_round_factor(total_steps * training.batch_size, sizes)
     trial_staleness = trial.Trial(total_steps, trial_factor).compute_staleness(total_steps)
     trial_pipeline = fit_limits(trial_staleness, trial.DEPTH, trial.DEPTH)
     if (
         training.trial
         and not (training.early_stopping_metric or training.client_training_fraction)  # Before the verdict.
-        and trial.is_trial_possible(total_steps, trial_pipeline.max_staleness_steps, sizes)
+        and trial.is_trial_possible(total_steps, trial_pipeline.max_staleness_steps * trial_factor, sizes)
     ):
         return replace(trial_pipeline, trial=True, trial_round_factor=trial_factor)
     return pipeline

@@ -28,6 +28,8 @@ UPDATE_SCALE_PLAN = (
 )
 """The same for the factor on the client-side update."""
 SGD_ROUND_FACTOR = 1.5
+LARGE_SAMPLE_COUNT = 32_000_000
+ROUND_FACTOR_PER_DOUBLING = 0.42
 VERDICT_FRACTION = 0.62
 SEGMENT_RATIO = 1.47
 MIN_LOSS_DECREASE = 0.1
@@ -35,7 +37,7 @@ MIN_LOSS_DECREASE = 0.1
 
 MIN_STEPS = 10_000
 MIN_STALENESS_FRACTION = 0.08
-"""With a lower limit on its staleness, a trial saves too little time."""
+"""With a lower limit on its staleness times its round factor, a trial saves too little time."""
 MAX_PARAMETER_SHARE = 1 / 3
 """A smaller server half cannot make up for the poorer optimum at which the client layers may settle."""
 
@@ -58,7 +60,13 @@ LIMITS = {
 """By segment. Below the limit's `mean_loss`, that of the residual falls in proportion to the loss."""
 
 
-def is_trial_possible(total_steps: int, max_staleness: int, sizes: TensorSizes) -> bool:
+def choose_trial_round_factor(sample_count: int, sizes: TensorSizes) -> float:
+    """The verdict compares the gradients with their noise, which more samples take more rounds to reach."""
+    sample_factor = 1 + ROUND_FACTOR_PER_DOUBLING * math.log2(max(1.0, sample_count / LARGE_SAMPLE_COUNT))
+    return round(sample_factor * (SGD_ROUND_FACTOR if sizes.has_sgd_client_optimizer else 1.0), 2)
+
+
+def is_trial_possible(total_steps: int, max_staleness: float, sizes: TensorSizes) -> bool:
     return (
         total_steps >= MIN_STEPS
         and max_staleness >= MIN_STALENESS_FRACTION * total_steps
