@@ -1,5 +1,6 @@
 """The trainer's automatic thread count, and the repeatability of steps on several threads."""
 
+import os
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -12,7 +13,7 @@ from gpsl.schedule.limits import choose_pipeline_settings
 from gpsl.schedule.memory import TensorSizes
 from gpsl.settings import PipelineSettings, TrainingSettings
 from gpsl.trainer.cpu.threads import serialize_kernels, set_trainer_threads
-from gpsl.trainer.cpu.wait_policy import WaitPolicy
+from gpsl.trainer.cpu.wait_policy import WaitMode, WaitPolicy
 from tests.training.tasks import CLASSES, CUT, ConfigurableTask
 from tests.training.test_trainer import CPU, DIGEST, SplitRun, fail_over
 
@@ -93,11 +94,27 @@ def test_pool_thread_runs_its_kernels_alone():
         assert (pool.submit(torch.get_num_threads).result(), torch.get_num_threads()) == (1, 2)
 
 
-def test_threads_spin_only_while_that_is_faster():
+def test_wait_modes_change_neither_the_weights_nor_the_affinity(monkeypatch):
+    cores, core_counts = os.sched_getaffinity(0), {}
+    expected = build_run().train_windows()
+
+    def rotate_mode(policy, *_):
+        core_counts[policy.mode] = len(os.sched_getaffinity(0))
+        policy.mode = WaitMode(policy.mode.value % len(WaitMode) + 1)
+
+    monkeypatch.setattr(WaitPolicy, "add_step", rotate_mode)
+    weights = build_run().train_windows(
+        before_window=lambda run: run.completed_steps == 1 and core_counts.clear()
+    )
+    torch.testing.assert_close(weights, expected, rtol=0, atol=0)
+    assert core_counts == {WaitMode.SLEEP: len(cores), WaitMode.SPIN: len(cores), WaitMode.ONE_CORE: 1}
+
+
+def test_policy_follows_the_fastest_mode_as_the_load_changes():
     policy = WaitPolicy()
-    for spinning_s in (0.03, 0.6, 0.03):
+    for times_s in ((0.12, 0.03, 0.15), (0.6, 2.0, 0.15), (0.08, 0.4, 0.15), (0.12, 0.03, 0.15)):
         steps_s = []
-        for _ in range(5000):
-            steps_s.append(spinning_s if policy.is_spinning else 0.12)
-            policy.add_step(steps_s[-1])
-        assert np.mean(steps_s[500:]) < 1.1 * min(spinning_s, 0.12)
+        for _ in range(3000):
+            steps_s.append(times_s[policy.mode.value - 1])
+            policy.add_step(steps_s[-1], 0.15)
+        assert np.mean(steps_s[500:]) < 1.2 * min(times_s)

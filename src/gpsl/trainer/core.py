@@ -138,6 +138,7 @@ class Trainer:
 
     def _prepare(self, request: messages.Prepare) -> None:
         self._settings, self._is_task_checked = request.settings, False
+        self._wait_policy = WaitPolicy()
         if hasattr(self, "_engine"):  # The Task's global variables would outlive the previous run.
             self._engine.model.task_state.variables.reset_attributes()
         self._engine = TrainingEngine(request.settings, self._device)
