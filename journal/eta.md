@@ -46,7 +46,7 @@ The leader chooses each client's sample count at random, and sees each reply's t
 | A window without a backward phase costs the clients half | The end of a trial with slow clients: at most 3.1 and 3.6 → 1.9 and 2.2 |
 | The rounds' regression takes the larger of two standard errors | One stall no longer gives 38 times the true time |
 | It also controls for the number of windows | 0.7 MB of weights at 2 to 10 Mbit/s: 4.4 → 1.2. Their transfer had counted as a time per step when the depth grew. |
-| A slow client must also be slower than nearly all small ones | A real run of 10,000 clients showed 50 minutes instead of 14. A model of unevenly loaded hosts reproduced that (5.8), and now gives 1.2. |
+| A slow client must also be slower than nearly all small ones | A real run of 10,000 clients showed 50 minutes, and 15 three minutes later. A model of unevenly loaded hosts reproduced that (5.8), and now gives 1.2. |
 | Rejected: subtract the time that a request waits for the client's previous reply | Worse: 0.12 on slow links, and 11 with a saturated leader |
 | Rejected: require 90% of a client's slopes to be positive | Misses one slow client with 10% noise (0.06) |
 
@@ -67,6 +67,8 @@ ETA divided by the true remaining time, from 60 s to 90% of the run, on the unse
 | 25 kB a sample at 10 to 100 Mbit/s | 9,300 | 0.11 to 1.21; 308 s | 0.71 to 1.45 |
 | X-ray sizes on those links | 15,900 | 0.48 to 1.70; 30 s | 0.44 to 1.49; 111 s |
 | Unevenly loaded hosts | 620 | 1.07 to 3.16; 90 s | 0.94 to 4.73; 9 s |
+
+In a real run of 10,000 clients without a trial (22 minutes), the ratio stayed between 0.77 and 1.43 from the first minute until the last 30 s.
 
 Of all 66 runs, 48 left the factor of 2 at some time, and now 10 do. A run of 16 rounds is decided by single stalls. The ETA cannot foresee a trial's
 verdict, so it shows both outcomes. Nor does it foresee the second ramp of layers that begin to train later.

@@ -42,7 +42,18 @@ The second wrong guess was that sleeping is a safe default. On this machine it g
 With a fixed 10,000, a real run on 8 busy cores committed no window in over two minutes. No result depends on the waiting, so it may follow a clock:
 `trainer/cpu/wait_policy.py` measures both and uses the faster. On busy cores that gives 110 to 350 ms instead of 400 to 900.
 
-**The cost:** on cores that other programs keep busy, 8 threads still take up to about twice one thread's time. Confined to 2 cores, they take 0.9 to 1.1 times.
+That was not enough. Beside a run of 10,000 clients, one thread took 98 to 140 ms, and 8 took:
+
+| On a saturated machine | ms a step |
+| --- | --- |
+| Spinning | 1,982 |
+| Sleeping | 443 to 757, once 2,068 |
+| Sleeping, each thread pinned to cores of its own | 393 |
+| Sleeping, the workers pinned to the main thread's core | 255 to 367 |
+| Sleeping, all pinned to one core: **the third mode** | 150 to 180 |
+
+**The cost:** on busy cores, 8 threads still take 1.2 to 2 times one thread's time. The client-side update and evaluations are never pinned.
+The three modes together have not been timed on an idle machine.
 
 ## Repeatability
 
