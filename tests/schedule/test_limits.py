@@ -170,7 +170,11 @@ def test_large_client_half_trains_exactly_where_little_staleness_is_safe():
 
 def test_large_client_half_with_most_of_the_parameters_gets_the_least_staleness():
     transformer = TensorSizes(3080, 164_000, 164_000, 10**6, 19_500, cut_value_count=768)
-    assert choose_settings(sizes=transformer).max_staleness_steps == 182
+    stalenesses = [
+        choose_settings(steps, transformer).max_staleness_steps for steps in (8000, 40_000, 117_188)
+    ]
+    assert stalenesses == [12, 62, 64]
+    assert choose_settings(sizes=replace(transformer, cut_value_count=96)).max_staleness_steps == 182
 
 
 def test_high_rate_gets_more_rounds_only_with_adam():

@@ -117,7 +117,7 @@ def _choose_automatic_limits(
     sizes: TensorSizes,
     is_within_limit: Callable[[int, int], bool],
 ) -> PipelineSettings:
-    round_factor = choose_round_factor(sizes)
+    round_factor = choose_round_factor(total_steps, sizes)
     useful_staleness, useful_reason = min(
         (epoch_steps // MIN_ROUNDS_PER_EPOCH, "the length of an epoch limits the staleness"),
         (

@@ -16,6 +16,8 @@ INITIAL_ROUND_COUNT = 2500
 ROUND_FACTOR_PER_SHARE = 56.0
 SMALL_SHARE_ROUND_FACTOR = 3.5
 MAX_ROUND_FACTOR = 8.0
+LARGE_CLIENT_STALENESS = 64
+"""A size factor above the square of MAX_ROUND_FACTOR exceeds that limit, down to this staleness."""
 SMALL_CLIENT_SIZE = 200_000
 """In trainable parameters times values at the cut."""
 HIGH_ADAM_RATE = 0.003
@@ -29,7 +31,7 @@ def compute_size_factor(sizes: TensorSizes) -> float:
     return weight * sizes.client_parameter_count * sizes.cut_value_count / SMALL_CLIENT_SIZE
 
 
-def choose_round_factor(sizes: TensorSizes) -> float:
+def choose_round_factor(total_steps: int, sizes: TensorSizes) -> float:
     """Return how many times more rounds than a small client half this one gets.
 
     A larger one has more features to learn, but a much larger server half makes up for its lag.
@@ -39,7 +41,9 @@ def choose_round_factor(sizes: TensorSizes) -> float:
     share_factor = max(SMALL_SHARE_ROUND_FACTOR, ROUND_FACTOR_PER_SHARE * share)
     adam_rate = 0.0 if sizes.has_sgd_client_optimizer else sizes.client_learning_rate
     rate_factor = min(math.sqrt(adam_rate / HIGH_ADAM_RATE), MAX_RATE_ROUND_FACTOR)
-    return round(max(1.0, rate_factor, min(size_factor, share_factor, MAX_ROUND_FACTOR)), 2)
+    long_run_factor = min(size_factor / MAX_ROUND_FACTOR, total_steps / ROUND_COUNT / LARGE_CLIENT_STALENESS)
+    max_factor = max(MAX_ROUND_FACTOR, long_run_factor)
+    return round(max(1.0, rate_factor, min(size_factor, share_factor, max_factor)), 2)
 
 
 def compute_max_staleness(total_steps: int, round_factor: float) -> int:

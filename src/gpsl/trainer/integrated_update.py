@@ -60,7 +60,7 @@ def choose_update_settings(model: nn.Module, round_factor: float) -> UpdateSetti
 
     An embedding's rare rows are hardly damped, so a rate gain would only fit their noise.
     """
-    settings = DEFAULT_SETTINGS._replace(min_damping=min(1.0, 4 / round_factor))
+    settings = DEFAULT_SETTINGS._replace(min_damping=min(1.0, max(0.5, 4 / round_factor)))
     has_embedding = any(isinstance(module, nn.Embedding | nn.EmbeddingBag) for module in model.modules())
     return settings._replace(rate_gain=1.0) if has_embedding else settings
 
