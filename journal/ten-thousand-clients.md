@@ -26,7 +26,7 @@ So a simulation with a failed trial needs 5 core-hours, and 8 cores cannot do it
 | A status ranks only the clients that it lists | 22% of the remaining work | Not profiled again |
 | Optional evaluations become rarer beyond 2,000 clients | 7 s of the trainer in each minute | 7 s in 5 minutes |
 
-None has a run of its own.
+None has a run of its own. The epoch took 1,652 s with the failed trial, and 863 s with the longer one, which passed.
 
 ## A measurement that failed
 
