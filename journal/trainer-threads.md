@@ -53,7 +53,10 @@ That was not enough. Beside a run of 10,000 clients, one thread took 98 to 140 m
 | Sleeping, all pinned to one core: **the third mode** | 150 to 180 |
 
 **The cost:** on busy cores, 8 threads still take 1.2 to 2 times one thread's time. The client-side update and evaluations are never pinned.
-The three modes together have not been timed on an idle machine.
+
+**The ResNets first got 8 threads, which was a regression on 8 cores.** There, 836 steps of `workloads/resnet.toml` took 92 s on one thread, 83 s on 4, and about 130 s on 8,
+whose evaluation had not ended after another 40 s. With one competing process, the plan measured 240 and 400 ms a step. On idle cores, 4 threads are as fast as 8
+(36 and 40 ms against 49 and 38), so 8 threads now begin at four times their operation count.
 
 ## Repeatability
 
