@@ -148,3 +148,47 @@ with the former 1 and 2.
   view's release now unmaps it.
 - A first trial of four conversion threads showed no clear gain on a busy machine, and was dropped. The scheduler may have been the cause.
 - Validation rows and the client-side weights still pass through the coordinator.
+
+## The figures of release 0.2.0
+
+### A real network's tensors
+
+`benchmarks/run resnet_size`: the reference's clients, links and stalls, with ResNet-18's tensor sizes (103 MB a step each way, a
+132 MB state) and almost none of its arithmetic. 3,000 steps at 32 × 16 with secure aggregation, on 32 Zen 3 cores, without an election:
+
+| Three runs | |
+| --- | --- |
+| Steps/s in the steady state | **12.0 to 14.5** |
+| Steps/s of the whole run | 10.6 to 13.7 |
+| Peak memory of the leader; of all processes | 57 GiB; 83 GiB |
+
+The steady state excludes the first and the last 16 windows, in which the pipeline fills and drains. Stalls make commits come in bursts,
+so its rate is a least-squares slope.
+
+**The limits** are the stalls, which only more steps in flight hide, and the memory bandwidth that clients and replicas share here. A step
+costs 1.2 s of CPU time in the clients, 0.6 s in the gateways and 0.16 s in the trainer.
+
+### Separate machines
+
+The Task, the 900 clients and the simulated delays and stalls of `workloads/resnet_size.toml`, at 32 × 4 for 640 steps, with default
+gateway, timeout and TCP settings. Three replicas had 8 cores and 32 GiB each, and the clients ran on 16 machines with 4 cores. One run each.
+
+| | Undisturbed | Three faults of the leader at full load |
+| --- | --- | --- |
+| Rate while the pipeline is full | 2.0 steps/s | 2.2 steps/s before the faults |
+| Leader's link, in and out | 1.9 and 2.1 Gbit/s | 2.0 and 2.2 Gbit/s |
+| First commit | 41 s | 63 s |
+| New leader and its first commit, after SIGKILL | | 0.1 s, 49 s |
+| The same after a power loss | | Under 1 s, 26 s |
+| The same after SIGSTOP of a gateway | | 6.3 s, 53 s |
+| Elections without a fault | 0 | 0 |
+| Audit | Passed | Passed; all 20 windows have the undisturbed run's samples, weights and state |
+
+**The limit is the link.** Plain TCP sockets carried at most 2.3 Gbit/s in and 2.1 out at once, so gpsl used 90 to 95% of that, with 46%
+of the leader's cores idle. A step takes 118 MB in and 126 MB out. A first commit needs one window's 3.8 GB in each direction in turn,
+which takes 18 to 29 s here, and waits for the stalls of 750 clients twice.
+
+With the replicas capped at 1 Gbit/s, clients at 10 to 100 Mbit/s, round trips of 40 to 80 ms and an evaluation, the link was 70% used
+and the first commit took 119 s, without an election in 5 minutes.
+
+The virtual machines tunnel their traffic on their own cores, and its speed varied by 40% within an hour. A physical network should be faster.

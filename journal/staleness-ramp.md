@@ -57,6 +57,10 @@ rounds, a tenth of their time, for the chance. The synthetic task itself fails a
 The sign-dependent inertia, with the velocity dropped on a reversal, brings the reference to −0.19 ± 0.12 in 13 rounds. Eleven rounds with an inertia of 0.8 lose 3.6. But the drift at the verdict is then 0.3 to 0.4,
 as for the Tasks that must fail, so the trial keeps 16 rounds and no inertia. After the basis moved behind the step, about 400 random Tasks ran the trial again: 16 passed, and the worst of them lost 0.43.
 
+**More samples failed the trial.** With 300 million at B = 2,048, the reference's drift was 0.77 against a limit of 0.38, although its accuracy was fine: the drift is relative to the noise,
+which is ten times smaller. With 1.5 times the rounds the last drift is 0.10 against 0.06, and with 2.2 times 0.02. At 90 million it is 0.16, 0.08 and 0.02 with 1, 1.3 and 1.7 times.
+So the rounds grow by 0.42 for each doubling beyond 32 million samples.
+
 A test with an absurd rate showed that a model whose units have all died passes every limit, since it has no gradient. The loss must now also have fallen by a tenth.
 Departures could end a run before its verdict; it is now abandoned instead. Under a memory limit the trial first gave up depth, and the reference failed it at 512 MiB; it now keeps
 the depth and shortens the windows.
