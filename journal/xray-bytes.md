@@ -41,6 +41,18 @@ Wrong guess: 400 steps suffice to rank the rivals. They favored freezing over a 
 only learns later. At equal bytes, more channels with fewer bits won all three times. The last row was chosen after the others and tested once, on
 the same five seeds. 32 channels may suffice for a full epoch, but that rests on one seed.
 
+## Staleness
+
+`experiments/quantization/stale_study.py` trains the same task with the trainer's engine. The automatic staleness is a share of the run, so 5,040 steps have 367 rounds, up to 6 x 3,
+against 434 in the full epoch. Longer windows were beyond the CPU budget. The server half computes in bfloat16 in every row. Four paired seeds, 9,600 test crops:
+
+| | AUROC | Difference |
+| --- | --- | --- |
+| Exact, `layer1` in float32 | 0.9556 | |
+| Exact, the bottleneck in 4 bits | 0.9574 | +0.0018 ± 0.0005 |
+| Automatic, with the client-side update of 0187a61 | 0.9576 | +0.0020 ± 0.0004 |
+| Automatic, with that of 3639e23 and bfloat16 at the clients | 0.9583 | +0.0027 ± 0.0004 |
+
 ## Compression
 
 Zstandard at level 1, in kB for each of 16 real radiographs at 224 x 224, with the initial weights. `benchmarks/xray_size_task.py` is fitted to these.
@@ -84,13 +96,13 @@ a whole window's activations.
 
 ## Converting codes
 
-A step has 16 million values, and the trainer took 105 ms of CPU time for it, against 59 ms for the slowest uplink. Milliseconds of one loaded core for a step's 4-bit rows:
+A step has 16 million values, and the trainer took 105 ms of CPU time for it, against 59 ms for the slowest uplink. Milliseconds of one loaded core for a step's 4-bit rows, and one run each at different loads:
 
 | | Encode | Decode | `xray.toml` |
 | --- | --- | --- | --- |
 | PyTorch on the whole step, in 12 and 7 passes over memory | 100 | 44 | 8.0 steps/s |
 | PyTorch on slices of 2 MiB, on the transfer threads | 25 to 50 | 10 | **3.3 steps/s**, stopped after 6 windows |
-| `_quantization.c`, on the transfer threads | 16 | 10 | 10.8 steps/s over the first 14 windows |
+| `_quantization.c`, on the transfer threads | 16 | 10 | 13.0 steps/s |
 
 The threads had been off, because their threshold counted the bytes of the codes, which missed it by 3%. Wrong guess: that slices and threads would do. A slice takes
 about twenty calls, and in a profile the six threads spent as long in the tiny ones as in the large ones, apparently waiting for the interpreter lock. The native kernel
