@@ -32,9 +32,10 @@ class KroneckerFactor:
     steps_since_decomposition: int = 0
 
     @classmethod
-    def build_identity(cls, size: int, is_correlated: bool) -> Self:
+    def build_initial(cls, size: int, is_correlated: bool) -> Self:
         if is_correlated and 1 < size <= MAX_FULL_FACTOR_SIZE:
-            return cls(torch.eye(size), torch.ones(size), torch.eye(size))
+            # With equal eigenvalues, rounding errors would choose the basis of the unsampled directions.
+            return cls(torch.linspace(0.95, 1.05, size).diag(), torch.ones(size), torch.eye(size))
         return cls(torch.ones(size), torch.ones(size), None)
 
     def add_samples(self, samples: torch.Tensor, step_count: int, variances: torch.Tensor) -> torch.Tensor:
@@ -72,8 +73,8 @@ class GradientCovariance:
 
     @classmethod
     def build_initial(cls, shape: torch.Size, has_related_rows: bool) -> Self:
-        rows = KroneckerFactor.build_identity(shape[0], has_related_rows)
-        return cls(rows, KroneckerFactor.build_identity(shape[1], True), torch.zeros(shape))
+        rows = KroneckerFactor.build_initial(shape[0], has_related_rows)
+        return cls(rows, KroneckerFactor.build_initial(shape[1], True), torch.zeros(shape))
 
     def update_variances(self, difference: torch.Tensor, deviation: torch.Tensor, min_weight: float) -> None:
         """Add a gradient's `difference` from the previous one, and its `deviation` from the recent mean.
