@@ -89,9 +89,14 @@ Six identical plans of a Task with steps of 0.7 to 1.3 s give 138 to 140 s.
 ## Outages
 
 The model used to wait out every stall, even one of 30 minutes. It now applies the leader's timeouts, with the limits of a deferral and each
-client's share against the drop guard. It does not add up simultaneous outages, nor charge for training a window again. For a full epoch at
+client's share against the drop guard. It does not add up simultaneous outages, and at first did not train a window again. For a full epoch at
 139 x 3, with rows of 33 kB and links that are up 99.9% of the time, seeds 1 to 3 take 1.12, 1.12 and 1.15 times as long as without outages, and 2.0, 2.0 and
 1.7 times without deferrals.
+
+Wrong guess: that training again is negligible. In a real run, the slowest clinic downloaded the gradients of about two windows again after each deferral, which took 15 s. The model now
+repeats those windows. With the final tensors and the ramp, the same seeds take 1.26, 1.32 and 1.26 times as long. For `xray_outages.toml`, two plans gave 1,033 and 1,034 s and
+44.9 and 44.7 kB up, against 1,206 s and 44.5 kB on an overloaded machine. For `xray.toml` they gave 909 and 901 s against 961. Their steps measured 23 to 33 ms, which hardly matters now
+that the trainer is not the bottleneck.
 
 ## Compression
 

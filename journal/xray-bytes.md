@@ -91,6 +91,12 @@ steps/s over 695 steps. The partly frozen `layer2` with compression gave 8.3, 9.
 With outages and corrupt files, the 32-channel workload's first 86 windows took 1,092 s instead of 897 s. The machine then ran out of memory, and after two failovers,
 all 90 took 1,217 s instead of 927 s. By 900 s, the clinics had uploaded 1.03 times as much for each committed window.
 
+At d5ee141, the final workload's 90 windows took 1,206 s instead of 961 s. **That is 1.255 times as long, against a target of 1.25**, with 1.022 times the upload. The load rose from 25 to 63
+during the second run, and the plan's ratio is 1.14. The three long outages, of 111, 628 and 106 s, all began in the first 420 s, and every deferred or departed sample returned.
+The first 50 windows took 575 s without outages and 754 s with them, or 682 s in an earlier run at a load of about 40.
+
+An outage costs the 45 s of its timeout and 15 s for the repeated backward phases. Left alone: gateways report contact every 10 s, so deferrals came 45 to 55 s after an outage began.
+
 Left alone: new fixed-point units discard the activations in flight, frozen weights are sent with every window, and without pacing, a weight gradient waits behind
 a whole window's activations.
 
