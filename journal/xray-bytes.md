@@ -52,6 +52,7 @@ against 434 in the full epoch. Longer windows were beyond the CPU budget. The se
 | Exact, the bottleneck in 4 bits | 0.9574 | +0.0018 ± 0.0005 |
 | Automatic, with the client-side update of 0187a61 | 0.9576 | +0.0020 ± 0.0004 |
 | Automatic, with that of 3639e23 and bfloat16 at the clients | 0.9583 | +0.0027 ± 0.0004 |
+| The same at d5ee141 | 0.9584 | +0.0028 ± 0.0004 |
 
 ## Compression
 
