@@ -90,6 +90,9 @@ run, showed more than any accuracy had. The figures below are from 8,000 steps a
 | Fading the update over the second half of the run | 2032: −0.92 |
 | Leaving the weight decay out of the rate gain | It passed the whole suite, and nearly shipped. It is simply a third of the user's decay: `OverfittingTask`, written to test that, lost up to 1.3 points. With the random-walk rule it is at −0.11 and +0.06. |
 
+With the basis behind the step, a rehearsal no longer matched a real run: rounding errors chose the eigenvectors of the unsampled directions, in which the step now has
+components. The factors therefore start with distinct eigenvalues, from 0.95 to 1.05. The suite was measured before that change. Of its runs, 28 were repeated, and all still passed.
+
 ## The cost
 
 Each window's last server-side step runs eagerly, to measure the loss's curvature. A client half with two 1,024-wide layers takes 0.6 s and 69 MB of state for a

@@ -394,3 +394,17 @@ The replay cannot reproduce a departure before the first epoch opens, so five ru
 deadline at step 1,136 of 6,311. The trial that passed had its limits removed, and only one departure was by timeout. Not exercised:
 changed data sets, input outliers, malformed replies, training hours, `reissue`, the recovery override, `accept-build`, changes of
 the replica count, pacing, quantization and GPUs.
+
+## After the limits on returns and deferral totals
+
+The same check ran twice more on 16 machines. It now also forces overlapping returns, repeated deferrals and a departure before a size report, and has 29 planted errors.
+
+| | 3 replicas | 5 replicas |
+| --- | --- | --- |
+| At bf93794 | Passed | No violation, but incomplete: no client departed before its size report |
+| At 0c07854, beginning with those runs | **Passed** | **Passed** |
+| Windows that differ from the undisturbed run | 0 of 5,552 and 0 of 5,218 | 0 of 5,099 and 0 of 4,935 |
+| Deferrals, replica changes, renewals, continuations and early stops at 0c07854 | 20, 3, 10, 8, 6 | 21, 3, 10, 7, 4 |
+| Longest commit gap there | 14 s | 20 s |
+
+Both conditions above still apply. No series had a trial that passed or a departure by timeout.
