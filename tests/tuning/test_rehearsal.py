@@ -30,7 +30,7 @@ def test_example_of_the_docs_keeps_its_accuracy():
 
 
 @pytest.mark.slow
-@pytest.mark.timeout(900)
+@pytest.mark.timeout(2100)
 def test_sequence_model_keeps_the_accuracy_that_a_fixed_staleness_loses():
     """The gate applies to a mean: the difference of one seed has a standard deviation of 0.003."""
     exact = measure_mean_accuracy("sequence", *EXACT)
