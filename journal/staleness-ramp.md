@@ -27,7 +27,7 @@ The cause was [in the update](integrated-update.md#why-a-transformer-still-lost)
 +0.03 ± 0.17 with r = 8, and the fields Task at −0.16 ± 0.31 with r = 4 and +0.43 ± 0.33 with r = 8. The ramp of small models kept its 133 rounds, so that the gain is a margin for unseen Tasks.
 
 That limit held for the transformer at 8,000 and 40,000 steps, and failed at 117,188: −0.78 ± 0.22 with a staleness of 182. So a long run needs more rounds, which no short study showed.
-A very large client half now gets a staleness of at most 64, and the transformer 0.00 ± 0.13. Half of that staleness gains nothing (−0.21 ± 0.19).
+A very large client half now gets a staleness of at most 64, and the transformer −0.03 ± 0.06. Half of that staleness gains nothing (−0.21 ± 0.19).
 
 Counting the ramp from step 0 lost up to 1.4 points when a scheduler unfroze the client layers after a third of the run. It now restarts there, and the worst such Task loses 0.1.
 
