@@ -40,6 +40,11 @@ class _TerminalFormatter(logging.Formatter):
         return escape_text(super().formatMessage(record))
 
 
+def escape_surrogates(text: str) -> str:
+    """Return text that UTF-8 can encode. A file name in another encoding has surrogates."""
+    return text.encode(errors="backslashreplace").decode()
+
+
 def escape_text(text: str) -> str:
     """Replace each character that a terminal would interpret, newline included, by its escape sequence."""
     return "".join(character if character.isprintable() else ascii(character)[1:-1] for character in text)

@@ -70,7 +70,8 @@ class TrainingSettings(Table, frozen=True):
     """Of each half. None clips nothing."""
     ema_decay: Annotated[float, Meta(ge=0, lt=1)] = 0.0
     """Per step. 0 keeps no average. See journal/split-model.md."""
-    sample_order_seed: NonNegativeInt | None = None
+    sample_order_seed: Annotated[int, Meta(ge=0, lt=2**54)] | None = None
+    """Its range holds every `seed` with other low bits, which a run from initial weights gets."""
     trial: bool = True
     """Whether the automatic schedule may begin with a trial, whose failure abandons the run."""
 

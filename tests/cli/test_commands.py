@@ -189,9 +189,7 @@ def test_wait_names_a_failed_final_evaluation(deployment):
 def test_start_waits_for_the_previous_final_evaluation(deployment):
     run = api.RunStatus("id", "finished", "", 2, 2, 0, 0.5, None, 0, [], {}, [], [], None)
     statuses = [
-        api.ReplicaStatus(
-            0, "leader", 1, 0, "", 5, 1, run, api.LeaderStatus(1, 0, [], "", [], {}, is_pending)
-        )
+        api.ReplicaStatus(0, "leader", 1, 0, "", 5, 1, run, None, awaits_final_evaluation=is_pending)
         for is_pending in (True, True, False)
     ]
 

@@ -16,6 +16,7 @@ from gpsl.deployment import certificates
 from gpsl.deployment.bundle import load_bundle
 from gpsl.deployment.operator import Operator, RequestFailedError
 from gpsl.deployment.provision import issue_client_bundle
+from gpsl.ledger.commands import RegisterClients, decode_record
 from gpsl.model.loading import select_device
 from gpsl.model.task import ClientContext
 from gpsl.protocol import operator_messages as api
@@ -196,7 +197,10 @@ def test_drop_guard_waits_for_the_operator(deployment, tmp_path, accept_command)
     reasons = {departure["client"]: departure["reason"] for departure in departures}
     assert reasons == {"North": "accepted", "South": "accepted", "East": "operator"}
     assert "Accepted the inputs of 'North'" in run_operator("clients", "accept-inputs", "north").stdout
-    assert "readmits" in run_operator("clients", "renew", "East", exit_code=1).stderr
+    assert "Renewed 'East'" in run_operator("clients", "renew", "East").stdout
+    ledger = uvloop.run(Operator(load_bundle(deployment.bundles / "operator", "operator")).read_ledger())
+    commands = [decode_record(entry.payload).command for entry in ledger if entry.payload]
+    assert not [command for command in commands if isinstance(command, RegisterClients)][-1].lifts_drop
     assert "Readmitted 'East'" in run_operator("clients", "add", "East").stdout
     run_operator("run", "pause")
     assert deployment.get_status()["run"]["phase"] == "paused"

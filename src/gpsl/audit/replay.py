@@ -118,7 +118,7 @@ class _RunReplay:
     def finish_run(self, successor: commands.StartRun | None) -> None:
         self._replay_pending_windows()
         history, training = self.history, self.history.settings.training
-        history.is_finished = history.is_stopped or history.step_count == training.max_steps
+        history.is_finished = history.step_count == training.max_steps
         history.is_finished |= self._early_stopping is not None and self._early_stopping.is_triggered
         if names := [history.client_names[client] for client, count in self._holdings.items() if not count]:
             self._findings.add_note("P4", f"no training sample was ever reported by {format_names(names)}")
@@ -128,6 +128,8 @@ class _RunReplay:
             epoch.is_closed = not epoch.remaining.any()
             is_exhausted = epoch.index + epoch.is_closed >= training.epochs
             history.is_finished |= is_exhausted and epoch.pool_size >= training.batch_size
+        history.is_stopped &= not history.is_finished  # A stop after the end only bars a continuation.
+        history.is_finished |= history.is_stopped
         if successor and successor.predecessor:
             history.abandonment, history.is_finished = successor.predecessor.run, True
         if successor and not (history.is_finished or is_exhausted):

@@ -23,7 +23,7 @@ from gpsl.errors import ConfigurationError, GpslError
 if TYPE_CHECKING:
     from gpsl.deployment.bundle import ClientRegistration
     from gpsl.deployment.operator import Operator
-    from gpsl.protocol.operator_messages import ClientStatus
+    from gpsl.protocol.operator_messages import ClientStatus, RegistrationPurpose
 
 app = typer.Typer(help="Add, renew, revoke, drop and list clients.", no_args_is_help=True)
 
@@ -66,7 +66,7 @@ def add_client(
     if is_issue_only:
         print_lines(f"It is not registered. To register it: {_format_register_command(name, directory)}")
         return
-    _register_certificate(operator, registration, directory, revokes_others=False)
+    _register_certificate(operator, registration, directory, "admit" if client else "add")
     print_lines(f"{'Readmitted' if client else 'Registered'} {name!r}.")
 
 
@@ -83,9 +83,9 @@ def renew_client(
     """Issue and register a new bundle for a client. Its first use revokes the earlier certificates."""
     operator = load_operator(bundle, timeout_s)
     client = require_client(fetch_clients(operator), name)
-    if _is_excluded_by_operator(operator, client):  # Registering a certificate would readmit it.
-        raise GpslError(f"client {client.name!r} is dropped or revoked; `gpsl clients add` readmits it")
-    _register_certificate(operator, *_issue_bundle(bundle, client.name, output_dir), revokes_old)
+    if client.state == "revoked":
+        raise GpslError(f"client {client.name!r} is revoked; `gpsl clients add` readmits it")
+    _register_certificate(operator, *_issue_bundle(bundle, client.name, output_dir), "renew", revokes_old)
     outcome = "are revoked" if revokes_old else "stay valid until it connects with the new one"
     print_lines(f"Renewed {client.name!r}. Its earlier certificates {outcome}.")
 
@@ -127,11 +127,11 @@ def drop_clients(
         names = [require_client(clients, name).name for name in names]
         call_leader(operator, api.DropClients(names), api.Done)
     else:
-        leader = call_leader(operator, api.GetStatus(), api.ReplicaStatus).leader
-        if not (leader and leader.timed_out_clients):
+        status = call_leader(operator, api.GetStatus(), api.ReplicaStatus)
+        if not (status.run and (leader := status.leader) and leader.timed_out_clients):
             raise GpslError("the drop guard waits for no client; `gpsl status` shows what delays the run")
         names = leader.timed_out_clients
-        call_leader(operator, api.AcceptLoss(api.GuardedLoss(names)), api.Done)
+        call_leader(operator, api.AcceptLoss(api.GuardedLoss(names), run_id=status.run.run_id), api.Done)
     _print_drops("Dropped", operator, names)
 
 
@@ -172,7 +172,7 @@ def list_clients(
 
 def fetch_clients(operator: "Operator") -> "dict[str, ClientStatus]":
     """Return the roster, keyed by folded name."""
-    from gpsl.deployment.client_names import fold_client_name
+    from gpsl.ledger.state import fold_client_name
     from gpsl.protocol import operator_messages as api
 
     clients = call_leader(operator, api.ListClients(), api.ClientList).clients
@@ -180,7 +180,8 @@ def fetch_clients(operator: "Operator") -> "dict[str, ClientStatus]":
 
 
 def _find_client(clients: "dict[str, ClientStatus]", name: str) -> "ClientStatus | None":
-    from gpsl.deployment.client_names import fold_client_name, validate_client_name
+    from gpsl.deployment.client_names import validate_client_name
+    from gpsl.ledger.state import fold_client_name
 
     return clients.get(fold_client_name(validate_client_name(name)))
 
@@ -192,13 +193,13 @@ def require_client(clients: "dict[str, ClientStatus]", name: str) -> "ClientStat
 
 
 def _is_excluded_by_operator(operator: "Operator", client: "ClientStatus") -> bool:
-    """Return whether an operator has revoked the client, or dropped it from the run in progress."""
+    """Return whether an operator has revoked the client, or dropped it from a run that can go on."""
     from gpsl.protocol import operator_messages as api
 
     if client.state != "departed":
         return client.state == "revoked"
     run = call_leader(operator, api.GetStatus(), api.ReplicaStatus).run
-    if run is None or run.phase in ("finished", "stopped"):
+    if run is None or run.phase == "stopped":
         return False
     return any(
         departure.client == client.name and departure.reason == "operator" for departure in run.departures
@@ -234,18 +235,25 @@ def _load_registration(operator_dir: Path, issued_dir: Path, name: str) -> "Clie
 
 
 def _register_certificate(
-    operator: "Operator", registration: "ClientRegistration", directory: Path, revokes_others: bool
+    operator: "Operator",
+    registration: "ClientRegistration",
+    directory: Path,
+    purpose: "RegistrationPurpose",
+    revokes_others: bool = False,
 ) -> None:
+    from gpsl.deployment.operator import RequestFailedError
     from gpsl.protocol import operator_messages as api
 
-    request = api.RegisterClients([(registration.name, registration.serial)], revokes_others)
+    request = api.RegisterClients([(registration.name, registration.serial)], revokes_others, purpose)
     try:
         call_leader(operator, request, api.Done)
+    except RequestFailedError as error:
+        raise GpslError(f"the bundle {directory} is not valid: {error}") from error
     except GpslError as error:
         # The request may have committed, so the bundle is kept. Registering it again is harmless.
         remedy = (
             "repeat this command"
-            if revokes_others
+            if purpose == "renew"
             else f"run: {_format_register_command(registration.name, directory)}"
         )
         raise GpslError(f"the registration is not confirmed ({error}); {remedy}") from error

@@ -1,5 +1,6 @@
 """`gpsl run`: starts and controls a training run."""
 
+import itertools
 import os
 import time
 from pathlib import Path
@@ -60,10 +61,7 @@ def start_run(
     weights = _read_initial_weights(initial_weights) if initial_weights else None
     if check:
         _check_task(settings, weights, initial_weights)
-    status = call_leader(operator, api.GetStatus(), api.ReplicaStatus)
-    if status.run and status.run.phase == "finished" and status.leader and status.leader.is_evaluating:
-        print_lines("Waiting for the final evaluation of the previous run, which a new run would cancel.")
-        _wait_for_run(operator, status.run.run_id, None)
+    _wait_for_final_evaluation(operator)
     run_id = os.urandom(16)
     request = api.StartRun(run_id, settings, None if weights is None else memoryview(weights), pause_step)
     call_leader(operator, request, api.Done)
@@ -161,10 +159,10 @@ def accept_loss(bundle: OperatorBundleOption, timeout_s: TimeoutOption = DEFAULT
     from gpsl.protocol import operator_messages as api
 
     operator = load_operator(bundle, timeout_s)
-    leader = call_leader(operator, api.GetStatus(), api.ReplicaStatus).leader
-    if not (leader and leader.guarded_loss):
+    status = call_leader(operator, api.GetStatus(), api.ReplicaStatus)
+    if not (status.run and (leader := status.leader) and leader.guarded_loss):
         raise GpslError("the drop guard holds nothing; `gpsl status` shows what delays the run")
-    call_leader(operator, api.AcceptLoss(leader.guarded_loss), api.Done)
+    call_leader(operator, api.AcceptLoss(leader.guarded_loss, run_id=status.run.run_id), api.Done)
     print_lines("The run continues without:", *(f"  {line}" for line in describe_loss(leader.guarded_loss)))
 
 
@@ -240,20 +238,52 @@ def _check_task(settings: "RunSettings", weights: bytes | None, weights_path: Pa
     model.reset_optimizers(PipelineSettings(), None)
 
 
+def _wait_for_final_evaluation(operator: "Operator") -> None:
+    """That of a stopped run is awaited only for `--timeout`, since it may be the reason for the stop."""
+    from gpsl.protocol import operator_messages as api
+
+    deadline = time.monotonic() + operator.timeout_s
+    for poll_index in itertools.count():
+        status = call_leader(operator, api.GetStatus(), api.ReplicaStatus)
+        if not (status.run and status.awaits_final_evaluation):
+            return
+        if status.run.is_stopped and time.monotonic() >= deadline:
+            print_lines(f"note: run {status.run.run_id} gets no final evaluation", to_stderr=True)
+            return
+        if poll_index == 0:
+            print_lines("Waiting for the final evaluation of the previous run, which a new run would cancel.")
+        time.sleep(POLL_INTERVAL_S)
+
+
+def _report_past_run(operator: "Operator", run_id: str, step: int | None) -> None:
+    """Raise `GpslError` if the run, or its successor after a failed trial, was stopped before `step`."""
+    from gpsl.protocol import operator_messages as api
+
+    runs = call_leader(operator, api.ListRuns(), api.RunList).runs
+    later_runs = itertools.dropwhile(lambda run: run.run_id.hex() != run_id, runs)
+    if (run := next((run for run in later_runs if not run.abandonment), None)) is None:
+        raise GpslError(f"the cluster no longer has run {run_id}")
+    step_count = run.checkpoints[-1].step if run.checkpoints else 0
+    if run.is_interrupted and (step is None or step_count < step):
+        raise GpslError(f"the run was stopped after step {step_count}")
+    print_lines(f"Run {run.run_id.hex()} ended after step {step_count:,}, and another run has started.")
+
+
 def _wait_for_run(operator: "Operator", run_id: str, step: int | None) -> None:
     """Poll through any number of failovers. Interrupting this does not affect the run."""
-    from gpsl.processes import run_event_loop
+    from gpsl.protocol import operator_messages as api
 
     next_progress_at = time.monotonic() + PROGRESS_INTERVAL_S
     while True:
-        status = run_event_loop(operator.get_leader_status())
-        run, leader = (status.run, status.leader) if status else (None, None)
+        status = call_leader(operator, api.GetStatus(), api.ReplicaStatus)
+        run, leader = status.run, status.leader
         if run:
             if run.predecessor and run.predecessor.run_id == run_id:
                 print_lines(f"{run.predecessor}; waiting for run {run.run_id}, which replaces it")
                 run_id = run.run_id
             if run.run_id != run_id:
-                raise GpslError(f"run {run_id} has ended, and run {run.run_id} has started")
+                _report_past_run(operator, run_id, step)
+                return
             if step is not None and run.committed_steps >= step:
                 break
             if run.phase == "stopped":
@@ -266,10 +296,8 @@ def _wait_for_run(operator: "Operator", run_id: str, step: int | None) -> None:
                 break
         if time.monotonic() >= next_progress_at:
             next_progress_at = time.monotonic() + PROGRESS_INTERVAL_S
-            print_lines(
-                format_progress(run) if run else "no leader", *(format_delay(leader) if leader else ())
-            )
-            if status and status.problem:
+            print_lines(format_progress(run) if run else "no run", *(format_delay(leader) if leader else ()))
+            if status.problem:
                 print_lines(f"Replica {status.replica_id} leads: {status.problem}")
         time.sleep(POLL_INTERVAL_S)
     print_lines(format_progress(run), *format_losses(run))

@@ -12,6 +12,7 @@ from gpsl.ledger.commands import Allocation, ContinueRun, OpenEpoch, ReopenEpoch
 from gpsl.ledger.run_state import RunState
 from gpsl.protocol import operator_messages as api
 from gpsl.sampling.schedule import Selection, rank_occurrences
+from gpsl.schedule.windows import check_total_steps
 
 
 def plan_continuation(run: RunState | None, request: api.ContinueRun) -> ContinueRun | None:
@@ -32,6 +33,7 @@ def plan_continuation(run: RunState | None, request: api.ContinueRun) -> Continu
         raise GpslError(f"max_steps = {max_steps} leaves no step; pass a larger --max-steps")
     if (epochs, max_steps) != (training.epochs, training.max_steps):
         total_steps = _count_total_steps(run, remaining_samples, max_steps)
+        check_total_steps(total_steps, epochs)
     factor = request.learning_rate_factor or run.learning_rate_factor
     replans_windows = total_steps > run.total_steps and not run.planned_windows[-1].trains_client
     return ContinueRun(request.request_id, epochs, max_steps, total_steps, factor, replans_windows)

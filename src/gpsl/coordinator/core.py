@@ -7,7 +7,9 @@ each batch of them.
 
 import functools
 import logging
+from collections.abc import Callable
 from datetime import datetime
+from operator import methodcaller
 
 import msgspec
 
@@ -16,12 +18,13 @@ from gpsl.consensus.log_segments import CorruptLogError
 from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.coordinator import status
 from gpsl.coordinator.environment import Environment, broadcast_command
+from gpsl.coordinator.evaluation import find_unevaluated_checkpoint
 from gpsl.coordinator.health import HealthMonitor
 from gpsl.coordinator.operations import exclude_revoked_clients, propose_change, revoke_replaced_certificates
 from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.reachability import ReachabilityMonitor
 from gpsl.coordinator.read_barrier import ReadBarrier
-from gpsl.coordinator.run_leader import LeaderPhase, RunLeader
+from gpsl.coordinator.run_leader import RunLeader
 from gpsl.coordinator.spans import Spans
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
@@ -74,6 +77,8 @@ class Coordinator:
         """The run id and the committed steps at that error."""
         self._build: commands.Build | None = None
         self._awaiting_commit: set[_Requester] = set()
+        self._queued_changes: dict[_Requester, Callable[[], None]] = {}
+        """For each request that waits in the `RunLeader`, a function that handles it again."""
         self._awaiting_step: dict[_Requester, int] = {}
         self._is_roster_stale = True
         self._certificate_expiries: dict[int, datetime] = {}
@@ -102,18 +107,14 @@ class Coordinator:
             self._build = reply.build
         elif isinstance(reply, trainer.Prepared):
             self._prepared = reply if reply.run_id == self._preparing_run_id else None
+            self._prepare_error = ""
             self._report_health()
         elif isinstance(reply, trainer.TrainerFailed):
             self._handle_trainer_failure(reply)
         elif isinstance(reply, trainer.AttemptEnded):
             self.spans.handle_attempt_ended(reply.attempt)
-        elif self._run_leader:
-            assert self._proposer and self._proposer.proposed.run
-            run = self._proposer.proposed.run
-            self._run_leader.handle_trainer_reply(reply)
-            if self._proposer.proposed.run is not run:
-                self._run_leader = None
-                self._proposer.call_when_committed(lambda: self._end_abandoned_run(run.link_count))
+        else:
+            self._call_run_leader(lambda leader: leader.handle_trainer_reply(reply))
 
     def handle_gateway_events(self, gateway: int, events: list[local.GatewayEvent]) -> None:
         self.health.gateways[gateway].message_count += 1
@@ -131,8 +132,8 @@ class Coordinator:
                 self._serials_in_use[event.client] = event.serial
                 if self._proposer:
                     revoke_replaced_certificates(self._proposer, event.client, event.serial)
-            elif self._run_leader:
-                self._run_leader.handle_session_event(gateway, event)
+            else:
+                self._call_run_leader(methodcaller("handle_session_event", gateway, event))
 
     def handle_tick(self) -> None:
         self.spans.handle_tick()
@@ -151,8 +152,8 @@ class Coordinator:
         if self._run_leader and (run := self.state.run):
             if self.health.is_gateway_suspected(run.settings.cluster.departure_timeout_s):
                 return  # No client times out for a gateway.
-            self._run_leader.handle_tick()
-            if self._run_leader.phase is LeaderPhase.IDLE:
+            self._call_run_leader(RunLeader.handle_tick)
+            if run.is_finished or run.is_paused or (self._run_leader and self._run_leader.resumes_at):
                 self._committed_at = self._environment.get_time()
 
     def handle_worker_restart(self) -> None:
@@ -162,6 +163,7 @@ class Coordinator:
         self._reachability.handle_gateway_restart()
         self._reads.discard_reads()
         self._awaiting_commit.clear()
+        self._queued_changes.clear()
         self._awaiting_step.clear()
         self._run_leader = self._preparing_run_id = self._prepared = None
         self._is_roster_stale = True
@@ -190,7 +192,7 @@ class Coordinator:
                 )
         if proposer and self._run_leader:
             self._record_build(proposer)
-            self._run_leader.process_changes()
+            self._call_run_leader(RunLeader.process_changes)
         pipeline = self._run_leader and self._run_leader.pipeline
         self.spans.end_other_attempts(pipeline.training_pass if pipeline else None)
 
@@ -220,6 +222,7 @@ class Coordinator:
             status.find_first_expiry(state, self._certificate_expiries),
             self._replicas,
             self._build,
+            self._awaits_final_evaluation(state.run),
         )
 
     @property
@@ -237,11 +240,38 @@ class Coordinator:
                 self.health.handle_device_error(failure.detail)
             if not is_repeated:
                 return
+        if failure.run_id not in (None, self._preparing_run_id):
+            return  # A replay of the ledger has passed that run.
         if failure.attempt is None:
             logger.error("the trainer cannot load the Task: %s", failure.detail)
             self._prepare_error = failure.detail
-        elif self._run_leader:
-            self._run_leader.handle_trainer_reply(failure)
+        else:
+            self._call_run_leader(lambda leader: leader.handle_trainer_reply(failure))
+
+    def _call_run_leader(self, handle_event: Callable[[RunLeader], None]) -> None:
+        """Any event may make the `RunLeader` abandon its run, after which it must propose nothing."""
+        leader, proposer = self._run_leader, self._proposer
+        if leader is None:
+            return
+        assert proposer and proposer.proposed.run
+        run = proposer.proposed.run
+        try:
+            handle_event(leader)
+        except commands.InvalidCommandError as error:
+            leader.fail_run(str(error))
+        if proposer.proposed.run is not run:
+            self._run_leader = None
+            proposer.call_when_committed(lambda: self._end_abandoned_run(run.link_count))
+            self._repeat_queued_changes()
+
+    def _repeat_queued_changes(self) -> None:
+        """The `RunLeader` whose queue held them is gone."""
+        while self._queued_changes:
+            self._queued_changes.pop(next(iter(self._queued_changes)))()
+
+    def _awaits_final_evaluation(self, run: RunState | None) -> bool:
+        may_validate = self._prepared.has_validation if self._prepared else not self._prepare_error
+        return bool(may_validate and run and run.is_finished and find_unevaluated_checkpoint(run))
 
     def _record_build(self, proposer: Proposer) -> None:
         run = proposer.proposed.run
@@ -293,7 +323,9 @@ class Coordinator:
             self._resign()
         state.applied_index, state.applied_term = entry.index, entry.term
         command = commands.decode_record(entry.payload).command if entry.payload else None
-        if not isinstance(command, commands.RecordTimers):  # These commit while training waits.
+        if not isinstance(
+            command, commands.RecordTimers | commands.RecordActivity
+        ):  # Also while training waits.
             self._committed_at = self._environment.get_time()
         if command is None:
             return
@@ -317,11 +349,11 @@ class Coordinator:
             self._end_run_leadership()
         if isinstance(command, commands.PauseRun) and not command.error and self._prepare_error:
             self._preparing_run_id = None  # The operator may have installed the Task since.
+        for line in status.describe_command(state, command):  # The leader that proposed it may be gone.
+            event_logger.warning("%s (ledger entry %d)", line, entry.index)
         if self._proposer:
             if run and self._run_leader and (effects.link or run.is_finished):
                 broadcast_command(self._environment, local.ChainExtended(run.link_count, run.is_finished))
-            for line in status.describe_command(state, command):
-                event_logger.warning("%s", line)
             self._proposer.handle_commit()
 
     def _resign(self) -> None:
@@ -334,6 +366,7 @@ class Coordinator:
     def _end_run_leadership(self) -> None:
         self._run_leader = None
         broadcast_command(self._environment, local.Resignation())
+        self._repeat_queued_changes()
 
     def _end_abandoned_run(self, link_count: int) -> None:
         """The clients get its last links, which show which of their records count."""
@@ -388,7 +421,17 @@ class Coordinator:
                 self._reply(requester, status.list_runs(self.state))
             else:
                 assert not isinstance(request, api.ReadBlob), "the gateway answers it"
+                run = proposer.proposed.run
+                is_new_run = isinstance(request, api.StartRun) and run and request.run_id != run.run_id
+                if is_new_run and run and not run.is_stopped and self._awaits_final_evaluation(run):
+                    raise GpslError(
+                        f"a new run would cancel the final evaluation of run {run.run_id.hex()}; "
+                        "`gpsl run wait` awaits it"
+                    )
                 self._awaiting_commit.add(requester)
+                self._queued_changes[requester] = functools.partial(
+                    self._handle_operator_request, requester, operator, request
+                )
                 on_proposed = functools.partial(
                     self._await_change, requester, proposer, proposer.proposed.run
                 )
@@ -403,6 +446,7 @@ class Coordinator:
         previous_run: RunState | None,
         error: GpslError | None,
     ) -> None:
+        self._queued_changes.pop(requester, None)
         if error:
             self._reply(requester, api.Failed(str(error)))
             return
@@ -441,5 +485,6 @@ class Coordinator:
 
     def _reply(self, requester: _Requester, reply: api.OperatorReply) -> None:
         self._awaiting_commit.discard(requester)
+        self._queued_changes.pop(requester, None)
         gateway, connection_id = requester
         self._environment.send_to_gateway(gateway, local.ReplyToOperator(connection_id, reply))

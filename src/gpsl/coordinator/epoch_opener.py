@@ -22,7 +22,7 @@ from gpsl.ledger.layout import Layout
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import trainer_messages as trainer
 from gpsl.schedule.limits import choose_pipeline_settings
-from gpsl.schedule.windows import RunLength
+from gpsl.schedule.windows import RunLength, check_total_steps
 from gpsl.settings import PipelineSettings
 
 logger = logging.getLogger(__name__)
@@ -189,6 +189,7 @@ class EpochOpener:
         total_steps = RunLength.from_settings(training, int(sample_counts.sum())).total_steps
         sizes = prepared.get_tensor_sizes(layout)
         try:
+            check_total_steps(total_steps, training.epochs)
             settings = choose_pipeline_settings(training, total_steps, sample_counts, sizes)
         except ConfigurationError as error:
             self._fail_run(str(error))

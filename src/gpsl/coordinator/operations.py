@@ -9,15 +9,16 @@ from msgspec.structs import replace
 from gpsl.coordinator.continuation import plan_continuation
 from gpsl.coordinator.membership import build_departure, is_excluded_by_operator
 from gpsl.coordinator.proposer import Proposer
+from gpsl.coordinator.registration import check_registration
 from gpsl.coordinator.row_changes import build_withdrawal, prevent_second_sums
 from gpsl.coordinator.run_leader import RunLeader
 from gpsl.coordinator.sum_history import SumHistory
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
 from gpsl.ledger.metric_goal import MetricGoal
+from gpsl.ledger.run_state import RunState
 from gpsl.protocol import operator_messages as api
 from gpsl.protocol.gateway_messages import StartRunFromWeights
-from gpsl.sampling.draws import MAX_CLIENTS
 from gpsl.settings import RunSettings, check_cluster_changes
 from gpsl.training_hours import TrainingHours
 
@@ -90,6 +91,10 @@ def _propose_commands(
     state = proposer.proposed
     run = state.run if state.run and not state.run.is_finished else None
     match request:
+        case api.RunRequest() if not _is_for_run(request, state.run):
+            is_ended = any(past.run_id.hex() == request.run_id for past in state.past_runs)
+            if not (is_ended and isinstance(request, api.StopRun)):
+                raise GpslError("another run has started since this command began; see `gpsl status`")
         case api.StartRun():
             if any(known and known.run_id == request.run_id for known in (*state.past_runs, state.run)):
                 return
@@ -115,12 +120,11 @@ def _propose_commands(
             if cluster != state.run.settings.cluster:
                 proposer.propose(change, operator=operator)
         case api.RegisterClients():
-            names = {name for name, _ in request.certificates} | state.get_client_indices().keys()
-            if len(names) > MAX_CLIENTS:
-                raise GpslError(f"a cluster holds at most {MAX_CLIENTS} clients")
-            proposer.propose(
-                commands.RegisterClients(request.certificates, request.revokes_others), operator=operator
+            check_registration(state, request)
+            registration = commands.RegisterClients(
+                request.certificates, request.revokes_others, lifts_drop=request.purpose == "admit"
             )
+            proposer.propose(registration, operator=operator)
             if run_leader:
                 for client in _find_clients(proposer, [name for name, _ in request.certificates]):
                     run_leader.membership.offer_return(client)
@@ -129,9 +133,11 @@ def _propose_commands(
             proposer.propose(commands.RevokeClient(client), operator=operator)
             if run:
                 _exclude_clients([client], "revoked", operator, proposer, run_leader)
+        case api.StopRun() if state.run:  # A finished run could still continue.
+            if not state.run.is_stopped:
+                proposer.propose(commands.StopRun(), operator=operator)
         case _ if run is None:
-            if not (isinstance(request, api.StopRun) and state.run):
-                raise GpslError("no run is in progress")
+            raise GpslError("no run is in progress")
         case api.DropClients():
             _exclude_clients(
                 _find_clients(proposer, request.names), "operator", operator, proposer, run_leader
@@ -152,8 +158,12 @@ def _propose_commands(
             )
         case api.ResumeRun():
             proposer.propose(commands.PauseRun(None), operator=operator)
-        case api.StopRun():
-            proposer.propose(commands.StopRun(), operator=operator)
+
+
+def _is_for_run(request: api.RunRequest, run: RunState | None) -> bool:
+    if run is None or request.run_id is None:
+        return True
+    return request.run_id in (run.run_id.hex(), run.predecessor and run.predecessor.run_id)
 
 
 def exclude_revoked_clients(proposer: Proposer, run_leader: RunLeader | None) -> None:

@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 
 from gpsl.consensus.interface import Propose, ReplicatePrefix
 from gpsl.coordinator.environment import Environment
-from gpsl.ledger.commands import Command, encode_record
+from gpsl.ledger.commands import Command, encode_valid_record
 from gpsl.ledger.state import ClusterState
 from gpsl.transport.shared_buffer import Blob, Content
 
@@ -31,7 +31,7 @@ class Proposer:
     def propose(
         self, command: Command, blobs: Sequence[Blob] = (), operator: str = "", prefix_id: bytes = b""
     ) -> None:
-        payload = encode_record(command, self._environment.get_time(), operator)
+        payload = encode_valid_record(command, self._environment.get_time(), operator)
         effects = self.proposed.apply_command(command, payload)
         self._pending.append([])
         self._environment.send_to_consensus(

@@ -235,7 +235,7 @@ class RunLeader:
                 if reply.request_id in (attempt, self.evaluation and self.evaluation.evaluation_id):
                     raise BlobError(reply.detail)  # The replica's restart repairs the blob.
             case trainer.TrainerFailed() if attempt is not None and reply.attempt == attempt:
-                if reply.fails_trial:
+                if reply.fails_trial and pipeline:  # No schedule affects the initial state.
                     self._proposer.propose(plan_successor(self._run, reply.detail))
                 else:
                     self.fail_run(reply.detail)

@@ -26,6 +26,7 @@ def build_run_status(state: ClusterState, run: RunState, is_off_hours: bool) -> 
         run_id=run.run_id.hex(),
         phase=_get_phase(run, is_off_hours),
         error=run.error,
+        is_stopped=run.is_stopped,
         committed_steps=run.step_count,
         total_steps=run.total_steps or None,
         epoch=run.epoch.index if run.epoch else None,
@@ -222,7 +223,7 @@ def _describe_outliers(names: list[str]) -> str:
 
 def _get_phase(run: RunState, is_off_hours: bool) -> api.RunPhase:
     if run.is_finished:
-        return "stopped" if run.is_stopped else "finished"
+        return "stopped" if run.is_interrupted else "finished"
     if run.is_paused:
         return "paused"
     if is_off_hours:

@@ -4,6 +4,7 @@ import unicodedata
 from collections.abc import Iterable
 
 from gpsl.errors import ConfigurationError
+from gpsl.ledger.state import fold_client_name
 
 MAX_NAME_BYTES = 200
 ALLOWED_PUNCTUATION = " .,-_'()&+#"
@@ -34,11 +35,6 @@ def is_valid_client_name(name: str) -> bool:
         return validate_client_name(name) == name
     except ConfigurationError:
         return False
-
-
-def fold_client_name(name: str) -> str:
-    """Return a key that is equal for names that a case-insensitive file system may not distinguish."""
-    return unicodedata.normalize("NFKC", name).casefold()
 
 
 def validate_client_names(names: Iterable[str]) -> list[str]:

@@ -56,7 +56,7 @@ class Operator:
         self.addresses = dict(enumerate(addresses)) if addresses else bundle.replicas.get_client_addresses()
         self.on_replicas_changed: Callable[[ReplicaSet], None] = lambda _: None
         self.expires_at = bundle.expires_at
-        self._timeout_s = timeout_s
+        self.timeout_s = timeout_s
         self._tls_context = build_client_context(bundle.credentials)
 
     async def call_replica(
@@ -132,7 +132,7 @@ class Operator:
             await _cancel_calls(calls)
 
     async def call_leader(self, request: api.OperatorRequest, reply_type: type[R]) -> R:
-        deadline = asyncio.get_running_loop().time() + self._timeout_s
+        deadline = asyncio.get_running_loop().time() + self.timeout_s
         hint = ""
         is_sent = False
         while asyncio.get_running_loop().time() < deadline:
@@ -140,6 +140,8 @@ class Operator:
             if status := await self.get_leader_status():
                 if isinstance(request, api.GetStatus) and isinstance(status, reply_type):
                     return status
+                if isinstance(request, api.RunRequest) and request.run_id is None:
+                    request = msgspec.structs.replace(request, run_id=status.run.run_id if status.run else "")
                 is_sent = True
                 try:
                     if isinstance(reply := await self.call_replica(status.replica_id, request), reply_type):
@@ -165,7 +167,7 @@ class Operator:
                 ". The request was sent and may still take effect; check `gpsl status` before repeating it"
             )
         raise NoLeaderError(
-            f"no leader answered within {self._timeout_s:g} s: {await self.describe_replicas()}{hint}"
+            f"no leader answered within {self.timeout_s:g} s: {await self.describe_replicas()}{hint}"
         )
 
     async def describe_replicas(self) -> str:

@@ -14,7 +14,7 @@ from gpsl.errors import GpslError
 from gpsl.ledger.layout import Layout
 from gpsl.settings import PipelineSettings, RunSettings, SettingValue, WindowSchedule
 
-LEDGER_FORMAT_VERSION = 4
+LEDGER_FORMAT_VERSION = 5
 """Older versions lack commands, and fields whose defaults have their meaning."""
 
 DepartureReason = Literal[
@@ -61,11 +61,13 @@ class _Command(msgspec.Struct, frozen=True):
 
 
 class RegisterClients(_Command, frozen=True, tag="RegisterClients"):
-    """Adds clients to the roster, or certificates to known clients. Lifts an operator's drop."""
+    """Adds clients to the roster, or certificates to known clients."""
 
     certificates: list[tuple[str, int]]
     """Pairs of client name and certificate serial number."""
     revokes_others: bool = False
+    lifts_drop: bool = True
+    """Whether a client that an operator has dropped may return. False for a renewal."""
 
 
 class RevokeCertificates(_Command, frozen=True, tag="RevokeCertificates"):
@@ -432,6 +434,10 @@ class Record(msgspec.Struct, frozen=True, array_like=True):
     command: Command
 
 
+class InvalidCommandError(GpslError):
+    """A command has a value that the ledger's format excludes."""
+
+
 _decoder = msgspec.msgpack.Decoder(Record)
 
 
@@ -462,6 +468,16 @@ def rank_activities(
 
 def encode_record(command: Command, time: float, operator: str = "") -> bytes:
     return msgspec.msgpack.encode(Record(LEDGER_FORMAT_VERSION, time, operator, command))
+
+
+def encode_valid_record(command: Command, time: float, operator: str) -> bytes:
+    """Raise `InvalidCommandError` unless every replica can decode the result."""
+    try:
+        payload = encode_record(command, time, operator)
+        _decoder.decode(payload)
+    except (msgspec.MsgspecError, OverflowError, UnicodeError, RecursionError) as error:
+        raise InvalidCommandError(f"the ledger cannot store {type(command).__name__}: {error}") from error
+    return payload
 
 
 def decode_record(payload: bytes) -> Record:

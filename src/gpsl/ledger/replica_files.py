@@ -19,7 +19,7 @@ from gpsl.storage.records import encode_record, iterate_records
 
 logger = logging.getLogger(__name__)
 
-SNAPSHOT_FORMAT_VERSION = 5
+SNAPSHOT_FORMAT_VERSION = 6
 
 
 class _SnapshotPosition(msgspec.Struct):

@@ -45,6 +45,8 @@ class RunState(msgspec.Struct):
     chain_hash: bytes
     error: str = ""
     is_stopped: bool = False
+    is_interrupted: bool = False
+    """Whether it was stopped before it had finished."""
     predecessor: commands.AbandonedRun | None = None
     initialization: commands.InitializeRun | None = None
     epoch: Epoch | None = None
@@ -275,6 +277,7 @@ class RunState(msgspec.Struct):
             case commands.RecordTimers():
                 self.timers = command
             case commands.StopRun():
+                self.is_interrupted |= not self.is_finished
                 self.is_stopped = True
             case commands.RecordEvaluation():
                 self.evaluation = command

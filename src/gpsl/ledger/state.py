@@ -1,5 +1,6 @@
 """The replicated state of a cluster: its roster and its runs."""
 
+import unicodedata
 from typing import Any, Self
 
 import msgspec
@@ -23,6 +24,7 @@ class PastRun(msgspec.Struct, frozen=True):
     checkpoints: list[Checkpoint]
     evaluation: commands.RecordEvaluation | None
     abandonment: commands.AbandonedRun | None = None
+    is_interrupted: bool = False
 
 
 class ClusterState(msgspec.Struct):
@@ -99,9 +101,14 @@ class ClusterState(msgspec.Struct):
                 self.clients[client].serials = []
             if serial not in self.clients[client].serials:
                 self.clients[client].serials.append(serial)
-            departure = self.run.departures.get(client) if self.run else None
+            departure = self.run.departures.get(client) if self.run and command.lifts_drop else None
             if self.run and departure and departure.reason in ("operator", "revoked"):
                 self.run.departures[client] = msgspec.structs.replace(departure, may_return=True)
+
+
+def fold_client_name(name: str) -> str:
+    """Return a key that is equal for names that a case-insensitive file system may not distinguish."""
+    return unicodedata.normalize("NFKC", name).casefold()
 
 
 def summarize_run(run: RunState) -> PastRun:
@@ -109,7 +116,9 @@ def summarize_run(run: RunState) -> PastRun:
     checkpoints = list(run.checkpoints)
     if run.initialization and run.latest_checkpoint not in checkpoints:
         checkpoints.append(run.latest_checkpoint)
-    return PastRun(run.run_id, run.settings, run.first_log_index, checkpoints, run.evaluation)
+    return PastRun(
+        run.run_id, run.settings, run.first_log_index, checkpoints, run.evaluation, None, run.is_interrupted
+    )
 
 
 def _encode_array(array: Any) -> tuple[str, bytes]:

@@ -13,6 +13,7 @@ from pathlib import Path
 import torch
 
 from gpsl.errors import ConfigurationError, GpslError, TaskError
+from gpsl.logs import escape_surrogates
 from gpsl.model.batch_norm import check_batch_independence
 from gpsl.model.determinism import describe_nondeterministic_kernel, require_deterministic_kernels
 from gpsl.model.model_part import list_aliases, list_model_parts
@@ -28,7 +29,7 @@ _LIBRARY_DIRECTORIES = (str(Path(__file__).parents[1]), str(Path(torch.__file__)
 def describe_exception(error: BaseException) -> str:
     """Return the exception's type and message, and the innermost line of user code that it passed."""
     if isinstance(error, GpslError):
-        return str(error)
+        return escape_surrogates(str(error))
     frames = traceback.extract_tb(error.__traceback__)
     frames_of_user = [
         frame
@@ -37,7 +38,9 @@ def describe_exception(error: BaseException) -> str:
         and "site-packages" not in frame.filename
     ]
     location = f" ({frames_of_user[-1].filename}, line {frames_of_user[-1].lineno})" if frames_of_user else ""
-    return f"{type(error).__name__}: {describe_nondeterministic_kernel(error) or error}{location}"
+    return escape_surrogates(
+        f"{type(error).__name__}: {describe_nondeterministic_kernel(error) or error}{location}"
+    )
 
 
 @contextmanager

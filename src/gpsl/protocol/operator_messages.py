@@ -28,6 +28,8 @@ from gpsl.settings import (
 from gpsl.transport.framing import Message
 
 RunPhase = Literal["starting", "training", "off_hours", "paused", "finished", "stopped"]
+RegistrationPurpose = Literal["add", "renew", "admit"]
+"""`add` needs a new name, and `renew` a client that is not revoked. `admit` lifts a drop or a revocation."""
 
 
 class DepartureStatus(msgspec.Struct):
@@ -70,6 +72,8 @@ class RunStatus(msgspec.Struct):
     """Only replicas with its arithmetic train the run."""
     deferrals: dict[str, int] = {}
     """For each client that is deferred now, the steps that had committed before."""
+    is_stopped: bool = False
+    """Also true for a run that was stopped after it had finished."""
 
 
 class GuardedLoss(msgspec.Struct):
@@ -137,6 +141,8 @@ class ReplicaStatus(Message):
     """The last set whose commit this replica knows of."""
     build: Build | None = None
     """None until the trainer has started."""
+    awaits_final_evaluation: bool = False
+    """The run has ended, and its last state is to be validated, or may be once the Task is loaded."""
 
 
 class ClientStatus(msgspec.Struct):
@@ -202,16 +208,23 @@ class StartRun(Message):
     pause_step: int | None = None
 
 
-class PauseRun(Message):
+class RunRequest(Message, kw_only=True):
+    """A change of one run. A repeated request must not reach a later run."""
+
+    run_id: str | None = None
+    """Also names the run that replaces it after a failed trial. None names the current run."""
+
+
+class PauseRun(RunRequest):
     step: int | None = None
     """Pause after the window that contains this step. None pauses at once."""
 
 
-class ResumeRun(Message):
+class ResumeRun(RunRequest):
     pass
 
 
-class ContinueRun(Message):
+class ContinueRun(RunRequest):
     """None keeps a value."""
 
     request_id: bytes
@@ -220,12 +233,12 @@ class ContinueRun(Message):
     learning_rate_factor: PositiveFloat | None = None
 
 
-class ChangeSettings(Message):
+class ChangeSettings(RunRequest):
     values: dict[str, SettingValue]
     """By key of the `[cluster]` table."""
 
 
-class StopRun(Message):
+class StopRun(RunRequest):
     pass
 
 
@@ -233,25 +246,26 @@ class RegisterClients(Message):
     certificates: list[tuple[str, int]]
     revokes_others: bool = False
     """Whether the clients' earlier certificates become invalid."""
+    purpose: RegistrationPurpose = "admit"
 
 
 class RevokeClient(Message):
     name: str
 
 
-class DropClients(Message):
+class DropClients(RunRequest):
     names: list[str]
 
 
-class AcceptLoss(Message):
+class AcceptLoss(RunRequest):
     loss: GuardedLoss
 
 
-class AcceptInputs(Message):
+class AcceptInputs(RunRequest):
     names: list[str]
 
 
-class AcceptBuild(Message):
+class AcceptBuild(RunRequest):
     replica_id: int
     build: Build
 

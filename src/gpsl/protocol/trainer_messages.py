@@ -196,6 +196,8 @@ class TrainerFailed(Message):
     """If True, the process cannot use its device again."""
     fails_trial: bool = False
     """If True, training diverged under a trial's schedule, so a run without the trial may succeed."""
+    run_id: bytes | None = None
+    """That of the last `Prepare`."""
 
 
 class EvaluationBegun(Message):

@@ -9,7 +9,18 @@ from typing import NamedTuple, Self
 
 import msgspec
 
+from gpsl.errors import ConfigurationError
 from gpsl.settings import PipelineSettings, TrainingSettings, WindowSchedule
+
+MAX_TOTAL_STEPS = 2**53
+
+
+def check_total_steps(total_steps: int, epochs: int) -> None:
+    if total_steps > MAX_TOTAL_STEPS:
+        raise ConfigurationError(
+            f"training.epochs = {epochs} gives {total_steps:,} steps, and a run has at most "
+            f"{MAX_TOTAL_STEPS:,}; lower it, or set training.max_steps"
+        )
 
 
 class RunLength(NamedTuple):

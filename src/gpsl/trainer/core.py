@@ -57,6 +57,7 @@ class Trainer:
         self._read_blob = read_blob
         self._device = device
         self._send = send
+        self._run_id: bytes | None = None
         self._attempt: int | None = None
         self._jobs: deque[Iterator[None]] = deque()
         self._pending: dict[int, _PendingWindow] = {}
@@ -124,7 +125,9 @@ class Trainer:
         is_device_error = not self._is_device_usable()
         fails_trial = isinstance(error, DivergenceError) and self._engine.client_updater.is_in_trial
         self._send(
-            messages.TrainerFailed(self._attempt, describe_exception(error), is_device_error, fails_trial)
+            messages.TrainerFailed(
+                self._attempt, describe_exception(error), is_device_error, fails_trial, self._run_id
+            )
         )
         self._begin_attempt(None)
 
@@ -137,7 +140,7 @@ class Trainer:
         return True
 
     def _prepare(self, request: messages.Prepare) -> None:
-        self._settings, self._is_task_checked = request.settings, False
+        self._run_id, self._settings, self._is_task_checked = request.run_id, request.settings, False
         self._wait_policy = WaitPolicy()
         if hasattr(self, "_engine"):  # The Task's global variables would outlive the previous run.
             self._engine.model.task_state.variables.reset_attributes()

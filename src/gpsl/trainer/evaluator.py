@@ -13,6 +13,7 @@ from torch.utils._pytree import tree_map
 from gpsl.errors import TaskError
 from gpsl.ledger.commands import ClientMetrics, RecordEvaluation
 from gpsl.ledger.layout import Layout
+from gpsl.logs import escape_surrogates
 from gpsl.model.attributes import AttributeStore
 from gpsl.model.export import select_inference_weights
 from gpsl.model.loading import (
@@ -186,7 +187,9 @@ class Evaluator:
             **self._task.compute_metrics(outputs, labels),
         }
         with convert_task_errors("converting the results of compute_metrics to numbers"):
-            return len(labels), {str(name): float(value) for name, value in metrics.items()}
+            return len(labels), {
+                escape_surrogates(str(name)): float(value) for name, value in metrics.items()
+            }
 
 
 def _select_finite(values: dict[str, float]) -> dict[str, float]:
