@@ -84,9 +84,11 @@ class GatewayWindow:
 
     def write_last_rows(self, request: OpenRequest, reply: wire.ForwardReply) -> bool:
         """Return whether `reply` has completed the client's rows."""
+        layout, start = self.shape.layout, request.first_row + reply.first_row
+        if reply.layout not in (None, layout):
+            raise InvalidReplyError(f"its samples have {reply.layout}, expected {layout}")
         if (buffer := self._get_row_destination(request, reply.first_row)) is None:
             return False
-        layout, start = self.shape.layout, request.first_row + reply.first_row
         activations = _check_rows(
             "activations", reply.activations, len(request.offsets) - start, layout.activation
         )

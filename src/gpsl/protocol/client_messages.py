@@ -108,6 +108,8 @@ class Inventory(Message):
     input_magnitude: Annotated[float, Meta(ge=0, le=1e300)] = 0.0
     """The largest absolute input value of the probed samples."""
     label_magnitude: Annotated[float, Meta(ge=0, le=1e300)] = 0.0
+    is_reordered: bool = False
+    """Whether samples without ids have other indices than in the request's `previous_allocation`."""
 
 
 class ActivationRows(Message):
@@ -124,6 +126,8 @@ class ForwardReply(Message):
     labels: memoryview
     """Those of all requested rows."""
     first_row: Count = 0
+    layout: Layout | None = None
+    """That of the rows, if there are any. Their byte count does not show a dtype or a transposed shape."""
 
 
 class BackwardReply(Message):
@@ -177,6 +181,8 @@ class ValidationReply(Message):
     activations: memoryview
     labels: memoryview
     error: Detail = ""
+    layout: Layout | None = None
+    """As in `ForwardReply`."""
 
 
 class Leave(Message):
