@@ -29,7 +29,7 @@ from tests.training.tasks import CLASSES, FEATURES, build_task
 DIRECTORY = Path(__file__).parent
 UNFINISHED_RUNS = sorted(path.parent for path in DIRECTORY.glob("*/continued"))
 RELEASES = sorted(path.parents[1] for path in DIRECTORY.glob("*/output/summary.json"))
-NEWEST_RELEASE = "77b8ade"
+NEWEST_RELEASE = "72dc0bd"
 CONTINUATION_TIMEOUT_S = 900
 SAMPLE_COUNTS = [41, 30, 12]
 PRESERVED_KEYS = ("run_id", "committed_steps", "borrowed_samples", "membership_events")
@@ -128,3 +128,11 @@ def test_run_that_was_killed_during_its_trial_finishes(tmp_path):
     summary, result = continue_run(DIRECTORY / "77b8ade-trial-unfinished", tmp_path)
     assert (summary["committed_steps"], summary["dropped_samples"]) == (10_002, 0)
     assert measure_accuracy(result.weights, {"variant": "wide_server"}) > 0.9
+
+
+@pytest.mark.slow
+def test_run_that_was_killed_during_a_deferral_loses_no_sample_of_that_client(tmp_path):
+    summary, result = continue_run(DIRECTORY / "72dc0bd-deferred-unfinished", tmp_path)
+    events = [event["event"] for event in summary["membership_events"] if event["client"] == "2"]
+    assert events == ["deferral", "return"]
+    assert result.list_indices(0, 2) == list(range(100))
