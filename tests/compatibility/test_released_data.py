@@ -38,9 +38,8 @@ PRESERVED_KEYS = ("run_id", "committed_steps", "borrowed_samples", "membership_e
 def assert_same_summary(summary, expected_summary, keys):
     """Releases without `epoch_losses` did not count the later epochs that a departed client missed."""
     assert {key: summary[key] for key in keys} == {key: expected_summary[key] for key in keys}
-    departures = [event for event in summary["membership_events"] if event["event"] == "departure"]
-    missed_count = sum(SAMPLE_COUNTS[int(event["client"])] for event in departures)
-    missed_count *= "epoch_losses" not in expected_summary
+    events = [] if "epoch_losses" in expected_summary else summary["membership_events"]
+    missed_count = sum(SAMPLE_COUNTS[int(e["client"])] for e in events if e["event"] == "departure")
     assert summary["dropped_samples"] == expected_summary["dropped_samples"] + missed_count
 
 
