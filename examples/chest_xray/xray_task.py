@@ -170,7 +170,10 @@ class ChestXrayTask(gpsl.Task):
         return self._load_images(client, "labels.csv")
 
     def load_validation_dataset(self, client: gpsl.ClientContext) -> ImageDataset | None:
-        if client.data_dir is None or not (client.data_dir / "validation.csv").exists():
+        if client.data_dir is None:
+            return None
+        if not (client.data_dir / "validation.csv").exists():
+            (client.data_dir / "labels.csv").stat()  # Raises if the data is not mounted.
             return None
         return self._load_images(client, "validation.csv")
 

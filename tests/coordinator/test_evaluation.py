@@ -67,6 +67,26 @@ def test_required_evaluation_waits_until_the_client_departs():
     assert leader.run.early_stopping.best_evaluation.missing_clients == [1]
 
 
+def test_pause_suspends_the_timeout_of_a_burst():
+    leader, evaluation = begin_required_evaluation()
+    assert send_reply(evaluation, 1, unreadable_count=100).is_outage
+    leader.run.apply_command(commands.PauseRun(0), b"")
+    leader.now = 2 * leader.run.settings.cluster.departure_timeout_s
+    assert finish_evaluation(leader, evaluation) is None
+    leader.run.apply_command(commands.PauseRun(None), b"")
+    assert send_reply(evaluation, 1, unreadable_count=100).is_outage
+
+
+def test_client_whose_validation_set_is_gone_is_awaited_and_then_missing():
+    leader, evaluation = begin_required_evaluation()
+    leader.run.validated_clients.add(1)
+    assert send_reply(evaluation, 1).is_outage and finish_evaluation(leader, evaluation) is None
+    leader.now = 2 * leader.run.settings.cluster.departure_timeout_s
+    assert send_reply(evaluation, 1) is None
+    result = finish_evaluation(leader, evaluation)
+    assert result.missing_clients == [1] and not result.is_partial and not evaluation.is_outdated(result)
+
+
 def test_result_is_outdated_after_a_membership_change():
     leader, evaluation = begin_required_evaluation()
     send_reply(evaluation, 1)

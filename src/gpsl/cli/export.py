@@ -1,6 +1,5 @@
 """`gpsl export`."""
 
-import functools
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -98,6 +97,7 @@ async def fetch_state(
 def _find_best_step(operator: "Operator", run_prefix: str, metric: str) -> tuple[str, int]:
     """Return the run's id and the step of its best state. Of equal ones, the earliest kept one is best."""
     from gpsl.ledger.metric_goal import MetricGoal
+    from gpsl.ledger.ranking import Ranking
     from gpsl.protocol import operator_messages as api
 
     goal = MetricGoal.parse(metric)
@@ -117,14 +117,16 @@ def _find_best_step(operator: "Operator", run_prefix: str, metric: str) -> tuple
             to_stderr=True,
         )
 
-    def choose_better(best: "RecordEvaluation", later: "RecordEvaluation") -> "RecordEvaluation":
-        improvement = goal.compute_improvement(later, best)
-        return later if (improvement, later.step in kept_steps) > (0, best.step in kept_steps) else best
+    def select_best(evaluations: "list[RecordEvaluation]") -> "RecordEvaluation":
+        ranking = Ranking()
+        best = [e for e in evaluations if ranking.add_evaluation(e, goal)][-1]
+        kept = (e for e in evaluations if e.step >= best.step and e.step in kept_steps)
+        return next((e for e in kept if goal.compute_improvement(e, best) == 0), best)
 
-    best = functools.reduce(choose_better, candidates)
+    best = select_best(candidates)
     if best.step not in kept_steps:
         kept_candidates = [e for e in candidates if e.step in kept_steps]
-        kept = functools.reduce(choose_better, kept_candidates) if kept_candidates else None
+        kept = select_best(kept_candidates) if kept_candidates else None
         raise GpslError(
             f"step {best.step:,} had the best {goal.name}, {best.metrics[goal.name]:.4f}, but "
             f"training.keep_checkpoints = {run.settings.training.keep_checkpoints} has deleted it; "

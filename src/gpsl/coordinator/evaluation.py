@@ -8,7 +8,8 @@ so only a departure ends the wait for a client. Any other evaluation lists the c
 progress as missing, and its result is partial.
 
 As in training, a burst of unreadable samples may be an outage of the client's storage. A required evaluation
-repeats the request until `departure_timeout_s` has passed.
+repeats the request until `departure_timeout_s` has passed. So may an empty validation set of a client that
+had one, which the result then lists as missing. No timeout runs while the run is paused.
 """
 
 from collections import Counter
@@ -63,6 +64,7 @@ class Evaluation:
         self._failure_times: dict[int, float] = {}
         self._burst_start_times: dict[int, float] = {}
         self._unreadable_counts: Counter[int] = Counter()
+        self._emptied_clients: set[int] = set()
         self._total_rows: dict[int, int] = {}
         self._clients_at_trainer: set[int] = set()
         self._weights: memoryview | None = None
@@ -111,7 +113,13 @@ class Evaluation:
         row_count = len(reply.labels) // self._layout.label.row_bytes
         unreadable_count = max(0, min(self._max_rows, reply.total_rows - reply.first_row) - row_count)
         detail = self._check_reply(reply, row_count)
-        if problem := Problem(detail) if detail else self._check_burst(client, unreadable_count):
+        if detail:
+            problem: Problem | None = Problem(detail)
+        elif reply.total_rows == 0 and client in self._run.validated_clients:
+            problem = self._check_emptied_set(client)
+        else:
+            problem = self._check_burst(client, unreadable_count)
+        if problem:
             self._failure_times[client] = self._environment.get_time()
             return problem
         self._failure_times.pop(client, None)
@@ -147,8 +155,11 @@ class Evaluation:
                 return msgspec.structs.replace(
                     reply.result,
                     unreadable_samples=self._count_unreadable_samples(reply.result),
-                    is_partial=not self._get_departed_clients() >= set(reply.result.missing_clients),
+                    is_partial=not {*self._get_departed_clients(), *self._emptied_clients}.issuperset(
+                        reply.result.missing_clients
+                    ),
                     is_compared_by_client=True,
+                    is_ranked=True,
                 )
             case trainer.EvaluationFailed():
                 return RecordEvaluation(self.checkpoint.step, 0, {}, [], [], reply.detail)
@@ -157,17 +168,24 @@ class Evaluation:
     def is_outdated(self, result: RecordEvaluation) -> bool:
         """Return whether the membership changed, or the run continued, while the trainer built `result`."""
         return (
-            self.is_required and not result.error and result.missing_clients != sorted(self._run.departures)
+            self.is_required
+            and not result.error
+            and result.missing_clients != sorted({*self._run.departures, *self._emptied_clients})
         )
 
     def check_completion(self) -> None:
         if self._weights is None or self._is_finishing:
             return
+        if self._run.is_paused and not self._run.is_finished:
+            self._last_progress_at = self._environment.get_time()
+            self._burst_start_times.clear()
         if self.is_required:
             self._repeat_failed_requests()
         if next(self._iterate_pending_clients(), None) is None or self._is_expired():
             self._is_finishing = True
-            missing_clients = sorted({*self._get_departed_clients(), *self._next_rows})
+            missing_clients = sorted(
+                {*self._get_departed_clients(), *self._next_rows, *self._emptied_clients}
+            )
             self._next_rows.clear()
             self._environment.send_to_trainer(
                 trainer.FinishEvaluation(self.evaluation_id, self.checkpoint.step, missing_clients)
@@ -225,10 +243,21 @@ class Evaluation:
         if not self.is_required or new_count <= ALLOWED_UNREADABLE_SAMPLES:
             self._burst_start_times.pop(client, None)
             return None
-        now = self._environment.get_time()
-        if now >= self._burst_start_times.setdefault(client, now) + self._timeout_s:
+        if self._has_outage_expired(client):
             return None
         return Problem(f"at least {new_count} of its validation samples are unreadable; retrying", True)
+
+    def _check_emptied_set(self, client: int) -> Problem | None:
+        """A client may have removed its validation set, so that costs one timeout or one partial result."""
+        was_missing = self._run.evaluation and client in self._run.evaluation.missing_clients
+        if not (was_missing or self._has_outage_expired(client)):
+            return Problem("it has no validation samples, but had some earlier in this run", True)
+        self._emptied_clients.add(client)
+        return None
+
+    def _has_outage_expired(self, client: int) -> bool:
+        now = self._environment.get_time()
+        return now >= self._burst_start_times.setdefault(client, now) + self._timeout_s
 
     def _count_unreadable_samples(self, result: RecordEvaluation) -> dict[int, int]:
         counts = +self._unreadable_counts

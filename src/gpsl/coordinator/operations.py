@@ -56,7 +56,9 @@ def _list_removed_clients(request: api.ChangeRequest) -> list[str] | None:
             return [request.name]
         case api.AcceptLoss():
             return request.loss.absent_clients or None
-    return [] if request == api.PauseRun(None) else None
+        case api.PauseRun(step=None):
+            return []
+    return None
 
 
 def _exclude_clients(

@@ -46,7 +46,7 @@ def build_run_status(state: ClusterState, run: RunState, is_off_hours: bool) -> 
         dropped_by_size_decile=losses[-1].dropped_by_size_decile if losses else [],
         epoch_losses=losses,
         early_stopping=run.early_stopping
-        and msgspec.structs.replace(run.early_stopping, best_evaluation=None),
+        and msgspec.structs.replace(run.early_stopping, best_evaluation=None, ranking=None),
         empty_clients=[state.clients[client].name for client, count in run.holdings.items() if not count],
         learning_rate_factor=run.learning_rate_factor,
         predecessor=run.predecessor,

@@ -340,6 +340,8 @@ class RecordEvaluation(_Command, frozen=True, tag="RecordEvaluation"):
     """The names that `metrics` lacks because the value is NaN or infinite."""
     is_compared_by_client: bool = False
     """False before format 4, whose early stopping compared the pooled values even of different clients."""
+    is_ranked: bool = False
+    """False before format 5, whose early stopping compared it only with the best one so far."""
 
 
 class Build(msgspec.Struct, frozen=True):

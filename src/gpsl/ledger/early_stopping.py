@@ -6,6 +6,7 @@ import msgspec
 
 from gpsl.ledger.commands import RecordEvaluation
 from gpsl.ledger.metric_goal import MetricGoal
+from gpsl.ledger.ranking import Ranking
 from gpsl.settings import TrainingSettings
 
 
@@ -18,6 +19,7 @@ class EarlyStopping(msgspec.Struct):
     best_evaluation: RecordEvaluation | None = None
     restart_step: int = 0
     """The step of the last continuation. Its evaluation may commit before or after the continuation."""
+    ranking: Ranking | None = None
 
     @classmethod
     def from_settings(cls, training: TrainingSettings) -> Self | None:
@@ -45,10 +47,22 @@ class EarlyStopping(msgspec.Struct):
             return (
                 f"the evaluation of step {evaluation.step} has no {goal.name!r} for early stopping: {cause}"
             )
-        if best and not evaluation.is_compared_by_client:
-            best = msgspec.structs.replace(best, clients=evaluation.clients)
-        if has_score and (best is None or goal.compute_improvement(evaluation, best) > 0):
+        if has_score and self._rank_evaluation(evaluation, goal):
             self.best_evaluation, self.best_step, self.unimproved_count = evaluation, evaluation.step, 0
         elif best and evaluation.step > self.restart_step:
             self.unimproved_count += 1
         return ""
+
+    def may_be_best(self, step: int) -> bool:
+        """An earlier best result counts until one on the same samples is better."""
+        return step in self.ranking.best_steps if self.ranking else step == self.best_step
+
+    def _rank_evaluation(self, evaluation: RecordEvaluation, goal: MetricGoal) -> bool:
+        """Return whether `evaluation` is the new best one, by the rule of the format that stored it."""
+        best = self.best_evaluation
+        if evaluation.is_ranked:
+            self.ranking = self.ranking or (Ranking([best], [best.step]) if best else Ranking())
+            return self.ranking.add_evaluation(evaluation, goal)
+        if best and not evaluation.is_compared_by_client:
+            best = msgspec.structs.replace(best, clients=evaluation.clients)
+        return best is None or goal.compute_improvement(evaluation, best, min_count_ratio=1) > 0

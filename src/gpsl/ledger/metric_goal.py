@@ -11,6 +11,8 @@ from gpsl.errors import ConfigurationError
 from gpsl.ledger.commands import ClientMetrics, RecordEvaluation
 
 LOSS = "loss"
+MIN_COUNT_RATIO = 0.95
+"""Two values of a client are comparable if the smaller sample count is this share of the larger one."""
 
 
 class MetricGoal(NamedTuple):
@@ -35,21 +37,27 @@ class MetricGoal(NamedTuple):
         value = result.metrics.get(self.name, math.nan)
         return (-value if self.is_minimized else value) if math.isfinite(value) else None
 
-    def compute_improvement(self, evaluation: RecordEvaluation, baseline: RecordEvaluation) -> float:
+    def compute_improvement(
+        self,
+        evaluation: RecordEvaluation,
+        baseline: RecordEvaluation,
+        min_count_ratio: float = MIN_COUNT_RATIO,
+    ) -> float:
         """Return a value that is positive if `evaluation` is better. Both must have a score."""
-        if _get_sample_counts(evaluation) != _get_sample_counts(baseline):
+        if not has_same_samples(evaluation, baseline):
             # A metric may be undefined for every single client, such as an AUROC with one class each.
             for goal in (self, MetricGoal.parse(LOSS)):
-                if (improvement := goal._compare_common_clients(evaluation, baseline)) is not None:
+                improvement = goal._compare_common_clients(evaluation, baseline, min_count_ratio)
+                if improvement is not None:
                     return improvement
         improvement = self._subtract_scores(evaluation, baseline)
         assert improvement is not None
         return improvement
 
     def _compare_common_clients(
-        self, evaluation: RecordEvaluation, baseline: RecordEvaluation
+        self, evaluation: RecordEvaluation, baseline: RecordEvaluation, min_count_ratio: float
     ) -> float | None:
-        """A client whose sample count has changed has other samples, and counts only if all have changed."""
+        """A client whose values are not comparable counts only if that holds for all clients."""
         baseline_results = {result.client: result for result in baseline.clients}
         differences = [
             (difference, result.sample_count, other.sample_count)
@@ -57,7 +65,9 @@ class MetricGoal(NamedTuple):
             if (other := baseline_results.get(result.client))
             and (difference := self._subtract_scores(result, other)) is not None
         ]
-        differences = [entry for entry in differences if entry[1] == entry[2]] or differences
+        differences = [
+            entry for entry in differences if min(entry[1:]) >= min_count_ratio * max(entry[1:])
+        ] or differences
         if not (sample_count := sum(min(counts) for _, *counts in differences)):
             return None
         return math.fsum(difference * min(counts) for difference, *counts in differences) / sample_count
@@ -65,6 +75,10 @@ class MetricGoal(NamedTuple):
     def _subtract_scores(self, *results: RecordEvaluation | ClientMetrics) -> float | None:
         score, other_score = map(self.get_score, results)
         return None if score is None or other_score is None else score - other_score
+
+
+def has_same_samples(evaluation: RecordEvaluation, other: RecordEvaluation) -> bool:
+    return _get_sample_counts(evaluation) == _get_sample_counts(other)
 
 
 def _get_sample_counts(evaluation: RecordEvaluation) -> dict[int, int]:

@@ -87,6 +87,8 @@ class RunState(msgspec.Struct):
     continuation_id: bytes = b""
     early_stopping: EarlyStopping | None = None
     evaluation: commands.RecordEvaluation | None = None
+    validated_clients: set[int] = set()
+    """The clients that any evaluation of this run has covered."""
     last_epoch_counts: EpochCounts | None = None
     """Set once `epoch` is the one after the last, which only lends samples to the last step."""
     schedule: WindowSchedule | None = None
@@ -281,6 +283,7 @@ class RunState(msgspec.Struct):
                 self.is_stopped = True
             case commands.RecordEvaluation():
                 self.evaluation = command
+                self.validated_clients.update(result.client for result in command.clients)
                 if self.early_stopping and (error := self.early_stopping.add_evaluation(command)):
                     self._set_pause_step(self.step_count, error)
             case commands.ContinueRun():
@@ -420,9 +423,10 @@ class RunState(msgspec.Struct):
     def _expire_checkpoints(self) -> list[bytes]:
         """Remove the checkpoints beyond `keep_checkpoints` but the best, and return their digests."""
         kept_count = self.settings.training.keep_checkpoints or len(self.checkpoints)
-        best_step = self.early_stopping and self.early_stopping.best_step
         expired = [
-            checkpoint for checkpoint in self.checkpoints[:-kept_count] if checkpoint.step != best_step
+            checkpoint
+            for checkpoint in self.checkpoints[:-kept_count]
+            if not (self.early_stopping and self.early_stopping.may_be_best(checkpoint.step))
         ]
         self.checkpoints = [checkpoint for checkpoint in self.checkpoints if checkpoint not in expired]
         return [checkpoint.state_digest for checkpoint in expired]

@@ -1,0 +1,52 @@
+"""`gpsl run wait` reports how its own run ended, and a command stays bound to its run."""
+
+from unittest import mock
+
+import pytest
+import uvloop
+
+from gpsl.cli.run import _wait_for_run
+from gpsl.deployment.operator import NoLeaderError, Operator
+from gpsl.errors import GpslError
+from gpsl.ledger.run_state import Checkpoint
+from gpsl.ledger.state import PastRun
+from gpsl.protocol import operator_messages as api
+from gpsl.settings import RunSettings
+
+
+def build_status(run_id):
+    run = api.RunStatus(run_id, "training", "", 2, 9, 0, 0.5, None, 0, [], {}, [], [], None)
+    return api.ReplicaStatus(0, "leader", 1, 0, "", 5, 1, run, None)
+
+
+def build_operator(statuses, replies):
+    operator = Operator.__new__(Operator)
+    operator.timeout_s = 1.0
+    operator.get_leader_status = mock.AsyncMock(side_effect=statuses)
+    operator.call_replica = mock.AsyncMock(side_effect=replies)
+    operator.describe_replicas = mock.AsyncMock(return_value="")
+    return operator
+
+
+def wait_for_past_run(is_interrupted):
+    run = PastRun(b"\x01", RunSettings(), 1, [Checkpoint(9, 9, b"")], None, is_interrupted=is_interrupted)
+    _wait_for_run(build_operator([build_status("02")] * 2, [api.RunList([run])]), "01", None)
+
+
+def test_wait_reports_a_run_that_ended_before_the_next_one_started(capsys):
+    wait_for_past_run(is_interrupted=False)
+    assert "Run 01 ended after step 9" in capsys.readouterr().out
+    with pytest.raises(GpslError, match="stopped after step 9"):
+        wait_for_past_run(is_interrupted=True)
+
+
+def test_wait_gives_up_without_a_leader():
+    with pytest.raises(NoLeaderError):
+        _wait_for_run(build_operator([build_status("01"), *[None] * 30], []), "01", None)
+
+
+def test_repeated_request_names_the_run_of_its_first_attempt():
+    operator = build_operator([build_status("01"), build_status("02")], [TimeoutError(), api.Done()])
+    operator.timeout_s = 60.0
+    uvloop.run(operator.call_leader(api.StopRun(), api.Done))
+    assert [call.args[1].run_id for call in operator.call_replica.call_args_list] == ["01", "01"]
