@@ -7,39 +7,88 @@ from typing import Any
 from torch.utils.data import Dataset
 
 from gpsl.client.engine import ClientEngine
+from gpsl.client.row_reader import RowReader
+from gpsl.client.sample_search import compute_signature
 from gpsl.model.randomness import encode_generator_states, seed_generators
-from gpsl.model.task import ClientContext
+from gpsl.model.task import ClientContext, Task
 
 
-@dataclasses.dataclass(frozen=True)
+@dataclasses.dataclass
 class DatasetSource:
     engine: ClientEngine
     context: ClientContext
     client_index: int
+    is_split_random: bool = False
+    """Whether the validation set depends on the random state, which every epoch must then repeat."""
+
+    @property
+    def has_validation(self) -> bool:
+        method = self.engine.task.load_validation_dataset
+        return getattr(method, "__func__", method) is not Task.load_validation_dataset
 
     def load_training_dataset(self, epoch: int) -> Dataset[Any]:
-        # A random validation set may be the rest of a `random_split`, which every epoch must then repeat.
-        self._seed_construction(0 if epoch and self._is_validation_set_random() else epoch)
-        return self.engine.task.load_dataset(dataclasses.replace(self.context, epoch=epoch))
+        validation = self._try_load_validation_dataset() if epoch and not self.is_split_random else None
+        seed_epoch = 0 if self.is_split_random else epoch
+        dataset, is_random = self._call_load_dataset(epoch, seed_epoch)
+        # `load_dataset` may store the rest of a `random_split` for `load_validation_dataset`.
+        if seed_epoch and is_random and validation is not None and self._is_validation_changed(validation):
+            self.is_split_random = True
+            dataset, _ = self._call_load_dataset(epoch, 0)
+        return dataset
+
+    def load_in_previous_order(self, epoch: int) -> Dataset[Any] | None:
+        """Load `epoch` from the previous epoch's random state. Return None if that makes no difference."""
+        if self.is_split_random:
+            return None
+        dataset, is_random = self._call_load_dataset(epoch, epoch - 1)
+        return dataset if is_random else None
+
+    def restore_task_datasets(self) -> None:
+        """Call `load_dataset` if the Task lacks what that stores for this client's validation."""
+        if self.has_validation and self.client_index not in self.engine.loaded_clients:
+            with contextlib.suppress(Exception):  # Training reports the error.
+                self._call_load_dataset(0, 0)
 
     def load_validation_dataset(self) -> Dataset[Any] | None:
-        self._seed_construction(epoch=0)
-        return self.engine.task.load_validation_dataset(self.context)
+        self.restore_task_datasets()
+        initial_states = self._seed_construction(epoch=0)
+        try:
+            return self.engine.task.load_validation_dataset(self.context)
+        finally:
+            self.is_split_random |= self._encode_states() != initial_states
 
-    def _seed_construction(self, epoch: int) -> None:
+    def _call_load_dataset(self, epoch: int, seed_epoch: int) -> tuple[Dataset[Any], bool]:
+        """Return the dataset, and whether loading it drew random numbers."""
+        task, initial_states = self.engine.task, self._seed_construction(seed_epoch)
+        attributes = dict(vars(task))
+        dataset = task.load_dataset(dataclasses.replace(self.context, epoch=epoch))
+        if any(attributes.get(name, value) is not value for name, value in vars(task).items()):
+            self.engine.loaded_clients.clear()
+        self.engine.loaded_clients.add(self.client_index)
+        return dataset, self._encode_states() != initial_states
+
+    def _seed_construction(self, epoch: int) -> bytes:
+        """Return the encoded states of the seeded generators."""
         keys = (self.engine.training.seed, "load", epoch, self.client_index)
-        seed_generators(self.engine.device, *keys)
+        seed_generators(self.engine.device, *keys, shares_seed=True)
         if epoch:
             self.engine.task_generators.seed_all(*keys)
         else:  # A seed that the Task chose, such as that of a published split, stays in effect.
             self.engine.task_generators.reset_all()
+        return self._encode_states()
 
-    def _is_validation_set_random(self) -> bool:
-        self._seed_construction(epoch=0)
-        initial_states = self._encode_states()
+    def _try_load_validation_dataset(self) -> Dataset[Any] | None:
         with contextlib.suppress(Exception):  # An evaluation reports the error, and training continues.
-            self.load_validation_dataset()
-        return self._encode_states() != initial_states
+            return self.load_validation_dataset()
+        return None
+
+    def _is_validation_changed(self, previous: Dataset[Any]) -> bool:
+        if (current := self._try_load_validation_dataset()) is None or current is previous:
+            return False
+        first, second = (
+            compute_signature(RowReader(dataset, self.engine)) for dataset in (previous, current)
+        )
+        return first != second
 
     def _encode_states(self) -> bytes:
         return encode_generator_states() + self.engine.task_generators.encode_states()

@@ -96,6 +96,10 @@ class ClientEngine:
         torch.set_num_threads(self.training.client_threads)
         self.task = load_task(settings)
         self.task_generators = PrivateGenerators(self.task)
+        self.loaded_clients: set[int] = set()
+        """The clients whose `load_dataset` has run on `task`, with no attribute overwritten since."""
+        self.output_shape: tuple[int, ...] = ()
+        """That of one row in the last forward or validation pass."""
         self.cache = cache or PassCache(may_grow=False)
         self._graph_bytes_per_input_byte = 0.0
         """0 if no graph is retained."""
@@ -162,6 +166,7 @@ class ClientEngine:
         with torch.set_grad_enabled(attempt is not None):
             outputs = self._run_model(weights, inputs, key)
             activations = self._encode_activations(outputs)
+        self.output_shape = tuple(outputs.shape[1:])
         self._check_weights(weights)
         if attempt is not None:
             slice_bytes = _count_slice_rows(outputs) * len(activations) // len(outputs)
@@ -175,11 +180,19 @@ class ClientEngine:
         return activations
 
     def run_validation(self, weights: memoryview, inputs: Any) -> memoryview:
+        """`eval()` follows the loading of the weights, because it may merge adapters or fill a cache."""
+        versions = [parameter._version for parameter in self._model.parameters()]
+        self._codec.load_weights(self._codec.get_validation_weights(weights))
         self._model.eval()
         try:
-            return self.run_forward(self._codec.get_validation_weights(weights), inputs, (0, 0, 0))
+            with torch.no_grad():
+                outputs = self._run_loaded_model(inputs, (0, 0, 0))
+            self.output_shape = tuple(outputs.shape[1:])
+            return self._encode_activations(outputs)
         finally:
             self._model.train()
+            if versions != [parameter._version for parameter in self._model.parameters()]:
+                self._graph_bytes_per_input_byte = 0.0  # Autograd would refuse the retained graphs.
 
     def run_backward(
         self,
@@ -204,7 +217,7 @@ class ClientEngine:
     def _restore_forward_pass(
         self, weights: memoryview, inputs: Any, key: ChunkKey, attempt: int
     ) -> torch.Tensor:
-        if graph := self.cache.pop_graph(attempt, key, inputs):
+        if (graph := self.cache.pop_graph(attempt, key, inputs)) and self._graph_bytes_per_input_byte:
             self._codec.load_weights(weights)
             graph.restore_generators()
             return graph.outputs
@@ -231,6 +244,9 @@ class ClientEngine:
 
     def _run_model(self, weights: memoryview, inputs: Any, key: ChunkKey) -> torch.Tensor:
         self._codec.load_weights(weights)
+        return self._run_loaded_model(inputs, key)
+
+    def _run_loaded_model(self, inputs: Any, key: ChunkKey) -> torch.Tensor:
         keys = (self.training.seed, "client pass", *key)
         seed_generators(self.device, *keys)
         self._model_generators.seed_all(*keys)

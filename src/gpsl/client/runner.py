@@ -154,6 +154,7 @@ class ClientRunner:
         self._dialer = dialer or Dialer()
         self._on_failure = on_failure
         self._recent_failures: deque[str] = deque(maxlen=len(config.replicas.addresses))
+        self._worker: ClientWorker | None = None
         self._last_upload_bytes = 0
         self._deferred_jobs: list[tuple[Priority, Iterator[None]]] = []
         self._links: dict[int, _ReplicaLink] = {}
@@ -222,7 +223,7 @@ class ClientRunner:
                 "restart it with --task to allow the other"
             )
         engine = self._resources.get_engine(announcement)
-        return ClientWorker(
+        worker = ClientWorker(
             engine,
             announcement,
             config.context,
@@ -231,6 +232,10 @@ class ClientRunner:
             derive_salt(config.credentials.key_path.read_bytes()),
             config.syncs_records,
         )
+        if self._worker:
+            worker.adopt_datasets(self._worker)
+        self._worker = worker
+        return worker
 
     def report_failure(self, error: Exception) -> None:
         if str(error) not in self._recent_failures:

@@ -1,24 +1,25 @@
 """Loads batches from a Task's dataset, and tells an unreadable sample from an unreadable dataset."""
 
+import bisect
 import contextlib
 import itertools
 import logging
-from collections.abc import Callable, Iterable, Iterator, Sized
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 import torch
 from torch.utils._pytree import tree_leaves
-from torch.utils.data import Dataset, Subset, default_collate
+from torch.utils.data import Dataset
 
 from gpsl.client.engine import ClientEngine
-from gpsl.client.inputs import check_finite
+from gpsl.client.inputs import check_finite, iterate_tensors
+from gpsl.client.row_reader import RowReader
 from gpsl.client.sample_errors import describe_kind, find_host_error
 from gpsl.errors import DataError, TaskError
 from gpsl.ledger.layout import Layout
 from gpsl.model.loading import convert_task_errors, describe_exception
 from gpsl.model.private_generators import PrivateGenerators
-from gpsl.model.randomness import seed_generators
 from gpsl.model.tensors import encode_tensor
 from gpsl.sampling.draws import Array
 
@@ -32,16 +33,16 @@ CHUNK_BYTES = 8 * 2**20
 MAX_CHUNK_ROWS = 1024
 
 
-class SampleLoader:
+class SampleShapeError(Exception):
+    """A sample cannot share a batch with the dataset's other samples."""
+
+
+class SampleLoader(RowReader):
     def __init__(self, dataset: Dataset[Any], engine: ClientEngine) -> None:
-        if not isinstance(dataset, Sized):
-            raise TaskError(f"the Task returned a {type(dataset).__name__}, not a dataset with a length")
-        self.row_count = len(dataset)
+        super().__init__(dataset, engine)
         self.layout: Layout | None = None
         self.chunk_size = engine.training.client_chunk_size or 1
-        self._dataset = dataset
-        self._engine = engine
-        self._generators = PrivateGenerators(dataset)
+        self._sample_shapes: list[torch.Size] | None = None
         row, error = self._probe_rows()
         if error and not isinstance(error, FloatingPointError):
             if self.row_count >= MIN_ROWS_FOR_OUTAGE:
@@ -50,8 +51,10 @@ class SampleLoader:
                 ) from error
         elif row is not None:
             self._generators = PrivateGenerators(dataset)  # The first load may have created some.
+            row = self._select_typical_row(row)
             with convert_task_errors("the client model's forward pass"):
                 inputs, labels = self.load_rows(np.array([row, row]), "probe")
+                self._sample_shapes = _list_shapes((inputs, labels))
                 self.layout = engine.measure_layout(inputs, labels)
                 if not engine.is_model_checked:
                     self._check_model(row, inputs)
@@ -60,43 +63,6 @@ class SampleLoader:
             input_bytes = inputs[0].nbytes if isinstance(inputs, torch.Tensor) else 0
             automatic_size = CHUNK_BYTES // max(input_bytes, self.layout.activation.row_bytes)
             self.chunk_size = engine.training.client_chunk_size or min(max(automatic_size, 1), MAX_CHUNK_ROWS)
-
-    @property
-    def can_prefetch(self) -> bool:
-        dataset: Any = self._dataset
-        while type(dataset) is Subset:
-            dataset = dataset.dataset
-        return bool(getattr(dataset, "prefetch_samples", None))
-
-    @contextlib.contextmanager
-    def prefetch_rows(self, rows: Iterable[int]) -> Iterator[None]:
-        """Let a dataset with `prefetch_samples` load `rows` ahead of the block, which loads them in order."""
-        dataset: Any = self._dataset
-        rows = (int(row) for row in rows if row >= 0)
-        while type(dataset) is Subset:
-            dataset, rows = dataset.dataset, map(int, map(dataset.indices.__getitem__, rows))
-        with contextlib.ExitStack() as stack:
-            if prefetch_samples := getattr(dataset, "prefetch_samples", None):
-                with convert_task_errors("prefetch_samples"):
-                    stack.enter_context(prefetch_samples(rows))
-            yield
-
-    def load_rows(self, rows: Array, *keys: int | str) -> tuple[Any, torch.Tensor]:
-        """Return collated inputs and labels. `keys` determine the random state of augmentations."""
-        if rows.min() < 0:
-            raise LookupError("the sample is no longer in the dataset")
-        keys = (self._engine.training.seed, "dataset", *keys)
-        seed_generators(self._engine.device, *keys)
-        self._generators.seed_all(*keys)
-        if hasattr(self._dataset, "load_batch"):
-            batch = self._dataset.load_batch(rows)
-        else:
-            batch = default_collate([self._dataset[row] for row in rows.tolist()])
-        if not isinstance(batch, list | tuple) or len(batch) != 2 or not isinstance(batch[1], torch.Tensor):
-            raise TaskError(
-                "a dataset item must be a pair (input, label) whose label is a number or a tensor"
-            )
-        return batch[0], batch[1]
 
     def find_unreadable_rows(
         self, rows: Array, get_name: Callable[[int], str] | None = None
@@ -108,27 +74,67 @@ class SampleLoader:
         """
         with self.prefetch_rows(rows):
             errors = {index: error for index, row in enumerate(rows) if (error := self.check_row(row))}
-        # An error's message may name a file, and sample ids stay at the client.
-        kinds = {
-            index: "NaN or infinity" if isinstance(error, FloatingPointError) else type(error).__name__
-            for index, error in errors.items()
-        }
+        kinds = {index: describe_sample_error(error) for index, error in errors.items()}
         for index, error in itertools.islice(errors.items(), MAX_LOGGED_ROWS):
             name = get_name(index) if get_name else f"dataset row {rows[index]}"
             logger.warning("%s is unreadable: %s", name, describe_exception(error))
         for error in errors.values():
             raise_if_host_error(error)
-        if errors and self.row_count >= MIN_ROWS_FOR_OUTAGE and self._probe_rows()[1]:
+        if errors and self.has_outage():
             raise DataError(f"no sample of its dataset is readable ({min(kinds.values())})")
         return kinds
+
+    def has_outage(self) -> bool:
+        return self.row_count >= MIN_ROWS_FOR_OUTAGE and self._probe_rows()[1] is not None
 
     def check_row(self, row: int) -> Exception | None:
         """Return the error that makes `row` unreadable, if any."""
         try:
-            check_finite(self.load_rows(np.array([row]), "probe"))
+            self._check_shapes(*check_finite(self.load_rows(np.array([row]), "probe")))
         except Exception as error:
             return error
         return None
+
+    def find_failed_augmentation(self, rows: Array, *keys: int | str) -> tuple[int, Exception] | None:
+        """Return the first index of `rows` that repeatably fails from the random state of `keys`."""
+        if (error := self._try_load_rows(rows, keys)) is None or isinstance(error, OSError):
+            return None
+        index = None
+        if isinstance(error, FloatingPointError):  # `load_batch` may draw other values for fewer rows.
+            with contextlib.suppress(Exception):
+                index = _find_non_finite_row(self.load_rows(rows, *keys), len(rows))
+        if index is None:
+            index = bisect.bisect_left(
+                range(len(rows) - 1), True, key=lambda i: self._try_load_rows(rows[: i + 1], keys) is not None
+            )
+        return (index, error) if self._try_load_rows(rows, keys) else None
+
+    def _try_load_rows(self, rows: Array, keys: tuple[int | str, ...]) -> Exception | None:
+        try:
+            check_finite(self.load_rows(rows, *keys))
+        except Exception as error:
+            raise_if_host_error(error)
+            return error
+        return None
+
+    def _check_shapes(self, inputs: Any, labels: torch.Tensor) -> None:
+        """Inputs may vary in shape if they are never collated, and if the activations do not."""
+        if (shapes := _list_shapes((inputs, labels))) != (self._sample_shapes or shapes):
+            is_collated = self.chunk_size > 1 and not hasattr(self._dataset, "load_batch")
+            if is_collated or self.engine.measure_layout(inputs, labels) != self.layout:
+                actual, expected = ([*map(list, group or ())] for group in (shapes, self._sample_shapes))
+                raise SampleShapeError(f"its tensors have the shapes {actual}, expected {expected}")
+
+    def _select_typical_row(self, default_row: int) -> int:
+        """Return a row whose shapes another row has too."""
+        seen_shapes = []
+        for row in self._list_probe_rows():
+            with contextlib.suppress(Exception):
+                batch = check_finite(self.load_rows(np.array([row, row]), "probe"))
+                if _list_shapes(batch) in seen_shapes:
+                    return row
+                seen_shapes.append(_list_shapes(batch))
+        return default_row
 
     def _check_model(self, row: int, inputs: Any) -> None:
         """`inputs` holds `row` twice. If the next row is unreadable, `inputs` is compared with itself."""
@@ -136,14 +142,19 @@ class SampleLoader:
         with contextlib.suppress(Exception):
             rows = np.array([row, (row + 1) % self.row_count])
             other_inputs = check_finite(self.load_rows(rows, "probe"))[0]
-        self._engine.check_model(inputs, other_inputs)
+        self.engine.check_model(inputs, other_inputs)
 
     def _check_repeatability(self, rows: Array) -> None:
         """Load many rows twice, because an augmentation may apply with a low probability."""
         with convert_task_errors("loading a batch"):
-            first, second = (
-                list(map(bytes, _encode_tensors(self.load_rows(rows, "probe")))) for _ in range(2)
-            )
+            try:
+                first, second = (
+                    list(map(bytes, _encode_tensors(self.load_rows(rows, "probe")))) for _ in range(2)
+                )
+            except Exception:  # The augmentation of this sample may fail for some draws.
+                if len(rows) < 4:
+                    raise
+                return self._check_repeatability(rows[: len(rows) // 2])
         if first != second:
             raise TaskError(
                 "the dataset returns different inputs from the same random state, so a backward pass could "
@@ -154,17 +165,32 @@ class SampleLoader:
     def _probe_rows(self) -> tuple[int | None, Exception | None]:
         """Return the first readable one of a few evenly spaced rows, or else the last with its error."""
         row, error = None, None
-        for row in np.linspace(
-            0, self.row_count - 1, min(self.row_count, PROBE_ROW_COUNT), dtype=int
-        ).tolist():
+        for row in self._list_probe_rows():
             if (error := self.check_row(row)) is None:
                 break
         return row, error
+
+    def _list_probe_rows(self) -> list[int]:
+        return list(map(int, np.linspace(0, self.row_count - 1, min(self.row_count, PROBE_ROW_COUNT))))
+
+
+def describe_sample_error(error: Exception) -> str:
+    """An error's message may name a file, and sample ids stay at the client."""
+    return "NaN or infinity" if isinstance(error, FloatingPointError) else type(error).__name__
 
 
 def raise_if_host_error(error: BaseException) -> None:
     if cause := find_host_error(error):
         raise DataError(f"its host cannot load samples: {describe_kind(cause)}") from error
+
+
+def _list_shapes(batch: Any) -> list[torch.Size]:
+    return [leaf.shape[1:] for leaf in tree_leaves(batch) if isinstance(leaf, torch.Tensor)]
+
+
+def _find_non_finite_row(batch: Any, row_count: int) -> int | None:
+    tensors = (tensor for tensor in iterate_tensors(batch) if tensor.shape[:1] == (row_count,))
+    return min((row for t in tensors for row in (~t.isfinite()).nonzero()[:1, 0].tolist()), default=None)
 
 
 def _encode_tensors(inputs: Any) -> list[memoryview]:

@@ -1,40 +1,64 @@
 """Refuses datasets that move samples between training and validation during a run.
 
-`random_split` does so whenever the data's length changes. A client stores the split that it has seen in its
-state directory. Format 1 is `_Split` in MessagePack.
+`random_split` does so whenever the data's length changes, and a split by position whenever samples shift. A
+client compares the samples' keys and the content of a few samples with those that it has stored in its state
+directory. Format 2 is `_Split` in MessagePack. Format 1 lacks its last three fields.
 """
 
 import contextlib
+import copy
 from collections.abc import Sized
 from pathlib import Path
 from typing import Any, Literal, cast
 
 import msgspec
 import torch
+from msgspec.structs import replace
 from torch.overrides import TorchFunctionMode
-from torch.utils.data import Dataset, Subset
+from torch.utils.data import ConcatDataset, Dataset, Subset
 
 from gpsl.client.dataset_source import DatasetSource
+from gpsl.client.row_reader import RowReader
+from gpsl.client.sample_search import (
+    SIGNATURE_GROUP_ROWS,
+    Signature,
+    compute_fingerprints,
+    compute_signature,
+    find_samples,
+    iterate_nearby_rows,
+)
+from gpsl.client.state_file import StateFile
 from gpsl.errors import DataError, TaskError
-from gpsl.storage.files import create_directory, write_file_atomically
 
+MIN_MOVED_SAMPLES = 2
+"""A single sample whose content appears in the other dataset may be a duplicate."""
 SPLITS_DIRECTORY_NAME = "validation-splits"
 
 
 class SplitChangedError(TaskError, DataError):
     def __init__(self) -> None:
         super().__init__(
-            "samples moved between its training and validation data, as with random_split when the data "
-            "grows; restore the data, and use gpsl.split_dataset in the next run"
+            "samples moved between its training and validation data, as with a random or positional split "
+            "when the data grows; restore the data, and use gpsl.split_dataset on each dataset with sample "
+            "ids in the next run"
         )
 
 
+class SplitOverlapError(TaskError, DataError):
+    def __init__(self, sample_count: int) -> None:
+        super().__init__(f"{sample_count} samples are in its training data too; remove them from validation")
+
+
 class _Split(msgspec.Struct, frozen=True, array_like=True):
-    format_version: Literal[1]
+    format_version: Literal[1, 2]
     training_keys: frozenset[str]
     validation_keys: frozenset[str]
     permutation_sizes: list[int]
     """For samples without keys: the lengths that `load_validation_dataset` shuffled."""
+    training_signature: Signature = Signature()
+    validation_signature: Signature = Signature()
+    is_random: bool = False
+    """`DatasetSource.is_split_random`, which a process cannot determine while validation fails."""
 
 
 class _PermutationRecorder(TorchFunctionMode):
@@ -54,66 +78,191 @@ class _PermutationRecorder(TorchFunctionMode):
 class CheckedDatasets:
     """Loads the datasets of `source`, and raises `SplitChangedError` if a sample has changed its role."""
 
-    def __init__(self, source: DatasetSource, state_directory: Path, run_id: bytes) -> None:
+    def __init__(self, source: DatasetSource, state_directory: Path, run_id: bytes, is_synced: bool) -> None:
         self._source = source
-        self._path = state_directory / SPLITS_DIRECTORY_NAME / run_id.hex()
+        self._file = StateFile(state_directory / SPLITS_DIRECTORY_NAME / run_id.hex(), _Split, is_synced)
 
     def load_training_dataset(self, epoch: int, previous_count: int = 0) -> Dataset[Any]:
         """`previous_count`, the last epoch's committed length, replaces a split that was lost with a disk."""
+        source, saved = self._source, self._file.read_value()
+        source.is_split_random |= bool(saved and saved.is_random)
+        training = source.load_training_dataset(epoch)
+        if not source.has_validation:
+            return training
         validation, sizes = None, list[int]()
         with contextlib.suppress(Exception):  # An evaluation reports the error, and training continues.
             validation, sizes = self._load_validation_dataset()
-        training = self._source.load_training_dataset(epoch)
-        if any(sizes) and previous_count not in (0, len(cast(Sized, training))) and not self._path.exists():
-            raise SplitChangedError
-        if validation is not None:
-            self._check_split(training, validation, sizes)
+        if saved is None and previous_count not in (0, len(cast(Sized, training))):
+            with _PermutationRecorder() as recorder:
+                training = source.load_training_dataset(epoch)
+            if set(recorder.sizes) & set(sizes) if sizes else recorder.sizes and source.is_split_random:
+                raise SplitChangedError
+        self._check_split(training, validation, sizes)
         return training
 
     def load_validation_dataset(self) -> Dataset[Any] | None:
+        """Raise `SplitOverlapError` if the datasets list the same samples."""
         validation, sizes = self._load_validation_dataset()
-        if validation is not None and (saved := self._read_split()):
-            keys = self._list_keys(validation)
-            if (keys & saved.training_keys) if keys else sizes != saved.permutation_sizes:
-                self._check_split(self._source.load_training_dataset(0), validation, sizes)
+        if validation is None:
+            return None
+        saved, keys = self._file.read_value(), self._list_keys(validation)
+        if (
+            saved is None
+            or not (keys.keys() <= saved.validation_keys if keys else sizes == saved.permutation_sizes)
+            or compute_signature(self._open_reader(validation)) != saved.validation_signature
+        ):
+            try:
+                training = self._source.load_training_dataset(0)
+            except Exception:
+                if saved:
+                    raise
+                return validation  # No training sample is known.
+            self._check_split(training, validation, sizes)
+            self._check_overlap(training, validation)
         return validation
 
     def _load_validation_dataset(self) -> tuple[Dataset[Any] | None, list[int]]:
+        self._source.restore_task_datasets()
         with _PermutationRecorder() as recorder:
             return self._source.load_validation_dataset(), recorder.sizes
 
-    def _check_split(self, training: Dataset[Any], validation: Dataset[Any], sizes: list[int]) -> None:
-        """A key in both datasets names two samples, such as equal paths in different directories."""
-        all_training_keys, all_validation_keys = self._list_keys(training), self._list_keys(validation)
+    def _check_split(self, training: Dataset[Any], validation: Dataset[Any] | None, sizes: list[int]) -> None:
+        """A key in both datasets may name two samples, such as equal paths in different directories."""
+        validation = Subset(training, []) if validation is None else validation
+        saved = self._file.read_value() or _Split(2, frozenset(), frozenset(), [])
+        all_training_keys, all_validation_keys = (self._list_keys(d).keys() for d in (training, validation))
         training_keys = all_training_keys - all_validation_keys
         validation_keys = all_validation_keys - all_training_keys
         if all_training_keys and all_validation_keys:
             sizes = []
-        if saved := self._read_split():
-            has_moved = training_keys & saved.validation_keys or validation_keys & saved.training_keys
-            if has_moved or (
-                any(sizes) and any(saved.permutation_sizes) and sizes != saved.permutation_sizes
-            ):
-                raise SplitChangedError
-            training_keys |= saved.training_keys
-            validation_keys |= saved.validation_keys
-            sizes = sizes if any(sizes) else saved.permutation_sizes
-        split = _Split(1, training_keys, validation_keys, sizes)
-        if split != saved and (all_training_keys or sizes):
-            create_directory(self._path.parent)
-            write_file_atomically(self._path, msgspec.msgpack.encode(split))
+        has_moved = training_keys & saved.validation_keys or validation_keys & saved.training_keys
+        if has_moved or (any(sizes) and any(saved.permutation_sizes) and sizes != saved.permutation_sizes):
+            raise SplitChangedError
+        split = _Split(
+            2,
+            saved.training_keys | training_keys,
+            (saved.validation_keys | validation_keys).difference(all_training_keys),
+            sizes if any(sizes) else saved.permutation_sizes,
+            *self._check_content(training, validation, saved),
+            self._source.is_split_random or saved.is_random,
+        )
+        if split != saved:
+            self._file.write_value(split)
 
-    def _list_keys(self, dataset: Dataset[Any]) -> frozenset[str]:
-        """Return the sample ids, or the indices of a `Subset`. Loading the dataset reports any error."""
+    def _check_content(
+        self, training: Dataset[Any], validation: Dataset[Any], saved: _Split
+    ) -> tuple[Signature, Signature]:
+        """Refuse moved samples that lack stable ids. Return the signatures to store."""
+        training_reader = self._open_reader(_apply_validation_transform(training, validation))
+        validation_reader = self._open_reader(validation)
+        validation_signature = compute_signature(validation_reader)
+        if not validation_signature.fingerprints:  # The validation data may return.
+            validation_signature = saved.validation_signature
+        if (
+            validation_signature != saved.validation_signature
+            and not (self._has_stable_ids(training) and self._has_stable_ids(validation))
+            and (
+                _has_moved_samples(saved.validation_signature, validation_reader, training_reader)
+                or _has_moved_samples(saved.training_signature, training_reader, validation_reader)
+            )
+        ):
+            raise SplitChangedError
+        signature = compute_signature(training_reader)
+        return signature if signature.fingerprints else saved.training_signature, validation_signature
+
+    def _check_overlap(self, training: Dataset[Any], validation: Dataset[Any]) -> None:
+        """A shared key names one sample if the datasets have one directory, or if the content is equal."""
+        training_rows, validation_rows = self._list_keys(training), self._list_keys(validation)
+        if not (shared_keys := sorted(training_rows.keys() & validation_rows.keys())):
+            return
+        directory, other = (getattr(_list_layers(d)[-1], "directory", None) for d in (training, validation))
+        compared_keys = shared_keys[:: len(shared_keys) // SIGNATURE_GROUP_ROWS + 1]
+
+        def list_fingerprints(dataset: Dataset[Any], rows: dict[str, int]) -> list[bytes]:
+            return [
+                *compute_fingerprints(self._open_reader(dataset), [rows[k] for k in compared_keys]).values()
+            ]
+
+        first = list_fingerprints(_apply_validation_transform(training, validation), training_rows)
+        if (first and first == list_fingerprints(validation, validation_rows)) or (
+            isinstance(directory, Path) and directory == other and (directory / shared_keys[0]).is_file()
+        ):
+            if saved := self._file.read_value():
+                self._file.write_value(replace(saved, training_keys=saved.training_keys.union(shared_keys)))
+            raise SplitOverlapError(len(shared_keys))
+
+    def _list_keys(self, dataset: Dataset[Any]) -> dict[str, int]:
+        """Map the sample ids, or the indices of a `Subset`, to rows. The inventory reports any error."""
         with contextlib.suppress(Exception):
-            if (sample_ids := self._source.engine.task.get_sample_ids(dataset)) is not None:
-                return frozenset(map(str, sample_ids))
-            if isinstance(dataset, Subset):
-                return frozenset(str(int(index)) for index in dataset.indices)
-        return frozenset()
+            keys: Any = self._source.engine.task.get_sample_ids(dataset)
+            if keys is None and isinstance(dataset, Subset):
+                keys = map(int, dataset.indices)
+            return {str(key): row for row, key in enumerate(() if keys is None else keys)}
+        return {}
 
-    def _read_split(self) -> _Split | None:
-        try:
-            return msgspec.msgpack.decode(self._path.read_bytes(), type=_Split)
-        except (FileNotFoundError, msgspec.DecodeError):
-            return None
+    def _has_stable_ids(self, dataset: Dataset[Any]) -> bool:
+        """The ids of a `ConcatDataset` contain the positions of its parts."""
+        with contextlib.suppress(Exception):
+            has_ids = self._source.engine.task.get_sample_ids(dataset) is not None
+            return has_ids and not isinstance(_list_layers(dataset)[-1], ConcatDataset)
+        return False
+
+    def _open_reader(self, dataset: Dataset[Any]) -> RowReader:
+        return RowReader(dataset, self._source.engine)
+
+
+def _has_moved_samples(saved: Signature, own_reader: RowReader, other_reader: RowReader) -> bool:
+    """Return whether samples of `saved` have left their own dataset, and are in the other one."""
+    missing = dict(saved.fingerprints)
+    for reader in (own_reader, other_reader):
+        if (missing_count := len(missing)) < MIN_MOVED_SAMPLES:
+            return False
+        for row in find_samples(
+            missing, reader, iterate_nearby_rows(missing, saved.row_count, reader.row_count)
+        ):
+            del missing[row]
+    return missing_count - len(missing) >= MIN_MOVED_SAMPLES
+
+
+def _apply_validation_transform(training: Dataset[Any], validation: Dataset[Any]) -> Dataset[Any]:
+    """Return the training samples as `validation` would load them, if both are `Subset`s of equal data.
+
+    An augmentation would otherwise hide that a training sample is a former validation sample.
+    """
+    subset, other_subset = (
+        next((layer for layer in _list_layers(dataset) if isinstance(layer, Subset)), None)
+        for dataset in (training, validation)
+    )
+    with contextlib.suppress(Exception):  # A map-style dataset may lack a length or integer keys.
+        if (
+            subset
+            and other_subset
+            and len(cast(Sized, subset.dataset)) == len(cast(Sized, other_subset.dataset))
+            and set(map(int, subset.indices)).isdisjoint(map(int, other_subset.indices))
+        ):
+            return _replace_indices(validation, subset.indices)
+    return training
+
+
+def _replace_indices(dataset: Dataset[Any], indices: Any) -> Dataset[Any]:
+    """Copy the wrappers down to the first `Subset`, which gets `indices`."""
+    result = copy.copy(dataset)
+    if isinstance(result, Subset):
+        result.indices = indices
+    else:
+        ((name, wrapped),) = _list_wrapped_datasets(dataset).items()
+        vars(result)[name] = _replace_indices(wrapped, indices)
+    return result
+
+
+def _list_layers(dataset: Dataset[Any]) -> list[Dataset[Any]]:
+    """Return `dataset`, the single dataset that it wraps, and so on."""
+    layers = [dataset]
+    while len(wrapped := [*_list_wrapped_datasets(layers[-1]).values()]) == 1 and wrapped[0] not in layers:
+        layers += wrapped
+    return layers
+
+
+def _list_wrapped_datasets(dataset: Dataset[Any]) -> dict[str, Dataset[Any]]:
+    attributes = getattr(dataset, "__dict__", {})
+    return {name: value for name, value in attributes.items() if isinstance(value, Dataset)}

@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 import numpy as np
 import torch
 
+from gpsl.client.boundary_samples import BorrowedSamples, find_tail_rows
 from gpsl.client.content_probes import is_other_content, probe_content
 from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.engine import ClientEngine
@@ -29,6 +30,7 @@ from gpsl.client.records import (
     SampleRecord,
     write_withdrawal,
 )
+from gpsl.client.row_reader import RowReader
 from gpsl.client.sample_errors import measure_burst
 from gpsl.client.sample_list import (
     MISSING_ROW,
@@ -36,18 +38,28 @@ from gpsl.client.sample_list import (
     SampleList,
     SampleListChangedError,
 )
-from gpsl.client.sample_loader import MIN_ROWS_FOR_OUTAGE, SampleLoader, raise_if_host_error
+from gpsl.client.sample_loader import (
+    MIN_ROWS_FOR_OUTAGE,
+    SampleLoader,
+    describe_sample_error,
+    raise_if_host_error,
+)
 from gpsl.client.validation_split import CheckedDatasets
 from gpsl.errors import DataError, TaskError
 from gpsl.ledger.chain import ChainFile
 from gpsl.ledger.commands import Allocation, Withdrawal
 from gpsl.ledger.layout import RowType
-from gpsl.model.loading import convert_task_errors
+from gpsl.model.loading import convert_task_errors, describe_exception
 from gpsl.model.task import ClientContext
 from gpsl.model.tensors import encode_tensor, get_row_type
 from gpsl.protocol import client_messages as wire
 from gpsl.sampling.draws import Array
-from gpsl.sampling.permutation import INDEX_DTYPE, build_sample_order, find_head_ranks
+from gpsl.sampling.permutation import (
+    INDEX_DTYPE,
+    build_sample_order,
+    find_head_ranks,
+    iterate_head_candidates,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -84,6 +96,14 @@ class _Chunk(NamedTuple):
         return self.data.loader.find_unreadable_rows(
             self.dataset_rows, lambda row: self.data.committed_list.describe_sample(self.indices[row])
         )
+
+    def find_failed_augmentation(self) -> dict[int, str]:
+        if (failure := self.data.loader.find_failed_augmentation(self.dataset_rows, *self.key)) is None:
+            return {}
+        row, error = failure
+        name = self.data.committed_list.describe_sample(self.indices[row])
+        logger.warning("%s is unreadable in window %d: %s", name, self.key[0], describe_exception(error))
+        return {row: describe_sample_error(error)}
 
 
 class _UnreadableChunkError(Exception):
@@ -122,8 +142,9 @@ class ClientWorker:
         self.gradient_windows = GradientWindowsFile(run_directory)
         self._engine = engine
         self._client_index = announcement.client_index
-        source = DatasetSource(engine, context, announcement.client_index)
-        self._datasets = CheckedDatasets(source, state_directory, announcement.run_id)
+        self._source = DatasetSource(engine, context, announcement.client_index)
+        self._datasets = CheckedDatasets(self._source, state_directory, announcement.run_id, syncs_records)
+        self._borrowed_samples = BorrowedSamples(state_directory, announcement.run_id, syncs_records)
         self._salt = salt
         self._lists_directory = state_directory / SAMPLE_LISTS_DIRECTORY_NAME
         self._records = RecordWriter(
@@ -131,10 +152,18 @@ class ClientWorker:
         )
         self._epochs: dict[int, _EpochData] = {}
         self._inventory_id: int | None = None
-        self._unreadable_heads: dict[tuple[int, bytes], set[int]] = {}
+        self._unreadable_heads: dict[tuple[int, bytes], dict[int, bool]] = {}
+        """For each index, whether only its augmentation failed, so that checking it again shows nothing."""
         self._read_ahead = ReadAhead(
             lambda request: _prefetch_chunks(self._split_request(request, request.first_row))
         )
+
+    def adopt_datasets(self, previous: "ClientWorker") -> None:
+        """Keep the epochs' datasets through a continuation, since the data may have changed meanwhile."""
+        if previous._run_directory == self._run_directory:
+            self._epochs = previous._epochs
+            for data in self._epochs.values():
+                data.loader.engine = self._engine
 
     def take_inventory(self, request: wire.InventoryRequest) -> wire.Inventory:
         # A slow load can outlast its connection, and the request is then repeated.
@@ -150,18 +179,19 @@ class ClientWorker:
         self._inventory_id = request.request_id
         samples.save(self._lists_directory)
         data.content_probes, input_magnitude, data.label_magnitude = probe_content(data.loader, samples)
-        failed_heads = list(self._unreadable_heads.get((request.epoch, samples.digest), ()))
-        failed_rows = samples.get_rows(np.array(failed_heads, int)).tolist()
         unreadable = {
-            i for i, row in zip(failed_heads, failed_rows, strict=True) if data.loader.check_row(row)
+            index
+            for index, is_final in self._unreadable_heads.get((request.epoch, samples.digest), {}).items()
+            if is_final or data.loader.check_row(samples.get_rows(np.array(index)).item())
         }
-        tail: list[int] = []
+        previous_tail, tail = list[int](), list[int]()
         if previous_allocation and previous_allocation.epoch == request.epoch:
-            tail, unreadable = self._find_borrowed_samples(previous_allocation, samples), set()
+            previous_tail = self._build_head(previous_allocation)
+            tail, unreadable = self._find_borrowed_samples(previous_allocation, previous_tail, data), set()
         elif previous_allocation and request.tail_positions:
             previous = self._open_allocation(previous_allocation)
-            tail_indices = previous.order[request.tail_positions].tolist()
-            tail = previous.committed_list.translate_indices(tail_indices, samples)
+            previous_tail = previous.order[request.tail_positions].tolist()
+            tail = self._find_tail_samples(request.epoch, previous_tail, previous, data)
         seed = self._engine.training.get_order_seed()
         return wire.Inventory(
             request.request_id,
@@ -173,9 +203,17 @@ class ClientWorker:
             data.content_probes,
             input_magnitude,
             data.label_magnitude,
+            samples.ids is None and set(tail) != {i for i in previous_tail if i < samples.sample_count},
         )
 
     def check_allocation(self, allocation: Allocation) -> None:
+        """Load the dataset again only if the loaded one fails, since the data may have grown meanwhile."""
+        if (data := self._epochs.get(allocation.epoch)) and not data.loader.has_outage():
+            data.content_probes = b""
+            with contextlib.suppress(DataError, SampleListChangedError):
+                self._resolve_list(data, allocation)
+                self._open_allocation(allocation)
+                return
         self._load_epoch(allocation.epoch)
         self._open_allocation(allocation)
 
@@ -207,6 +245,8 @@ class ClientWorker:
                         activations = self._engine.run_forward(
                             request.weights, inputs, chunk.key, backward_attempt
                         )
+                    if shape_error := self._check_output_shape(chunk.data.loader):
+                        raise _UnreadableChunkError from shape_error
                     activation_parts.append(activations)
                     label_parts.append(encode_tensor(labels))
                     if request.spec.trains_client:
@@ -216,8 +256,14 @@ class ClientWorker:
         except _UnreadableChunkError as error:
             return self._report_unreadable(job, chunks[len(activation_parts) :], error)
         label_bytes = _join_parts(label_parts)
+        if request.head_allocation:
+            self._save_borrowed_samples(request.head_allocation)
         self._record_samples(job, chunks, label_bytes, request.first_row)
-        return wire.ForwardReply(job.request_key, _join_parts(activation_parts), label_bytes)
+        layouts = {chunk.data.loader.layout for chunk in chunks}
+        if len(layouts) > 1:
+            raise DataError(f"the samples of its two epochs differ: {' or '.join(sorted(map(str, layouts)))}")
+        layout = layouts.pop() if layouts else None
+        return wire.ForwardReply(job.request_key, _join_parts(activation_parts), label_bytes, layout=layout)
 
     def run_backward(
         self, job: WindowJob, gradient_parts: deque[memoryview]
@@ -261,7 +307,9 @@ class ClientWorker:
                     if batch := _load_validation_rows(loader, rows[start : start + loader.chunk_size]):
                         with convert_task_errors("the client model's validation pass"):
                             activation_parts.append(self._engine.run_validation(request.weights, batch[0]))
-                        label_parts.append(encode_tensor(batch[1]))
+                        if shape_error := self._check_output_shape(loader):
+                            raise shape_error
+                        label_parts.append(encode_tensor(_check_labels(batch[1], loader)))
                     yield
         return wire.ValidationReply(
             request.evaluation_id,
@@ -269,7 +317,16 @@ class ClientWorker:
             total_rows,
             _join_parts(activation_parts),
             _join_parts(label_parts),
+            layout=loader.layout if loader else None,
         )
+
+    def _check_output_shape(self, loader: SampleLoader) -> TaskError | None:
+        shape = self._engine.output_shape
+        if loader.layout and shape != loader.layout.activation.shape:
+            return TaskError(
+                f"activations have shape {list(shape)}, but earlier ones were {loader.layout.activation}"
+            )
+        return None
 
     @functools.cached_property
     def _validation_loader(self) -> SampleLoader | None:
@@ -310,15 +367,44 @@ class ClientWorker:
             allocation.head_indices,
         )
 
-    def _find_borrowed_samples(self, allocation: Allocation, samples: SampleList) -> list[int]:
-        """Return the indices in `samples` of the head of `allocation`, whose dataset may be gone."""
-        head = self._build_order(allocation)[: allocation.head_count].tolist()
-        previous = samples
-        if head and samples.ids is not None:
-            previous = samples.resolve_digest(
-                allocation.digest, allocation.sample_count, self._lists_directory
-            )
+    def _build_head(self, allocation: Allocation) -> list[int]:
+        return list(map(int, self._build_order(allocation)[: allocation.head_count]))
+
+    def _save_borrowed_samples(self, allocation: Allocation) -> None:
+        if allocation.head_count and allocation.epoch >= self._engine.training.epochs:
+            data = self._open_allocation(allocation)
+            if data.committed_list.ids is None:
+                head = data.order[: allocation.head_count].tolist()
+                self._borrowed_samples.save_fingerprints(allocation.epoch, head, data.loader)
+
+    def _find_borrowed_samples(self, allocation: Allocation, head: list[int], data: _EpochData) -> list[int]:
+        """Return the indices in `data` of the head of `allocation`, whose dataset may be gone."""
+        samples = data.current_list
+        if not head:
+            return []
+        if samples.ids is None:
+            return self._borrowed_samples.find_rows(allocation, head, data.loader)
+        previous = samples.resolve_digest(allocation.digest, allocation.sample_count, self._lists_directory)
         return previous.translate_indices(head, samples)
+
+    def _find_tail_samples(
+        self, epoch: int, tail: list[int], previous: _EpochData, data: _EpochData
+    ) -> list[int]:
+        samples, training = data.current_list, self._engine.training
+        if samples.ids is not None or previous.committed_list.ids is not None:
+            return previous.committed_list.translate_indices(tail, samples)
+
+        def load_in_previous_order() -> RowReader | None:
+            with convert_task_errors("load_dataset"):
+                dataset = self._source.load_in_previous_order(epoch)
+                return None if dataset is None else RowReader(dataset, self._engine)
+
+        candidates = iterate_head_candidates(
+            samples.sample_count, training.get_order_seed(), epoch, self._client_index
+        )
+        # The tail and the head have `batch_size` samples together. As many more may be unreadable.
+        candidates = itertools.islice(candidates, 2 * training.batch_size)
+        return find_tail_rows(tail, previous.loader, data.loader, candidates, load_in_previous_order)
 
     def _resolve_list(self, data: _EpochData, allocation: Allocation) -> SampleList:
         samples = data.current_list.resolve_digest(
@@ -366,17 +452,13 @@ class ClientWorker:
         try:
             inputs, labels = loader.load_rows(chunk.dataset_rows, *chunk.key)
             magnitude = measure_magnitude(inputs)
-            measure_magnitude(labels)
+            measure_magnitude(_check_labels(labels, loader))
         except Exception as error:
             raise_if_host_error(error)
             raise _UnreadableChunkError from error
         if loader.layout is None:
             self._epochs.pop(chunk.data.allocation.epoch, None)  # type: ignore[union-attr]
             raise DataError("the dataset became readable after it was loaded; it will be loaded again")
-        if get_row_type(labels) != loader.layout.label:
-            raise TaskError(
-                f"labels have type {get_row_type(labels)}, but earlier ones had {loader.layout.label}"
-            )
         limit = chunk.data.allocation and chunk.data.allocation.max_input_magnitude
         if limit and magnitude > limit:
             raise _InputOutlierError("inputs", magnitude, limit)
@@ -389,21 +471,24 @@ class ClientWorker:
         self, job: WindowJob, chunks: list[_Chunk], cause: Exception
     ) -> wire.UnreadableSamples:
         errors, failures = {}, []
-        for chunk in chunks:
-            for index, error in chunk.find_unreadable_rows().items():
+        chunk_errors = [chunk.find_unreadable_rows() for chunk in chunks]
+        if is_augmentation := not any(chunk_errors):
+            chunk_errors = [chunk.find_failed_augmentation() for chunk in chunks]
+        for chunk, kinds in zip(chunks, chunk_errors, strict=True):
+            for index, error in kinds.items():
                 errors[chunk.first_row + index] = error
                 failures.append((chunk.data, int(chunk.indices[index])))
                 if (allocation := chunk.data.allocation) and allocation == job.request.head_allocation:
-                    self._unreadable_heads.setdefault((allocation.epoch, allocation.digest), set()).add(
-                        int(chunk.indices[index])
-                    )
+                    heads = self._unreadable_heads.setdefault((allocation.epoch, allocation.digest), {})
+                    heads[int(chunk.indices[index])] = is_augmentation
         if not errors:
-            # Every sample is readable alone: the failure was transient, or the samples do not collate.
+            # Every sample is readable alone: the failure was transient, or the labels vary in dtype.
             if isinstance(cause.__cause__, OSError):
                 raise cause.__cause__
             with convert_task_errors("loading a batch"):
                 raise cause.__cause__ or cause
-        burst_size = self._measure_burst(failures, sum(len(chunk.indices) for chunk in chunks))
+        requested_count = sum(len(chunk.indices) for chunk in chunks)
+        burst_size = 0 if is_augmentation else self._measure_burst(failures, requested_count)
         detail = ", ".join(sorted(set(errors.values())))
         return wire.UnreadableSamples(job.request_key, list(errors), detail, burst_size)
 
@@ -479,8 +564,18 @@ def _load_validation_rows(loader: SampleLoader, rows: Array) -> tuple[Any, torch
     with contextlib.suppress(Exception):
         return check_finite(loader.load_rows(rows, "validation", int(rows[0])))
     rows = np.delete(rows, list(loader.find_unreadable_rows(rows)))
+    while len(rows) and (failure := loader.find_failed_augmentation(rows, "validation", int(rows[0]))):
+        rows = np.delete(rows, failure[0])
     with convert_task_errors("loading validation samples"):
         return loader.load_rows(rows, "validation", int(rows[0])) if len(rows) else None
+
+
+def _check_labels(labels: torch.Tensor, loader: SampleLoader) -> torch.Tensor:
+    if loader.layout and get_row_type(labels) != loader.layout.label:
+        raise TaskError(
+            f"labels have type {get_row_type(labels)}, but earlier ones had {loader.layout.label}"
+        )
+    return labels
 
 
 def _take_bytes(parts: deque[memoryview], byte_count: int) -> list[memoryview]:

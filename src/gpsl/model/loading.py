@@ -69,7 +69,7 @@ def import_task_class(name: str) -> type[Task]:
 def load_task(settings: RunSettings) -> Task:
     task_class = import_task_class(settings.training.task)
     _find_module_generators(task_class).reset_all()
-    seed_generators(torch.device("cpu"), settings.training.seed, "task")
+    seed_generators(torch.device("cpu"), settings.training.seed, "task", shares_seed=True)
     with convert_task_errors(f"constructing task {settings.training.task!r}"):
         task = task_class.__new__(task_class)
         task.config, task.training_settings = decode_task_value(settings.task), settings.training
@@ -84,7 +84,7 @@ def _find_module_generators(task_class: type[Task]) -> PrivateGenerators:
 
 
 def build_client_model(task: Task, seed: int, device: torch.device) -> torch.nn.Module:
-    seed_generators(device, seed, "client model")
+    seed_generators(device, seed, "client model", shares_seed=True)
     with convert_task_errors("build_client_model"):
         model = _prepare_model(_check_module(task.build_client_model(), "build_client_model"), device)
     check_batch_independence(model)
@@ -93,7 +93,7 @@ def build_client_model(task: Task, seed: int, device: torch.device) -> torch.nn.
 
 
 def build_server_model(task: Task, seed: int, device: torch.device) -> torch.nn.Module:
-    seed_generators(device, seed, "server model")
+    seed_generators(device, seed, "server model", shares_seed=True)
     with convert_task_errors("build_server_model"):
         return _prepare_model(_check_module(task.build_server_model(), "build_server_model"), device)
 

@@ -20,11 +20,15 @@ def seed_torch(device: torch.device, seed: int) -> None:
         torch.get_device_module(device).manual_seed(seed)
 
 
-def seed_generators(device: torch.device, *keys: int | str) -> None:
-    """Seed the global generators of PyTorch, NumPy and Python."""
+def seed_generators(device: torch.device, *keys: int | str, shares_seed: bool = False) -> None:
+    """Seed the global generators of PyTorch, NumPy and Python.
+
+    PyTorch and NumPy return the same integers from equal seeds. So `shares_seed` is only for values that
+    must equal those of a run stored by 0.3.0 or earlier.
+    """
     seed = derive_seed(*keys)
     seed_torch(device, seed)
-    np.random.seed(seed)
+    np.random.seed(seed if shares_seed else derive_seed(seed, "numpy"))
     random.seed(seed)
 
 

@@ -1,7 +1,7 @@
 """A client's keyed order of its own samples. It does not depend on the NumPy version."""
 
 import hashlib
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator, Sequence
 
 import numpy as np
 
@@ -48,6 +48,11 @@ def find_head_ranks(
     candidates = _build_head_candidates(sample_count, seed, epoch, client)
     candidates = candidates[~np.isin(candidates, list(tail))]
     return tuple(np.flatnonzero(np.isin(candidates, list(indices))).tolist())
+
+
+def iterate_head_candidates(sample_count: int, seed: int, epoch: int, client: int) -> Iterator[int]:
+    """Yield the sample indices in the order in which the head takes those that are not excluded."""
+    yield from map(int, _build_head_candidates(sample_count, seed, epoch, client))
 
 
 def _build_head_candidates(sample_count: int, seed: int, epoch: int, client: int) -> Array:

@@ -1,0 +1,98 @@
+"""Finds samples by their content, because an index names a sample only while the data is unchanged.
+
+A fingerprint hashes a sample's input and label, loaded from a fixed random state. It never leaves the client.
+"""
+
+import hashlib
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+
+import msgspec
+import numpy as np
+from torch.utils._pytree import tree_leaves
+
+from gpsl.client.inputs import iterate_tensors
+from gpsl.client.row_reader import RowReader
+from gpsl.client.sample_loader import raise_if_host_error
+from gpsl.model.tensors import encode_tensor
+
+MAX_SEARCHED_ROWS = 4096
+SIGNATURE_GROUP_ROWS = 6
+_HASH_BYTES = 8
+
+
+class Signature(msgspec.Struct, frozen=True, array_like=True):
+    """A dataset's length, and the fingerprints of its first, its last and some evenly spaced rows."""
+
+    row_count: int = 0
+    fingerprints: dict[int, bytes] = {}
+
+
+def compute_signature(reader: RowReader) -> Signature:
+    rows, count = range(reader.row_count), SIGNATURE_GROUP_ROWS
+    selected_rows = {*rows[:count], *rows[-count:], *rows[:: len(rows) // count + 1]}
+    return Signature(len(rows), compute_fingerprints(reader, sorted(selected_rows)))
+
+
+def compute_fingerprints(reader: RowReader, rows: Sequence[int]) -> dict[int, bytes]:
+    """Return the fingerprint of each readable one of `rows`."""
+    return dict(_iterate_fingerprints(reader, rows))
+
+
+def find_samples(
+    fingerprints: Mapping[int, bytes], reader: RowReader, other_rows: Iterable[int] = ()
+) -> dict[int, int]:
+    """Map the former row of each sample that is found to its row in `reader`.
+
+    The former rows are tried first, and `other_rows` are read only while a sample is missing.
+    Labels, which a client may correct, are compared only if the inputs do not distinguish the samples.
+    """
+    input_count = len({fingerprint[:_HASH_BYTES] for fingerprint in fingerprints.values()})
+    compared = slice(_HASH_BYTES if input_count == len(fingerprints) > 1 else None)
+    current = compute_fingerprints(reader, list(fingerprints))
+    found_rows, missing_rows = {}, dict[bytes, list[int]]()
+    for row, fingerprint in fingerprints.items():
+        if current.get(row, b"")[compared] == fingerprint[compared]:
+            found_rows[row] = row
+        else:
+            missing_rows.setdefault(fingerprint[compared], []).append(row)
+    if missing_rows:
+        rows = [row for row in dict.fromkeys([*current, *other_rows]) if row not in found_rows]
+        for row, fingerprint in _iterate_fingerprints(reader, rows):
+            if former_rows := missing_rows.get(fingerprint[compared]):
+                found_rows[former_rows.pop()] = row
+                if len(found_rows) == len(fingerprints):
+                    break
+    return found_rows
+
+
+def iterate_nearby_rows(
+    former_rows: Iterable[int], former_count: int, row_count: int, max_rows: int = MAX_SEARCHED_ROWS
+) -> Iterator[int]:
+    """Yield the rows to which insertions or removals probably moved `former_rows`, the likeliest first."""
+    former = np.array(list(former_rows), np.int64)
+    if len(former):
+        # The change precedes a sample, follows it, or is spread evenly.
+        centers = np.unique([former + row_count - former_count, former, former * row_count // former_count])
+        rows = np.arange(row_count)
+        successors = np.searchsorted(centers, rows)
+        neighbors = centers.take([successors - 1, successors], mode="clip")
+        yield from np.argsort(np.abs(neighbors - rows).min(axis=0), kind="stable")[:max_rows].tolist()
+
+
+def _iterate_fingerprints(reader: RowReader, rows: Sequence[int]) -> Iterator[tuple[int, bytes]]:
+    rows = [row for row in rows if row < reader.row_count]
+    with reader.prefetch_rows(rows):
+        for row in rows:
+            try:
+                fingerprint = b"".join(map(_hash_values, reader.load_rows(np.array([row]), "fingerprint")))
+            except Exception as error:  # Training or validation reports the sample.
+                raise_if_host_error(error)
+            else:
+                yield row, fingerprint
+
+
+def _hash_values(value: object) -> bytes:
+    digest = hashlib.sha256(ascii([leaf for leaf in tree_leaves(value) if isinstance(leaf, str)]).encode())
+    for tensor in iterate_tensors(value):
+        digest.update(encode_tensor(tensor))
+    return digest.digest()[:_HASH_BYTES]

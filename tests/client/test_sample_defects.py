@@ -1,0 +1,99 @@
+"""A defective sample is reported alone, and the rows of a reply have the layout that it states."""
+
+import numpy as np
+import pytest
+import torch
+from torch.utils.data import TensorDataset
+
+from gpsl.client.sample_loader import SampleLoader
+from gpsl.ledger.layout import RowType
+from gpsl.model.tensors import WeightsCodec
+from gpsl.protocol import client_messages as wire
+from tests.cli.image_task import IMAGE_SIZE, ImageTask
+from tests.client.test_sample_identity import NumberedSamples, get_numbers, open_epoch, request_rows
+from tests.client.test_worker import run_validation, start_worker
+
+DEFECTIVE_NUMBERS = range(3, 100, 10)
+
+
+class RandomlyFailingSamples(NumberedSamples):
+    def __init__(self, is_raising):
+        super().__init__(range(100))
+        self.is_raising = is_raising
+
+    def __getitem__(self, index):
+        inputs, number = super().__getitem__(index)
+        divisor = int(torch.rand(()) < 0.5 or number not in DEFECTIVE_NUMBERS)
+        return inputs * (1 / divisor) if self.is_raising else inputs / divisor, number
+
+
+@pytest.mark.parametrize("is_raising", [False, True])
+def test_sample_whose_augmentation_fails_is_reported_alone(tmp_path, is_raising):
+    worker = start_worker(tmp_path, load_dataset=lambda _: RandomlyFailingSamples(is_raising))
+    assert SampleLoader(RandomlyFailingSamples(is_raising), worker._engine).check_row(3) is None
+    reply = request_rows(worker, open_epoch(worker, 1, head_count=100), range(100), is_head=True)
+    assert isinstance(reply, wire.UnreadableSamples) and reply.burst_size == 0
+    excluded = open_epoch(worker, 1).excluded
+    assert len(excluded) == len(reply.rows) and set(excluded) <= set(DEFECTIVE_NUMBERS)
+
+
+@pytest.mark.parametrize("is_raising", [False, True])
+def test_validation_skips_a_sample_whose_augmentation_fails(tmp_path, is_raising):
+    reply = run_validation(
+        start_worker(tmp_path, load_validation_dataset=lambda _: RandomlyFailingSamples(is_raising))
+    )
+    assert set() < set(range(100)).difference(get_numbers(reply)) <= set(DEFECTIVE_NUMBERS)
+    assert np.isfinite(np.frombuffer(reply.activations, np.float32)).all()
+
+
+@pytest.mark.parametrize("index", [0, 7])
+@pytest.mark.parametrize("row_count", [1, 10])
+def test_transposed_sample_is_reported_alone(tmp_path, monkeypatch, index, row_count):
+    monkeypatch.setattr(ImageTask, "build_client_model", lambda _: torch.nn.Identity())
+    samples = [(torch.rand((8, 4) if number == index else (4, 8)), number) for number in range(10)]
+    worker = start_worker(tmp_path, load_dataset=lambda _: samples)
+    allocation = open_epoch(worker, 0)
+    replies = [request_rows(worker, allocation, range(i, i + row_count)) for i in range(0, 10, row_count)]
+    (report,) = (reply for reply in replies if isinstance(reply, wire.UnreadableSamples))
+    assert (len(report.rows), report.detail) == (1, "SampleShapeError")
+
+
+def test_replies_state_the_dtype_of_their_labels(tmp_path):
+    inputs = torch.rand(10, IMAGE_SIZE**2)
+    worker = start_worker(
+        tmp_path,
+        load_dataset=lambda _: TensorDataset(inputs[:5], torch.zeros(5).double()),
+        load_validation_dataset=lambda _: TensorDataset(inputs[5:], torch.zeros(5).long()),
+    )
+    assert request_rows(worker, open_epoch(worker, 0), [0]).layout.label == RowType("float64", ())
+    assert run_validation(worker).layout.label == RowType("int64", ())
+
+
+def test_augmentation_draws_independently_from_numpy_and_pytorch(tmp_path):
+    class Draws(NumberedSamples):
+        def __getitem__(self, index):
+            return super().__getitem__(index)[0], 2 * np.random.randint(4) + int(torch.randint(2, ()))
+
+    worker = start_worker(tmp_path, load_dataset=lambda _: Draws(range(200)))
+    assert set(get_numbers(request_rows(worker, open_epoch(worker, 0), range(200)))) == set(range(8))
+
+
+class MergingLayer(torch.nn.Linear):
+    """Like a LoRA layer, it adds an adapter to its weight in evaluation mode."""
+
+    def train(self, mode=True):
+        self.weight.data += self.training - mode
+        return super().train(mode)
+
+    def forward(self, inputs):
+        return super().forward(inputs) + self.training * inputs.sum(1, keepdim=True)
+
+
+def test_validation_uses_the_weights_that_eval_has_merged(tmp_path, monkeypatch):
+    monkeypatch.setattr(ImageTask, "build_client_model", lambda _: MergingLayer(3, 2))
+    engine, model, inputs = start_worker(tmp_path)._engine, MergingLayer(3, 2), torch.rand(4, 3)
+    for _ in range(2):
+        activations = engine.run_validation(memoryview(WeightsCodec(model).encode_weights()), inputs)
+        assert np.allclose(
+            np.frombuffer(activations, np.float32), model(inputs).flatten().tolist(), atol=1e-6
+        )

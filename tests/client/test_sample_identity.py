@@ -1,0 +1,240 @@
+"""A sample keeps its role and is used once, although its index changes."""
+
+import shutil
+
+import numpy as np
+import pytest
+import torch
+from torch.utils.data import ConcatDataset, Dataset, Subset, random_split
+
+import gpsl
+from gpsl.client.boundary_samples import BORROWED_SAMPLES_DIRECTORY_NAME
+from gpsl.errors import DataError
+from gpsl.ledger.commands import Allocation
+from gpsl.protocol import client_messages as wire
+from tests.cli.image_task import IMAGE_SIZE
+from tests.client.test_worker import create_work, finish_job, run_validation, start_worker
+
+
+class NumberedSamples(Dataset):
+    """A sample's label is its number. `offset` stands for a transform."""
+
+    def __init__(self, numbers, has_ids=False, offset=0):
+        self.numbers, self.offset = list(map(int, numbers)), offset
+        self.sample_ids = self.numbers if has_ids else None
+
+    def __len__(self):
+        return len(self.numbers)
+
+    def __getitem__(self, index):
+        number = self.numbers[index]
+        return torch.sin(torch.arange(IMAGE_SIZE**2) * (number + 0.5)) + self.offset, number
+
+
+class Augmented(Dataset):
+    def __init__(self, subset, noise):
+        self.subset, self.noise = subset, noise
+
+    def __len__(self):
+        return len(self.subset)
+
+    def __getitem__(self, index):
+        inputs, label = self.subset[index]
+        return inputs + self.noise * torch.randn_like(inputs), label
+
+
+def open_epoch(worker, epoch, previous=None, tail_positions=(), head_count=0):
+    request = wire.InventoryRequest(
+        np.random.default_rng().integers(2**62), epoch, previous, [*tail_positions]
+    )
+    inventory = worker.take_inventory(request)
+    return Allocation(
+        epoch,
+        inventory.sample_count,
+        inventory.digest,
+        head_count,
+        inventory.excluded,
+        inventory.content_probes,
+    )
+
+
+def request_rows(worker, allocation, positions, is_head=False):
+    job = create_work(None if is_head else allocation, positions)
+    job.request.head_allocation = allocation if is_head else None
+    job.request.revision = 1
+    return finish_job(worker.run_forward(job))
+
+
+def get_numbers(reply):
+    return np.frombuffer(reply.labels, np.int64).tolist()
+
+
+def store_random_split(stored):
+    def load_dataset(_):
+        training, stored["validation"] = random_split(NumberedSamples(range(100)), [80, 20])
+        return training
+
+    return {"load_dataset": load_dataset, "load_validation_dataset": lambda _: stored["validation"]}
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_random_split_that_load_dataset_stores_is_the_same_in_every_epoch(tmp_path, restarts):
+    worker, trained = start_worker(tmp_path, **store_random_split({})), set()
+    for epoch in range(3):
+        trained.update(get_numbers(request_rows(worker, open_epoch(worker, epoch), range(80))))
+        worker = start_worker(tmp_path, **store_random_split({})) if restarts else worker
+    assert sorted([*trained, *get_numbers(run_validation(worker))]) == list(range(100))
+
+
+def test_transient_validation_error_keeps_the_seed_of_a_random_split(tmp_path):
+    def split_samples():
+        return random_split(NumberedSamples(range(100), has_ids=True), [80, 20])
+
+    digests = set()
+    for epoch, load_validation_dataset in enumerate([lambda _: split_samples()[1], lambda _: 1 / 0]):
+        methods = {
+            "load_dataset": lambda _: split_samples()[0],
+            "load_validation_dataset": load_validation_dataset,
+        }
+        digests.add(open_epoch(start_worker(tmp_path, **methods), epoch).digest)
+    assert len(digests) == 1
+
+
+def split_by_directory(numbers):
+    groups = [[number for number in numbers if (number >= 0) == sign] for sign in (False, True)]
+    return gpsl.split_dataset(ConcatDataset([NumberedSamples(group, True) for group in groups if group]), 0.2)
+
+
+POSITIONAL_SPLITS = {
+    "no_ids": lambda numbers: gpsl.split_dataset(NumberedSamples(numbers), 0.2),
+    "directories": split_by_directory,
+    "augmenting_wrapper": lambda numbers: list(
+        map(Augmented, gpsl.split_dataset(NumberedSamples(numbers), 0.2), [1, 0])
+    ),
+    "two_transforms": lambda numbers: [
+        gpsl.split_dataset(NumberedSamples(numbers, offset=role), 0.2)[role] for role in (0, 1)
+    ],
+    "slices": lambda numbers: [NumberedSamples(numbers[start::2]) for start in (0, 1)],
+}
+
+
+def start_split_worker(directory, split_samples):
+    return start_worker(
+        directory,
+        load_dataset=lambda _: split_samples()[0],
+        load_validation_dataset=lambda _: split_samples()[1],
+    )
+
+
+@pytest.mark.parametrize("name", POSITIONAL_SPLITS)
+def test_positional_split_admits_appended_samples_and_refuses_shifted_ones(tmp_path, name):
+    numbers = list(range(200))
+    worker = start_split_worker(tmp_path, lambda: POSITIONAL_SPLITS[name](numbers))
+    open_epoch(worker, 0)
+    numbers.extend(range(200, 230))
+    assert open_epoch(worker, 1).sample_count + run_validation(worker).total_rows == 230
+    numbers.insert(0, -1)
+    for load_datasets in (run_validation, lambda worker: open_epoch(worker, 2)):
+        with pytest.raises(DataError, match="samples moved between"):
+            load_datasets(worker)
+
+
+def test_shuffled_arrays_are_refused_when_they_grow(tmp_path):
+    numbers = list(range(200))
+    worker = start_split_worker(
+        tmp_path,
+        lambda: [*map(NumberedSamples, np.split(np.random.default_rng(0).permutation(numbers), [160]))],
+    )
+    open_epoch(worker, 0)
+    numbers.extend(range(200, 210))
+    with pytest.raises(DataError, match="samples moved between"):
+        run_validation(worker)
+
+
+def test_separate_datasets_may_shift_and_be_normalized_again(tmp_path):
+    datasets = [NumberedSamples(range(100)), NumberedSamples(range(500, 540))]
+    worker = start_split_worker(tmp_path, lambda: datasets)
+    open_epoch(worker, 0)
+    for epoch, offset in [(1, 0), (2, 1)]:
+        datasets[:] = (NumberedSamples(n, offset=offset) for n in (range(-7, 100), range(495, 540)))
+        assert (open_epoch(worker, epoch).sample_count, run_validation(worker).total_rows) == (107, 45)
+
+
+@pytest.mark.parametrize(
+    ("has_ids", "training_count", "message"),
+    [
+        (True, 80, "samples moved"),
+        (False, 80, "samples moved"),
+        (True, 100, "20 samples are in its training"),
+    ],
+)
+def test_first_validation_data_must_not_have_been_trained_on(tmp_path, has_ids, training_count, message):
+    datasets = [NumberedSamples(range(100), has_ids), None]
+    open_epoch(start_split_worker(tmp_path, lambda: datasets), 0)
+    datasets[:] = NumberedSamples(range(training_count), has_ids), NumberedSamples(range(80, 100), has_ids)
+    with pytest.raises(DataError, match=message):
+        run_validation(start_split_worker(tmp_path, lambda: datasets))
+
+
+def test_equal_indices_of_separate_datasets_are_no_overlap(tmp_path):
+    datasets = [Subset(NumberedSamples(range(start, start + 50)), range(30)) for start in (0, 100)]
+    assert run_validation(start_split_worker(tmp_path, lambda: datasets)).total_rows == 30
+
+
+@pytest.mark.parametrize(
+    "load_dataset",
+    [
+        lambda client: NumberedSamples(torch.randperm(60)),
+        lambda client: NumberedSamples(torch.randperm(60), offset=client.epoch),
+        lambda client: NumberedSamples(np.random.default_rng(client.epoch).permutation(60)),
+        lambda client: NumberedSamples(range(-client.epoch, 60)),
+        lambda client: NumberedSamples(range(60), offset=client.epoch),
+        lambda client: NumberedSamples(torch.randperm(1500)),
+    ],
+)
+def test_head_avoids_the_tail_in_a_reordered_dataset(tmp_path, load_dataset):
+    worker = start_worker(tmp_path, epochs=2, load_dataset=load_dataset)
+    previous = open_epoch(worker, 0)
+    positions = range(min(128, previous.sample_count // 2))
+    allocation = open_epoch(worker, 1, previous, positions, head_count=len(positions))
+    tail, head = request_rows(worker, previous, positions), request_rows(worker, allocation, positions, True)
+    assert len(allocation.excluded) == len(positions)
+    assert set(get_numbers(tail)).isdisjoint(get_numbers(head))
+
+
+def finish_run(directory):
+    """Return the allocation of the epoch after the last one, and the numbers of its borrowed samples."""
+    worker = start_worker(directory, load_dataset=lambda _: NumberedSamples(range(100)))
+    allocation = open_epoch(worker, 1, head_count=20)
+    return allocation, set(get_numbers(request_rows(worker, allocation, range(20), is_head=True)))
+
+
+def find_borrowed_numbers(directory, allocation, numbers):
+    worker = start_worker(directory, epochs=2, load_dataset=lambda _: NumberedSamples(numbers))
+    return {numbers[index] for index in open_epoch(worker, 1, allocation).excluded}
+
+
+@pytest.mark.parametrize("numbers", [range(120), range(-3, 100), range(30, 130), range(99, -1, -1)])
+def test_restarted_client_finds_its_borrowed_samples_in_changed_data(tmp_path, numbers):
+    allocation, borrowed = finish_run(tmp_path)
+    assert find_borrowed_numbers(tmp_path, allocation, numbers) == borrowed.intersection(numbers)
+
+
+def test_client_without_fingerprints_continues_only_with_appended_samples(tmp_path):
+    allocation, borrowed = finish_run(tmp_path)
+    shutil.rmtree(tmp_path / BORROWED_SAMPLES_DIRECTORY_NAME)
+    assert find_borrowed_numbers(tmp_path, allocation, range(120)) == borrowed
+    with pytest.raises(DataError, match="changed their order"):
+        find_borrowed_numbers(tmp_path, allocation, [*range(70), -1, *range(70, 100)])
+
+
+def test_return_and_continuation_keep_the_loaded_dataset(tmp_path):
+    numbers = list(range(50))
+    worker = start_worker(tmp_path, load_dataset=lambda _: NumberedSamples(numbers))
+    allocation = open_epoch(worker, 0)
+    numbers.append(50)
+    worker.check_allocation(allocation)
+    successor = start_worker(tmp_path, epochs=2, load_dataset=lambda _: NumberedSamples(numbers))
+    successor.adopt_datasets(worker)
+    assert sorted(get_numbers(request_rows(successor, allocation, range(50)))) == numbers[:50]
+    assert open_epoch(successor, 1, allocation).sample_count == 51
