@@ -34,6 +34,11 @@ def plan_continuation(run: RunState | None, request: api.ContinueRun) -> Continu
     if (epochs, max_steps) != (training.epochs, training.max_steps):
         total_steps = _count_total_steps(run, remaining_samples, max_steps)
         check_total_steps(total_steps, epochs)
+    if total_steps != run.total_steps and run.schedule and run.schedule.awaits_verdict:
+        raise GpslError(
+            f"the run's trial is planned for {run.total_steps:,} steps, so --epochs and --max-steps cannot "
+            "change before its verdict; `gpsl run resume` the run, and continue it once it has finished"
+        )
     factor = request.learning_rate_factor or run.learning_rate_factor
     replans_windows = total_steps > run.total_steps and not run.planned_windows[-1].trains_client
     return ContinueRun(request.request_id, epochs, max_steps, total_steps, factor, replans_windows)

@@ -183,6 +183,13 @@ class AttributeStore:
                 selected.setdefault(key, {})[name] = value
         return {self._name: {key: (v, self._describe_values(key, v), []) for key, v in selected.items()}}
 
+    def remove_saved_values(self, tree: dict[str, Any], contents: dict[AttributePath, bytes]) -> None:
+        """Remove from `tree` each value that still has its content in `contents`."""
+        for key, (values, _, _) in tree.get(self._name, {}).items():
+            for name in list(values):
+                if (key, name) in contents and _is_encoded_as(values[name], contents[key, name]):
+                    del values[name]
+
     def _list_objects(self) -> Objects:
         return _select_objects(_flatten_namespaces(self._list_namespaces()))
 

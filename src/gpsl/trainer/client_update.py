@@ -69,7 +69,8 @@ class ClientUpdater:
 
     @property
     def is_in_trial(self) -> bool:
-        return self._controller.state.trial is not None
+        """Whether a trial still awaits its verdict."""
+        return self._controller.open_trial is not None
 
     def get_schedule(self, completed_steps: int) -> WindowSchedule | None:
         """Return None for a frozen half, whose schedule follows from the run's settings."""
@@ -148,7 +149,7 @@ class ClientUpdater:
             max(delay_windows + 1, controller.get_training_schedule(completed_steps).pipeline_depth),
             rate_sums,
             self._loss_curvature.get_ratio(self._batch_size, window.mean_loss),
-            TRIAL_SETTINGS if self.is_in_trial else self._settings,
+            TRIAL_SETTINGS if controller.state.trial else self._settings,
             controller.get_update_scale(completed_steps + step_count / 2),
             needs_reports=trial is not None,
         )

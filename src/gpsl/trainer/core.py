@@ -61,6 +61,8 @@ class Trainer:
         self._attempt: int | None = None
         self._jobs: deque[Iterator[None]] = deque()
         self._pending: dict[int, _PendingWindow] = {}
+        self._divergence: DivergenceError | None = None
+        """Waits for the updates of the earlier windows, one of which may bring the trial's verdict."""
         self._settings: RunSettings
         self._engine: TrainingEngine
         self._evaluator: Evaluator
@@ -89,11 +91,13 @@ class Trainer:
                         self._begin_attempt(None)
                     self._send(messages.AttemptEnded(request.attempt))
                 case messages.TrainWindow():
-                    if request.attempt == self._attempt:
+                    if request.attempt == self._attempt and not self._divergence:
                         self._jobs.append(self._train_window(request))
                 case messages.ApplyGradient():
                     if request.attempt == self._attempt:
                         self._finish_window(request)
+                        if self._divergence:
+                            self._handle_divergence(self._divergence)
                 case _:
                     self._send(self._evaluator.handle_request(request, self._read_blob))
         except BlobError as error:
@@ -113,11 +117,20 @@ class Trainer:
                 next(self._jobs[0])
         except StopIteration:
             self._jobs.popleft()
+        except DivergenceError as error:
+            self._handle_divergence(error)
         except (Exception, SystemExit) as error:
             self._fail_attempt(error)
 
+    def _handle_divergence(self, error: DivergenceError) -> None:
+        if self._pending and self._engine.client_updater.is_in_trial:
+            self._divergence = error
+            self._jobs.clear()
+        else:
+            self._fail_attempt(error)
+
     def _begin_attempt(self, attempt: int | None) -> None:
-        self._attempt = attempt
+        self._attempt, self._divergence = attempt, None
         self._jobs.clear()
         self._pending.clear()
 

@@ -15,6 +15,7 @@ from gpsl.model.loading import load_task
 from gpsl.model.state_codec import Snapshot, decode_state
 from gpsl.protocol.trainer_messages import RunPlan
 from gpsl.settings import PipelineSettings, RunSettings, WindowSchedule
+from gpsl.trainer.client_guard import ClientHalfGuard
 from gpsl.trainer.client_update import ClientUpdater, TrainedWindow, WindowPosition
 from gpsl.trainer.cpu.threads import set_trainer_threads
 from gpsl.trainer.halves import SplitModel
@@ -42,6 +43,7 @@ class TrainingEngine:
         self.plan: RunPlan
         self.server_trainer: ServerTrainer
         self.client_updater: ClientUpdater
+        self._client_guard: ClientHalfGuard
         self._paired_window: Window | None = None
         """The last window of the server half, unless it had no staleness."""
 
@@ -59,8 +61,16 @@ class TrainingEngine:
     def restore_state(self, state: memoryview, plan: RunPlan) -> None:
         self.plan, model, change, trees = plan, self.model, plan.rate_change, decode_state(state)
         self._set_threads(plan.pipeline)
+        if change:
+            model.remove_horizon_values(trees, plan.pipeline, change.previous_total_steps, plan.total_steps)
         model.prepare_restore(trees, plan.pipeline, plan.total_steps, plan.layout)
-        model.load_state(trees, plan.learning_rate_factor, change.completed_steps if change else None)
+        if change:
+            model.load_state(trees, plan.learning_rate_factor, change.completed_steps, change.previous_factor)
+        else:
+            model.load_state(trees, plan.learning_rate_factor)
+        self._client_guard = ClientHalfGuard(
+            model.client.model, model.client.optimizer, model.weights_codec, plan.pipeline.pipeline_depth
+        )
         self.server_trainer = ServerTrainer(model, self._training, plan.layout, self._device)
         self._reset_client_updater(plan.total_steps)
         if tree := trees.get("client_update"):
@@ -89,8 +99,10 @@ class TrainingEngine:
 
         `gradients` holds each parameter's mean over the window, or is None without a backward phase.
         """
+        self._client_guard.check_server_steps()
         with self.model.isolate_client_update(window.number):
             schedule = self.client_updater.apply_window(window, gradients)
+        self._client_guard.record_update()
         self.model.client.update_average(window.position.step_count)
         return schedule
 

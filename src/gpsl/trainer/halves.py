@@ -2,7 +2,7 @@
 
 import cmath
 import contextlib
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from typing import Any
 
 import torch
@@ -29,6 +29,7 @@ from gpsl.model.read_values import ReadValues
 from gpsl.model.shared_variables import find_shared_variables
 from gpsl.model.state_codec import Snapshot
 from gpsl.model.stored_aliases import renumber_optimizer_state
+from gpsl.model.stored_order import apply_stored_order
 from gpsl.model.task import Task
 from gpsl.model.tensors import WeightsCodec, get_state_tensors
 from gpsl.settings import PipelineSettings
@@ -39,7 +40,14 @@ from gpsl.trainer.optimizers import (
     is_plain_optimizer,
     load_optimizer_state,
 )
-from gpsl.trainer.scheduled_keys import find_scheduled_keys
+from gpsl.trainer.parameter_groups import (
+    GroupIndices,
+    add_unfrozen_parameters,
+    arrange_groups,
+    find_group_indices,
+    list_group_names,
+)
+from gpsl.trainer.scheduled_keys import find_scheduled_keys, replan_groups
 from gpsl.trainer.scheduler_state import list_scheduler_functions, list_scheduler_namespaces
 from gpsl.trainer.task_state import TaskState, create_local_objects
 
@@ -62,6 +70,12 @@ class ModelHalf:
         self.name = name
         self.model = model
         self.parameters = get_trainable_parameters(model)
+        """Those that were trainable at construction."""
+        self._all_parameters = list(model.parameters())
+        self._initially_frozen = {name: p for name, p in model.named_parameters() if not p.requires_grad}
+        self._group_indices = GroupIndices(0, {})
+        self._stored_keys: list[str] = []
+        """The `state_dict` keys of a state that identifies the optimizer's parameters only by index."""
         self.optimizer: torch.optim.Optimizer | None = None
         self.scheduler: torch.optim.lr_scheduler.LRScheduler | None = None
         self.has_plain_optimizer = False
@@ -86,6 +100,15 @@ class ModelHalf:
         self._has_moving_average = bool(task.training_settings.ema_decay and self.parameters)
         self._average = MovingAverage(task.training_settings.ema_decay)
 
+    def reset_parameters(self, tree: dict[str, Any]) -> None:
+        """Call this before building the optimizer that will load `tree`."""
+        self._stored_keys = [] if "group_names" in tree else list(tree["model"])
+        self._set_frozen_parameters(self._initially_frozen.keys())
+
+    def _set_frozen_parameters(self, names: Set[str]) -> None:
+        for name, parameter in self.model.named_parameters():
+            parameter.requires_grad = name not in names
+
     def reset_optimizer(self, total_steps: int | None) -> None:
         """Build a new optimizer, and a scheduler unless `total_steps` is still unknown."""
         self._scheduler_steps_left = (total_steps or 1) - 1
@@ -93,12 +116,14 @@ class ModelHalf:
         if not self.parameters:
             return
         with convert_task_errors(f"building the {self.name}-side optimizer and scheduler"):
+            if self._initially_frozen and self.name == "server":
+                self._group_indices = find_group_indices(self._build_optimizer, self._all_parameters)
             self.optimizer = self.build_checked_optimizer()
-            self.has_plain_optimizer = is_plain_optimizer(self.optimizer)
             if total_steps is not None:
                 self.scheduler = self._task.build_scheduler(self.optimizer, total_steps)
             if self.scheduler is not None:
                 check_scheduler(self.scheduler)
+            self.has_plain_optimizer = is_plain_optimizer(self.optimizer)  # `build_scheduler` may add hooks.
 
     def watch_scheduler(self, other_stores: Iterable[AttributeStore]) -> None:
         """Call this for a new scheduler. Its `state_dict` omits the state of its functions."""
@@ -115,7 +140,9 @@ class ModelHalf:
             )
 
     def build_checked_optimizer(self) -> torch.optim.Optimizer:
-        optimizer = self._build_optimizer(list(self.parameters))
+        trainable = set(self.parameters)
+        with apply_stored_order(self.model, self._stored_keys):
+            optimizer = self._build_optimizer([p for p in self.model.parameters() if p in trainable])
         check_optimizer(optimizer, self.model)
         if is_schedule_free(optimizer):
             if self._task.training_settings.ema_decay:
@@ -124,9 +151,11 @@ class ModelHalf:
         return optimizer
 
     def clip_gradients(self) -> None:
-        """Call this before each step of the optimizer."""
+        """Call this before each step of the optimizer, which also gets any newly unfrozen parameters."""
+        if unfrozen := {name: p for name, p in self._initially_frozen.items() if p.grad is not None}:
+            add_unfrozen_parameters(self.optimizer, unfrozen, self._group_indices)
         if max_norm := self._task.training_settings.max_gradient_norm:
-            torch.nn.utils.clip_grad_norm_(self.parameters, max_norm)
+            torch.nn.utils.clip_grad_norm_(self._all_parameters, max_norm)
 
     def advance_scheduler(self, step_count: int) -> None:
         """Stop at the last planned step's rate. Clients or samples that enter later lengthen a run."""
@@ -160,13 +189,16 @@ class ModelHalf:
     def save_state(self, snapshot: Snapshot) -> None:
         """Add this half to `snapshot`. Raise `TaskError` if a weight or an optimizer value is not finite."""
         optimizer_state = self.optimizer.state_dict() if self.optimizer else {"state": {}}
-        tensors = [*self.parameters, *tree_leaves(optimizer_state.get("state"))]
+        unfrozen = (parameter for parameter in self._initially_frozen.values() if parameter.requires_grad)
+        tensors = [*self.parameters, *unfrozen, *tree_leaves(optimizer_state.get("state"))]
         # An infinite buffer may be a constant attention mask, so buffers are checked for NaN only.
         if not _are_finite(tensors) or any(buffer.isnan().any() for buffer in self.model.buffers()):
             raise DivergenceError(f"the {self.name}-side weights, buffers or optimizer state are not finite")
         tree = {
             **save_model_state(self.model),
             "optimizer": optimizer_state,
+            "group_names": list_group_names(self.optimizer, self.model),
+            "frozen_names": [name for name, p in self.model.named_parameters() if not p.requires_grad],
             "scheduler": self.scheduler.state_dict() if self.scheduler else None,
             "scheduler_steps_left": self._scheduler_steps_left,
             "average": self.read_average(),
@@ -177,18 +209,19 @@ class ModelHalf:
         }
         snapshot.add_tree(self.name, tree)
 
-    def load_state(
-        self, tree: dict[str, Any], rate_factor: float = 1.0, replanned_steps: int | None = None
-    ) -> None:
-        """With `replanned_steps`, the new scheduler advances that far instead of loading the saved one."""
+    def load_state(self, tree: dict[str, Any], rate_factor: float = 1.0) -> None:
         self._rate_factor = rate_factor
-        if replanned_steps is not None:
-            tree = self._replan_rates(tree, replanned_steps)
         self.load_weights(tree)
+        if "frozen_names" in tree:
+            self._set_frozen_parameters(set(tree["frozen_names"]))
+        for parameter in self._initially_frozen.values():
+            parameter.grad = None
         self._scheduler_steps_left = tree["scheduler_steps_left"]
         self._average.step_count = tree.get("average_steps", 0)
         self._average.tensors = tree["average"] if self._average.step_count else {}
         if self.optimizer:
+            if "group_names" in tree:
+                arrange_groups(self.optimizer, self.model, tree["group_names"])
             load_optimizer_state(
                 self.optimizer, renumber_optimizer_state(self.model, tree, self._build_optimizer)
             )
@@ -197,25 +230,34 @@ class ModelHalf:
         if self.scheduler_attributes:
             self.scheduler_attributes.load_attributes(tree)
             self.scheduler_attributes.begin_attempt(tree)
-        if tree.get("lost_steps") and replanned_steps is None:  # In state format 2, a scheduler may lag.
+        if tree.get("lost_steps"):  # In state format 2, a scheduler may lag.
             self.advance_scheduler(tree["lost_steps"] * self._scheduler_steps_left // self._total_steps)
         self.other_attributes.load_attributes(tree)
 
     def load_weights(self, tree: dict[str, Any]) -> None:
         load_model_state(self.model, tree, self._task, self._device)
 
-    def _replan_rates(self, tree: dict[str, Any], completed_steps: int) -> dict[str, Any]:
+    def replan_rates(
+        self, tree: dict[str, Any], completed_steps: int, rate_factor: float, previous_factor: float
+    ) -> dict[str, Any]:
+        """Return `tree` with the values of a new scheduler that has advanced by `completed_steps`."""
         if self.optimizer is None:
             return tree
+        self._rate_factor = rate_factor
         keys = find_scheduled_keys(self._task, self.optimizer, self._total_steps)
         self.reset_optimizer(self._total_steps)
         self.watch_scheduler(self._other_stores)
         self._scale_rates(self._rate_factor)
         self.advance_scheduler(completed_steps)
-        groups = zip(tree["optimizer"]["param_groups"], self.optimizer.param_groups, strict=True)
+        groups = replan_groups(
+            tree["optimizer"]["param_groups"],
+            self.optimizer.param_groups,
+            keys,
+            rate_factor / previous_factor,
+        )
         return tree | {
-            "optimizer": tree["optimizer"]
-            | {"param_groups": [old | {k: v for k, v in new.items() if k in keys} for old, new in groups]},
+            "optimizer": tree["optimizer"] | {"param_groups": groups},
+            "lost_steps": 0,
             "scheduler": self.scheduler.state_dict() if self.scheduler else None,
             "scheduler_steps_left": self._scheduler_steps_left,
             "scheduler_attributes": {},
@@ -334,25 +376,49 @@ class SplitModel:
         self, trees: dict[str, Any], pipeline: PipelineSettings, total_steps: int, layout: Layout
     ) -> None:
         """Return to the initial attributes and optimizers, but with the log files that `trees` relies on."""
-
-        def reset_objects() -> list[bool]:
-            for _, store in self._stores:  # That comes first, because a builder may set an attribute.
-                store.reset_attributes()
-            self.reset_optimizers(pipeline, total_steps)
-            return [store.restore_local_objects(trees.get(name, {})) for name, store in self._stores]
-
-        if not all(reset_objects()):
+        if not all(self._reset_objects(trees, pipeline, total_steps)):
             optimizers = [half.optimizer for half in (self.server, self.client) if half.optimizer]
             create_local_objects(self.task, self.server.model, optimizers, layout, self._device)
-            reset_objects()
+            self._reset_objects(trees, pipeline, total_steps)
+
+    def _reset_objects(
+        self, trees: dict[str, Any], pipeline: PipelineSettings, total_steps: int
+    ) -> list[bool]:
+        for _, store in self._stores:  # That comes first, because a builder may set an attribute.
+            store.reset_attributes()
+        for half in (self.client, self.server):
+            half.reset_parameters(trees[half.name])
+        self.reset_optimizers(pipeline, total_steps)
+        return [store.restore_local_objects(trees.get(name, {})) for name, store in self._stores]
+
+    def remove_horizon_values(
+        self, trees: dict[str, Any], pipeline: PipelineSettings, previous_total_steps: int, total_steps: int
+    ) -> None:
+        """Remove from `trees` the attributes that a builder derived from `previous_total_steps`."""
+        values = []
+        for step_count in (previous_total_steps, total_steps):
+            self._reset_objects(trees, pipeline, step_count)
+            values.append([store.encode_values().items() for _, store in self._stores])
+        for (name, store), previous, current in zip(self._stores, *values, strict=True):
+            store.remove_saved_values(trees.get(name, {}), dict(previous - current))
 
     def load_state(
-        self, trees: dict[str, Any], rate_factor: float = 1.0, replanned_steps: int | None = None
+        self,
+        trees: dict[str, Any],
+        rate_factor: float = 1.0,
+        replanned_steps: int | None = None,
+        previous_factor: float = 1.0,
     ) -> None:
+        """With `replanned_steps`, new schedulers advance that far instead of loading the saved ones."""
+        if replanned_steps is not None:  # That comes first, because a builder may set an attribute.
+            trees = trees | {
+                half.name: half.replan_rates(trees[half.name], replanned_steps, rate_factor, previous_factor)
+                for half in (self.client, self.server)
+            }
         self.client.load_weights(trees["client"])  # A server-side attribute may be an alias of them.
-        self.server.load_state(trees["server"], rate_factor, replanned_steps)
+        self.server.load_state(trees["server"], rate_factor)
         self.task_state.load_state(trees)
-        self.client.load_state(trees["client"], rate_factor, replanned_steps)
+        self.client.load_state(trees["client"], rate_factor)
         for name, store in self._stores:
             store.begin_attempt(trees.get(name, {}))
         parts = list_model_parts(self.server.model).values()

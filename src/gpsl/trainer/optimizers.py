@@ -10,6 +10,9 @@ from torch.optim.lr_scheduler import LRScheduler
 from torch.utils._pytree import tree_map_only
 
 from gpsl.errors import TaskError
+from gpsl.trainer.cpu.fused_step import is_unmodified
+
+_MOMENT_KEYS = ("exp_avg", "exp_avg_sq", "momentum_buffer")
 
 
 def check_optimizer(optimizer: object, model: torch.nn.Module) -> None:
@@ -36,11 +39,8 @@ def check_optimizer(optimizer: object, model: torch.nn.Module) -> None:
 
 def is_plain_optimizer(optimizer: Optimizer) -> bool:
     """A subclass, a hook or a replaced `step` may do anything, which another update would leave out."""
-    return (
-        type(optimizer) in (Adam, AdamW, SGD)
-        and "step" not in vars(optimizer)
-        and not (optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks)
-        and not any(group["maximize"] or group.get("dampening") for group in optimizer.param_groups)
+    return is_unmodified(optimizer) and not any(
+        group["maximize"] or group.get("dampening") for group in optimizer.param_groups
     )
 
 
@@ -68,8 +68,19 @@ def load_optimizer_state(optimizer: Optimizer, saved: dict[str, Any]) -> None:
     for group, saved_group in zip(optimizer.param_groups, groups, strict=True):
         for parameter, index in zip(group["params"], saved_group["params"], strict=True):
             for key, value in saved["state"].get(index, {}).items():
+                if type(optimizer) in (Adam, AdamW, SGD) and key in _MOMENT_KEYS:
+                    _check_moment_shape(key, value, parameter)
                 state = optimizer.state[parameter]
                 state[key] = _convert_state_value(value, state.get(key), parameter, bool(group.get("fused")))
+
+
+def _check_moment_shape(key: str, moment: torch.Tensor | None, parameter: torch.Tensor) -> None:
+    """A fused kernel would write outside a smaller `moment`. Before state format 4, indices identify it."""
+    if moment is not None and moment.shape != parameter.shape:
+        raise TaskError(
+            f"the committed {key} of shape {list(moment.shape)} belongs to another parameter than one of "
+            f"shape {list(parameter.shape)}; build_optimizer must list the parameters in their previous order"
+        )
 
 
 def _convert_state_value(saved: Any, loaded: Any, parameter: torch.Tensor, is_fused: bool) -> Any:

@@ -1,6 +1,7 @@
 """Finds the values of a parameter group that a scheduler sets, such as OneCycleLR's momentum."""
 
 import warnings
+from typing import Any
 
 from torch.optim import Optimizer
 
@@ -11,7 +12,7 @@ def find_scheduled_keys(task: Task, optimizer: Optimizer, total_steps: int) -> s
     """Run the Task's whole schedule on `optimizer`, which must be new. A key may change only near its end."""
     initial_groups, keys = [dict(group) for group in optimizer.param_groups], {"lr"}
     if (scheduler := task.build_scheduler(optimizer, total_steps)) is None:
-        return keys
+        return set()
     with warnings.catch_warnings(action="ignore"):  # PyTorch warns that the optimizer has not stepped.
         for step in range(total_steps):
             if step:
@@ -19,3 +20,21 @@ def find_scheduled_keys(task: Task, optimizer: Optimizer, total_steps: int) -> s
             for initial, group in zip(initial_groups, optimizer.param_groups, strict=True):
                 keys.update(key for key, value in group.items() if value is not initial.get(key))
     return keys
+
+
+def replan_groups(
+    saved_groups: list[dict[str, Any]], new_groups: list[dict[str, Any]], keys: set[str], factor_ratio: float
+) -> list[dict[str, Any]]:
+    """Return `saved_groups` with the scheduled `keys` of `new_groups`.
+
+    A rate without a scheduler changes by `factor_ratio`. That of a group that the Task added during the run
+    changes in proportion to the first group's.
+    """
+    if "lr" in keys and saved_groups[0].get("lr"):
+        factor_ratio = new_groups[0]["lr"] / saved_groups[0]["lr"]
+    groups = [
+        group | ({"lr": group["lr"] * factor_ratio} if group.get("lr") else {}) for group in saved_groups
+    ]
+    for group, new_group in zip(groups, new_groups, strict=False):
+        group.update((key, value) for key, value in new_group.items() if key in keys)
+    return groups

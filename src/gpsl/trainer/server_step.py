@@ -1,5 +1,6 @@
 """The server-side steps of a window: forward pass, loss, backward pass, optimizer and scheduler."""
 
+import contextlib
 import functools
 import math
 from collections.abc import Callable, Generator
@@ -17,7 +18,7 @@ from gpsl.settings import TrainingSettings
 from gpsl.trainer.cpu.captured_step import CapturedPass, PassResult
 from gpsl.trainer.cpu.fused_step import ReplayedStep, step_optimizer
 from gpsl.trainer.halves import SplitModel
-from gpsl.trainer.loss_curvature import LossCurvature, measure_loss_curvature
+from gpsl.trainer.loss_curvature import HookDetector, LossCurvature, measure_loss_curvature
 from gpsl.trainer.row_transfers import CudaRowTransfers, RowSource, RowTransfers
 from gpsl.trainer.threaded_transfers import ThreadedRowTransfers, needs_threads
 
@@ -41,6 +42,8 @@ class ServerTrainer:
         self, model: SplitModel, training: TrainingSettings, layout: Layout, device: torch.device
     ) -> None:
         self._server = server = model.server
+        self._parameters = list(server.model.parameters())
+        """Includes the frozen ones, which a step may unfreeze."""
         self._compute_loss = model.task.compute_loss
         self._training = training
         self._layout = layout
@@ -59,7 +62,7 @@ class ServerTrainer:
                 functools.partial(self._run_eager_pass, needs_input_gradient),
                 self._prepare_batch,
                 (server.model, self._compute_loss),
-                server.parameters,
+                self._parameters,
             )
             for needs_input_gradient in (False, True)
         }
@@ -163,18 +166,20 @@ class ServerTrainer:
         on_curvature: Callable[[LossCurvature], None] | None = None,
     ) -> PassResult:
         server = self._server
-        for parameter in server.parameters:
+        for parameter in self._parameters:
             parameter.grad = None
         # Autograd forbids an in-place first layer on a leaf and on its views, but not on this alias.
         alias = torch.ops.aten._unsafe_view(inputs.requires_grad_(needs_input_gradient), inputs.shape)
+        hook_detector = HookDetector() if on_curvature else None
         with select_precision(self._training, self._device):
             outputs = server.model(alias)
-            loss = self._compute_loss(outputs, labels)
+            with hook_detector or contextlib.nullcontext():
+                loss = self._compute_loss(outputs, labels)
         if not isinstance(loss, torch.Tensor) or loss.numel() != 1:
             raise TaskError("compute_loss must return a tensor with one value, the mean over the batch")
-        if on_curvature:
+        if on_curvature and hook_detector and not hook_detector.has_hook:
             on_curvature(measure_loss_curvature(loss, outputs))
-        if needs_input_gradient or server.parameters:
+        if needs_input_gradient or server.parameters or loss.requires_grad:
             loss.backward()
         if needs_input_gradient and inputs.grad is None:
             inputs.grad = torch.zeros_like(inputs)
@@ -185,7 +190,7 @@ class ServerTrainer:
         server.clip_gradients()
         is_stepped = are_gradients_reused and self._replayed_step and self._replayed_step.try_step()
         if server.optimizer and not is_stepped:
-            for parameter in server.parameters if are_gradients_reused else ():
+            for parameter in self._parameters if are_gradients_reused else ():
                 if parameter.grad is not None:  # The optimizer may keep it in its state.
                     parameter.grad = parameter.grad.clone()
             step_optimizer(server.optimizer)

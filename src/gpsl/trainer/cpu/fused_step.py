@@ -22,7 +22,7 @@ def step_optimizer(optimizer: Optimizer) -> None:
 def try_fused_step(optimizer: Optimizer) -> bool:
     """Step `optimizer` and return True, or return False if the fused kernel does not apply."""
     groups = optimizer.param_groups
-    if not (_is_unmodified(optimizer) and all(_can_fuse_group(optimizer, group) for group in groups)):
+    if not (is_unmodified(optimizer) and all(_can_fuse_group(optimizer, group) for group in groups)):
         return False
     default_groups = [group for group in groups if group["fused"] is None]
     for group in default_groups:
@@ -65,7 +65,7 @@ class ReplayedStep:
     def _list_operands(self) -> list[object]:
         """Return the objects that decide which kernels run on which tensors, or none for a modified step."""
         operands: list[object] = []
-        for group in self._optimizer.param_groups if _is_unmodified(self._optimizer) else ():
+        for group in self._optimizer.param_groups if is_unmodified(self._optimizer) else ():
             operands += (group, group["fused"], group["foreach"], *map(bool, group.values()))
             for parameter in group["params"]:
                 operands += (parameter, parameter.grad, *self._optimizer.state.get(parameter, {}).values())
@@ -100,7 +100,7 @@ class _KernelRecorder(TorchFunctionMode):
                 function(*args, **kwargs)
 
 
-def _is_unmodified(optimizer: Optimizer) -> bool:
+def is_unmodified(optimizer: Optimizer) -> bool:
     """A subclass, a hook or a replaced `step` could change the tensors after `_can_fuse_group`."""
     module = sys.modules[Optimizer.__module__]
     # A scheduler wraps `step`, only to warn about the order of the calls.
