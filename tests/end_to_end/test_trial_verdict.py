@@ -2,6 +2,7 @@
 
 import pytest
 
+from gpsl.errors import GpslError
 from gpsl.protocol import operator_messages as api
 from tests.end_to_end.cluster import Cluster
 from tests.end_to_end.test_automatic_schedule import AUTOMATIC, SLOW_TASK
@@ -30,3 +31,13 @@ def test_trial_whose_samples_run_out_is_abandoned(tmp_path):
         cluster.call_leader(api.DropClients(["1", "2", "3", "4", "5"]))
         cluster.call_leader(api.PauseRun(10_000))
         assert "samples ran out" in stop_successor(cluster)
+
+
+def test_length_cannot_change_before_the_verdict(tmp_path):
+    with Cluster(tmp_path, replica_count=1) as cluster:
+        paused_run = cluster.start_run(SLOW_TASK, pause_step=4, **AUTOMATIC).run
+        for limits in ({"epochs": 2}, {"max_steps": 500}):
+            with pytest.raises(GpslError, match="before its verdict"):
+                cluster.call_leader(api.ContinueRun(bytes(16), **limits))
+        cluster.call_leader(api.PauseRun(paused_run.committed_steps + 1))
+        assert cluster.wait_for_pause().run.run_id == paused_run.run_id
