@@ -57,6 +57,8 @@ def test_line_numbers_count_titles_empty_rows_and_quoted_newlines(tmp_path):
         ("Title\npath,effusion\na,1\n", "column 'pleural_effusion'; line 2 has 'path', 'effusion'"),
         ("path,Path,pleural_effusion\n", "appears twice"),
         ("path,pleural_effusion\na,b,1\n", "line 2: the row has 3 values"),
+        ("path,name,pleural_effusion\na,Doe, F,\nb,Roe,1\n", "line 2: the row has 4 values"),
+        ("path,name,pleural_effusion\na,Roe,1,\nb,Doe, F,,\n", "line 3: the row has 5 values"),
         ("path,pleural_effusion\na,1\nb", "line 3: the row has 1 values"),
         ('path,pleural_effusion\n"a,1\nb,0\n', "line 2: invalid CSV"),
         ("path,pleural_effusion\né,1\n".encode("cp1252"), "not UTF-8"),

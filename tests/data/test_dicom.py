@@ -167,3 +167,13 @@ def test_short_lookup_table_names_its_tag():
         assert_dicom_decodes(
             build_dicom(PIXELS_8, ModalityLUTSequence=build_lookup_table([256, 0, 16], [1, 2]))
         )
+
+
+@pytest.mark.parametrize(
+    ("compression", "encode_frame"),
+    [(uid.JPEGLSLossless, imagecodecs.jpegls_encode), (uid.JPEG2000Lossless, imagecodecs.jpeg2k_encode)],
+)
+def test_overlay_bits_of_a_compressed_frame_are_cleared(compression, encode_frame):
+    pixels = PIXELS_12.copy()
+    pixels[:2, :2] |= 0x8000
+    assert_dicom_decodes(build_dicom(pixels, bits=12, compression=compression, frame=encode_frame(pixels)))

@@ -44,6 +44,52 @@ def test_ambiguous_labels_name_the_cause(tmp_path, text, message):
         load_labels(tmp_path, text)
 
 
+LISTED_ROWS = "path,findings\na,Edema|Pleural Effusion|Mass\n"
+
+
+@pytest.mark.parametrize(
+    "cell", ["NA", "NULL", "#N/A", "NaN", "unknown", "<NA>", "n.a.", "-1", "#REF!", "[nan]"]
+)
+def test_unknown_findings_are_unknown_for_every_class(tmp_path, cell):
+    labels = load_labels(tmp_path, f"{LISTED_ROWS}b,{cell}\nc,Edema|{cell}", blank_label=0)
+    assert labels == [[1, 1], [-1, -1], [1, -1]]
+
+
+@pytest.mark.parametrize(
+    "cell",
+    [
+        "Effusion",
+        "Pleural Effusions",
+        "Edema.",
+        "Mass with Edema",
+        "Mass, Hernia, and Edema",
+        "Plural Efusion",
+    ],
+)
+def test_other_spelling_of_a_listed_class_names_its_line(tmp_path, cell):
+    with pytest.raises(ConfigurationError, match=r"line 3: .* resembles the class"):
+        load_labels(tmp_path, f'{LISTED_ROWS}b,"{cell}"')
+
+
+def test_no_finding_of_chest_xray_14_resembles_another(tmp_path):
+    cell = (
+        "Atelectasis|Cardiomegaly|Consolidation|Edema|Effusion|Emphysema|Fibrosis|Hernia|Infiltration|Mass|"
+        "Nodule|Pleural_Thickening|Pneumonia|Pneumothorax"
+    )
+    for name in cell.split("|"):
+        assert load_labels(tmp_path, f"path,findings\na,{cell}\nb,No Finding", [name]) == [[1], [0]]
+
+
+def test_blank_no_finding_is_no_evidence_of_negatives(tmp_path):
+    with pytest.raises(ConfigurationError, match="no negative"):
+        load_labels(tmp_path, TICKED_ROWS.replace("Pleural Effusion", "No Finding"), ["Edema", "No Finding"])
+
+
+def test_repeated_row_must_agree_under_blank_label(tmp_path):
+    with pytest.raises(ConfigurationError, match="with other labels"):
+        load_labels(tmp_path, "path,Edema\na,\na,-1", ["Edema"], blank_label=0)
+
+
 @pytest.mark.parametrize("blank_label", [0, -1])
 def test_blank_label_replaces_only_blanks(tmp_path, blank_label):
     labels = load_labels(tmp_path, TICKED_ROWS + "\ny,-1,NA", blank_label=blank_label)

@@ -128,6 +128,14 @@ def _match_header(path: Path, line_number: int, line: str, columns: Sequence[Col
     return max(candidates, key=lambda candidate: (candidate.score, len(candidate.cells)))
 
 
+def _build_length_error(path: Path, line_number: int, cell_count: int, header: _Header) -> ConfigurationError:
+    return ConfigurationError(
+        f"{path}, line {line_number}: the row has {cell_count} values and the header has "
+        f"{len(header.cells)}; put a value that contains {header.separator!r} in double quotes, "
+        "and remove rows that are not data"
+    )
+
+
 def _read_data_rows(path: Path, lines: Iterator[str], header: _Header) -> Iterator[tuple[int, list[str]]]:
     indices = [index for index in header.indices if index is not None]
     keys = [fold_column_name(cell) for cell in header.cells]
@@ -139,6 +147,7 @@ def _read_data_rows(path: Path, lines: Iterator[str], header: _Header) -> Iterat
     min_cell_count, max_cell_count = max(indices) + 1, len(header.cells)
     reader = csv.reader(lines, delimiter=header.separator, skipinitialspace=True, strict=True)
     next_line_number = header.line_number + 1
+    line_by_cell_count: dict[int, int] = {}
     try:
         for row in reader:
             line_number, next_line_number = next_line_number, header.line_number + reader.line_num + 1
@@ -149,11 +158,11 @@ def _read_data_rows(path: Path, lines: Iterator[str], header: _Header) -> Iterat
             if TOTAL_PATTERN.fullmatch(identifier or next(filter(None, cells))):
                 continue
             if len(cells) < min_cell_count or any(cells[max_cell_count:]):
-                raise ConfigurationError(
-                    f"{path}, line {line_number}: the row has {len(cells)} values and the header has "
-                    f"{max_cell_count}; put a value that contains {header.separator!r} in double quotes, "
-                    "and remove rows that are not data"
-                )
+                raise _build_length_error(path, line_number, len(cells), header)
+            line_by_cell_count.setdefault(len(cells), line_number)
+            # Surplus blank cells are trailing separators only if every row has as many.
+            if len(line_by_cell_count) > 1 and (cell_count := max(line_by_cell_count)) > max_cell_count:
+                raise _build_length_error(path, line_by_cell_count[cell_count], cell_count, header)
             yield line_number, [cells[index] for index in indices]
     except csv.Error as error:
         raise ConfigurationError(f"{path}, line {next_line_number}: invalid CSV: {error}") from error

@@ -91,13 +91,15 @@ def _clear_unused_bits(pixels: Pixels, dataset: pydicom.Dataset) -> tuple[Pixels
     """
     is_compressed = dataset.file_meta.TransferSyntaxUID.is_compressed
     is_rle = dataset.file_meta.TransferSyntaxUID == uid.RLELossless
-    if pixels.dtype.kind == "f" or (pixels.dtype.kind == "u" and is_compressed and not is_rle):
-        return pixels, pixels  # A JPEG frame states its own precision.
+    if pixels.dtype.kind == "f":
+        return pixels, pixels
     allocated_bits, stored_bits = 8 * pixels.itemsize, int(dataset.BitsStored)
     used_bits = min(max(int(_get_number(dataset, "HighBit", 0)) + 1, stored_bits), allocated_bits)
     if unused_bits := allocated_bits - used_bits:
         pixels = pixels << unused_bits
         pixels >>= unused_bits
+    if pixels.dtype.kind == "u" and is_compressed and not is_rle:
+        return pixels, pixels  # The values of a JPEG frame start at bit 0.
     return pixels, pixels >> (used_bits - stored_bits) if used_bits > stored_bits else pixels
 
 

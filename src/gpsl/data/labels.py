@@ -9,13 +9,13 @@ import contextlib
 import functools
 import logging
 import posixpath
-import re
 from collections.abc import Sequence
 from pathlib import Path
 
 import torch
 
 from gpsl.data.csv_table import Column, fold_column_name, read_csv_header, read_csv_rows
+from gpsl.data.findings import NO_FINDING_KEYS, UNKNOWN_WORDS, check_findings, parse_findings
 from gpsl.errors import ConfigurationError
 from gpsl.model.metrics import MASKED_LABEL
 
@@ -23,7 +23,6 @@ logger = logging.getLogger(__name__)
 
 PATH_COLUMN = ("path", "file_path", "image_path", "file_name", "file", "image", "image_index")
 FINDINGS_COLUMN = ("finding_labels", "findings", "finding", "labels", "label")
-NO_FINDING_KEYS = {"nofinding", "nofindings"}
 MIN_POSITIVES_WITHOUT_NEGATIVES = 20
 """From this count, a file of only positive and blank cells is refused: its blanks may mean negative."""
 
@@ -32,7 +31,7 @@ _LABEL_BY_WORD = (
     {"": _BLANK}
     | dict.fromkeys(("true", "t", "yes", "y", "positive"), 1)
     | dict.fromkeys(("false", "f", "no", "n", "negative"), 0)
-    | dict.fromkeys(("na", "n/a", "#n/a", "nan", "null", "unknown", "uncertain"), MASKED_LABEL)
+    | dict.fromkeys(UNKNOWN_WORDS, MASKED_LABEL)
 )
 
 
@@ -56,22 +55,27 @@ def read_labels(
     label_columns: list[Column] = [FINDINGS_COLUMN] if is_list else [[name] for name in class_names]
     directory_prefix = posixpath.join(image_dir.absolute(), "")
     row_by_path: dict[str, tuple[int, tuple[int, ...]]] = {}
-    listed_keys: set[str] = set()
+    finding_line_numbers: dict[str, int] = {}
     for line_number, (path_text, *label_texts) in read_csv_rows(csv_path, [path_names, *label_columns]):
         try:
             path = _normalize_path(path_text, directory_prefix)
             if is_list:
-                listed_keys |= (keys := _parse_findings(label_texts[0]))
-                row = line_number, tuple(int(key in keys) if label_texts[0] else _BLANK for key in class_keys)
+                keys, is_unknown = parse_findings(label_texts[0])
+                for key in keys:
+                    finding_line_numbers.setdefault(key, line_number)
+                other_label = MASKED_LABEL if is_unknown else 0 if label_texts[0] else _BLANK
+                row = tuple(1 if key in keys else other_label for key in class_keys)
             else:
-                row = line_number, tuple(map(_parse_label, label_texts, class_names))
-            first_line_number, first_labels = row_by_path.setdefault(path, row)
-            if first_labels != row[1] and _mask_blanks(first_labels) != _mask_blanks(row[1]):
-                raise ValueError(f"{path!r} is also on line {first_line_number}, with other labels")
+                row = tuple(map(_parse_label, label_texts, class_names))
+            first_line_number, first_row = row_by_path.setdefault(path, (line_number, row))
+            if first_row != row:
+                if _replace_blanks(first_row, blank_label) != _replace_blanks(row, blank_label):
+                    raise ValueError(f"{path!r} is also on line {first_line_number}, with other labels")
+                row_by_path[path] = first_line_number, tuple(map(max, first_row, row))
         except ValueError as error:
             raise ConfigurationError(f"{csv_path}, line {line_number}: {error}") from error
     if is_list:
-        _check_findings(csv_path, class_names, listed_keys)
+        check_findings(csv_path, class_names, finding_line_numbers)
     paths = sorted(row_by_path)
     labels = torch.tensor([row_by_path[path][1] for path in paths], dtype=torch.int8)
     return paths, _fill_blanks(
@@ -88,8 +92,9 @@ def compute_masked_bce_loss(logits: torch.Tensor, labels: torch.Tensor) -> torch
     return torch.nn.functional.binary_cross_entropy_with_logits(logits, labels * is_known, weight=is_known)
 
 
-def _mask_blanks(labels: tuple[int, ...]) -> list[int]:
-    return [MASKED_LABEL if label == _BLANK else label for label in labels]
+def _replace_blanks(labels: tuple[int, ...], blank_label: int | None) -> list[int]:
+    replacement = MASKED_LABEL if blank_label is None else blank_label
+    return [replacement if label == _BLANK else label for label in labels]
 
 
 def _fill_blanks(
@@ -99,7 +104,7 @@ def _fill_blanks(
     if blank_label is not None:
         return labels.masked_fill_(labels == _BLANK, blank_label)
     has_no_negative = (labels == _BLANK).any(0) & (labels == 1).any(0) & ~(labels == 0).any(0)
-    positive_count = 0
+    positive_count, has_negative = 0, (labels == 0).any()
     for name, column, is_affected in zip(class_names, labels.T, has_no_negative, strict=True):
         if fold_column_name(name) in NO_FINDING_KEYS and not (column == 0).any():
             logger.info("%s: the blank cells of %r are negative, as in CheXpert", csv_path, name)
@@ -109,7 +114,7 @@ def _fill_blanks(
             logger.warning(
                 "%s: %r has no negative; if a blank means negative, pass blank_label=0", csv_path, name
             )
-    if positive_count >= MIN_POSITIVES_WITHOUT_NEGATIVES and not (labels == 0).any():
+    if positive_count >= MIN_POSITIVES_WITHOUT_NEGATIVES and not has_negative:
         raise ConfigurationError(
             f"{csv_path} has positive and blank cells, but no negative; write 0 for a negative, or pass "
             "ImageDataset blank_label=0 if a blank means negative, or blank_label=-1 if it means unknown"
@@ -124,50 +129,6 @@ def _has_findings_list(csv_path: Path, path_names: Column, class_keys: list[str]
     except ConfigurationError:
         return False
     return set(class_keys).isdisjoint(map(fold_column_name, header))
-
-
-@functools.lru_cache(maxsize=4096)
-def _parse_findings(text: str) -> frozenset[str]:
-    names = re.split(r"[|,;\t]|['\"] +['\"]", "|".join(text.splitlines()))
-    return frozenset(fold_column_name(name.strip("[]{}'\" ")) for name in names) - {""}
-
-
-def _check_findings(csv_path: Path, class_names: Sequence[str], listed_keys: set[str]) -> None:
-    """Refuse class names that the list spells differently, because all their labels would be negative."""
-    class_keys = set(map(fold_column_name, class_names))
-    other_keys = listed_keys - class_keys - NO_FINDING_KEYS - {"normal"}
-    known_keys = listed_keys | class_keys
-    for other in sorted(other_keys):
-        if _is_joined_list(other, class_keys, known_keys):
-            raise ConfigurationError(
-                f"{csv_path} lists the finding {other!r}, which looks like several; separate them with `|`"
-            )
-    is_unrelated = other_keys == listed_keys
-    for name in class_names:
-        key = fold_column_name(name)
-        if any({key[:index], key[index:]} <= other_keys for index in range(len(key))):
-            raise ConfigurationError(
-                f"{csv_path} has a line break or a separator within the finding {name!r}"
-            )
-        if key in listed_keys:
-            continue
-        if candidates := sorted(
-            other for other in other_keys if is_unrelated or key in other or other in key
-        ):
-            raise ConfigurationError(
-                f"{csv_path} has no column {name!r}, and its list of findings never names it, but names "
-                f"{', '.join(map(repr, candidates))[:400]}; use one spelling, or one column for each class"
-            )
-        logger.warning("%s: no list of findings names %r, so it has no positive", csv_path, name)
-
-
-def _is_joined_list(key: str, class_keys: set[str], known_keys: set[str]) -> bool:
-    """Return whether `key` is a class and other known findings, with spaces or an unknown separator."""
-    for class_key in class_keys:
-        others = re.split(rf"(?:and|\W)*{re.escape(class_key)}(?:and|\W)*", key, maxsplit=1)
-        if len(others) == 2 and any(others) and known_keys.issuperset(filter(None, others)):
-            return True
-    return False
 
 
 def _normalize_path(text: str, directory_prefix: str) -> str:

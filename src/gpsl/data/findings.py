@@ -1,0 +1,94 @@
+"""Parses a column that lists each image's findings, and refuses names that may stand for a class.
+
+A class that a cell does not list is negative, so any other spelling of it would train as a wrong label.
+"""
+
+import functools
+import logging
+import re
+from collections.abc import Sequence
+from difflib import SequenceMatcher
+from pathlib import Path
+
+from gpsl.data.csv_table import fold_column_name
+from gpsl.errors import ConfigurationError
+
+logger = logging.getLogger(__name__)
+
+NO_FINDING_KEYS = frozenset({"nofinding", "nofindings"})
+UNKNOWN_WORDS = ("na", "n/a", "#n/a", "nan", "null", "unknown", "uncertain")
+MIN_SIMILARITY = 0.8
+MIN_FRAGMENT_LENGTH = 4
+
+_NORMAL_KEYS = NO_FINDING_KEYS | {"normal"}
+_UNKNOWN_KEYS = {*UNKNOWN_WORDS, "missing", "pending", "tbd", "unread", "notread", "notavailable", "noreport"}
+_UNKNOWN_SYMBOL = re.compile(r"-1(\.0)?|\?+|\\N|#\S+[!?]|#NV")
+"""Includes a database's null and a spreadsheet's error values."""
+
+
+@functools.lru_cache(maxsize=4096)
+def parse_findings(text: str) -> tuple[frozenset[str], bool]:
+    """Return the folded names in `text`, and whether it marks the other classes as unknown."""
+    parts = re.split(r"[|,;\t]|['\"] +['\"]", "|".join(text.splitlines()))
+    names = {part.strip("[]{}'\" ") for part in parts}
+    unknown_names = set(filter(_is_unknown, names))
+    keys = frozenset(map(fold_column_name, names - unknown_names)) - {""}
+    return keys | NO_FINDING_KEYS if keys & _NORMAL_KEYS else keys, bool(unknown_names)
+
+
+def check_findings(csv_path: Path, class_names: Sequence[str], line_numbers: dict[str, int]) -> None:
+    """`line_numbers` has the first line of each listed name."""
+    class_keys = set(map(fold_column_name, class_names))
+    other_keys = line_numbers.keys() - class_keys - _NORMAL_KEYS
+    known_keys, sorted_keys = line_numbers.keys() | class_keys, sorted(other_keys)
+
+    def build_error(listed_key: str, detail: str) -> ConfigurationError:
+        return ConfigurationError(f"{csv_path}, line {line_numbers[listed_key]}: {detail}")
+
+    for other in sorted_keys:
+        if _is_joined_list(other, class_keys, known_keys):
+            raise build_error(other, f"the finding {other!r} looks like several; separate them with `|`")
+    is_unrelated = len(other_keys) == len(line_numbers)
+    for name in class_names:
+        key = fold_column_name(name)
+        for index in range(len(key)):
+            if {key[:index], key[index:]} <= other_keys:
+                raise build_error(key[:index], f"a line break or a separator is within the finding {name!r}")
+        if key in line_numbers:
+            continue
+        if candidates := [other for other in sorted_keys if is_unrelated or key in other or other in key]:
+            raise build_error(
+                candidates[0],
+                f"the file has no column {name!r}, and its list of findings never names it, but names "
+                f"{', '.join(map(repr, candidates))[:400]}; use one spelling, or one column for each class",
+            )
+        logger.warning("%s: no list of findings names %r, so it has no positive", csv_path, name)
+    for name in class_names:
+        if similar := next(filter(functools.partial(_is_similar, fold_column_name(name)), sorted_keys), None):
+            raise build_error(
+                similar,
+                f"the finding {similar[:400]!r} resembles the class {name!r}; write the class's name if it "
+                "means that class, and otherwise rename it or use one column for each class",
+            )
+
+
+def _is_unknown(name: str) -> bool:
+    return re.sub(r"\W", "", fold_column_name(name)) in _UNKNOWN_KEYS or bool(_UNKNOWN_SYMBOL.fullmatch(name))
+
+
+def _is_similar(class_key: str, key: str) -> bool:
+    class_key, key = (re.sub(r"\W", "", text) for text in (class_key, key))
+    shorter, longer = sorted((class_key, key), key=len)
+    if shorter in longer and len(shorter) >= MIN_FRAGMENT_LENGTH:
+        return True
+    key = key.removeprefix("and")
+    return key[:1] == class_key[:1] and SequenceMatcher(None, class_key, key).ratio() >= MIN_SIMILARITY
+
+
+def _is_joined_list(key: str, class_keys: set[str], known_keys: set[str]) -> bool:
+    """Return whether `key` is a class and other known findings, with spaces or an unknown separator."""
+    for class_key in class_keys:
+        others = re.split(rf"(?:and|\W)*{re.escape(class_key)}(?:and|\W)*", key, maxsplit=1)
+        if len(others) == 2 and any(others) and known_keys.issuperset(filter(None, others)):
+            return True
+    return False
