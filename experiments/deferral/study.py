@@ -22,7 +22,7 @@ from gpsl.ledger.run_state import RunState, digest_samples
 from gpsl.model.loading import load_task
 from gpsl.sampling import draw_block
 from gpsl.sampling.deferral import is_within_deferral_limits, may_defer_client
-from gpsl.settings import PipelineSettings, RunSettings, load_toml
+from gpsl.settings import ClusterSettings, PipelineSettings, RunSettings, load_toml
 from gpsl.simulation.stalls import LinkProfile, build_link_profiles
 from gpsl.simulation.synthetic import build_task_config, evaluate_accuracy
 from gpsl.simulation.workload import StallSettings, Workload
@@ -108,7 +108,7 @@ class EpochModel:
         clients = [
             client
             for client in silent_clients
-            if self._get_outage_age(client) >= run.settings.cluster.deferral_timeout_s
+            if self._get_outage_age(client) >= run.settings.cluster.silence_timeout_s
             and may_defer_client(self._schedule, client, row_count)
         ]
         if not clients or check_departures(run, {*silent_clients, *run.deferrals}):
@@ -146,7 +146,11 @@ def main() -> None:
     workload = msgspec.structs.replace(workload, stalls=(OUTAGES[options.outages],))
     task = load_task(RunSettings(task=build_task_config(workload)))
     links = build_link_profiles(workload, task.population)
-    model = EpochModel(RunSettings(workload.training), task.population.sample_counts.tolist(), links)
+    model = EpochModel(
+        RunSettings(workload.training, ClusterSettings(deferral_timeout_s=45)),
+        task.population.sample_counts.tolist(),
+        links,
+    )
     slots = model.run_epoch(options.policy == "defer", options.depart)
     result = {"hours": round(model.now_s / 3600, 3), "deferrals": model.deferral_count}
     result |= {"reselections": model.reselection_count} | measure_bias(slots, task.population)

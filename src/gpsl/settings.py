@@ -85,13 +85,25 @@ class ClusterSettings(Table, frozen=True):
 
     replicas: Annotated[int, Meta(ge=1, le=9)] = 3
     departure_timeout_s: PositiveFloat = 300.0
-    deferral_timeout_s: PositiveFloat = 45.0
-    """From `departure_timeout_s` on, no client is deferred. See journal/deferral.md."""
+    deferral_timeout_s: PositiveFloat | None = None
+    """Trains on without a silent client, which saves hours if many clients have short outages. Off, as from
+    `departure_timeout_s` on, because those batches are biased. Set it only if the time matters more than
+    the class mix of each batch. See journal/deferral-bias.md."""
     max_drop_fraction: Fraction = 0.05
     max_input_ratio: Annotated[float, Meta(ge=1, le=1e30)] = 100.0
     election_timeout_ms: Annotated[int, Meta(ge=50, le=600_000)] = 400
     training_hours: str = ""
     time_zone: str = ""
+
+    @property
+    def silence_timeout_s(self) -> float:
+        """How long a step waits for a silent client, until its deferral or its departure."""
+        return min(self.deferral_timeout_s or self.departure_timeout_s, self.departure_timeout_s)
+
+    def remove_former_default(self) -> "ClusterSettings":
+        """Release 0.3.0 stored `deferral_timeout_s = 45` for an operator who had not chosen deferral."""
+        is_default = self.deferral_timeout_s == 45
+        return msgspec.structs.replace(self, deferral_timeout_s=None) if is_default else self
 
 
 class RunSettings(Table, frozen=True):

@@ -139,3 +139,25 @@ def test_last_revisions_of_a_window_give_its_rows():
     )
     assert merge_revisions(records, [Withdrawal(0, 4, template.attempt)]) == []
     assert merge_revisions(records, [Withdrawal(0, 4, template.attempt - 1)]) == [merged]
+
+
+def test_rounds_are_bounded_if_the_last_holes_need_every_free_sample(tmp_path, monkeypatch):
+    keys, draw_candidates = set(), substitution.draw_candidates
+    monkeypatch.setattr(substitution, "draw_candidates", lambda *a: keys.add(a[0]) or draw_candidates(*a))
+    run = RecordedRun([30_000, 20_007, 10_000], 64, window_steps=128, pipeline_depth=8)
+    run.depart_client(2)
+    run.drop_samples(0, list(range(29_000, 30_000, 3)))
+    result = run.commit_windows().audit(tmp_path)
+    assert result.passed and result.dropped_samples == 10_334, format_audit(result)
+    assert len(keys) == substitution.MAX_ROUNDS
+
+
+def test_verdict_counts_the_steps_without_deferred_clients(tmp_path):
+    run = RecordedRun([6000, 3000, 100, 116], 32).commit_windows(3)
+    run.defer_client(2)
+    run.commit_windows(1).defer_client(3)
+    run.commit_windows(1)
+    assert [run.readmit_client(client).planned_steps for client in (2, 3)] == [28, 28]
+    result = run.commit_windows().audit(tmp_path)
+    assert result.deferred_steps == {"clinic-2": 16, "clinic-3": 12}
+    assert "16 of 288 steps lack deferred clients: 'clinic-2', 'clinic-3'" in format_audit(result)

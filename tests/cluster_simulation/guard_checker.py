@@ -22,9 +22,9 @@ class GuardChecker:
             count = min(self.accepted_unreadable_counts[client], unreadable_counts[client])
             self.accepted_unreadable_counts[client] = count
 
-    def find_violation(self, sample_counts, departures, unreadable_counts):
+    def find_violation(self, sample_counts, departures, unreadable_counts, holdings=None):
         """`sample_counts` has an epoch's members, and `departures` the clients that are not present in it."""
-        holdings, fraction = self.holdings, self.max_drop_fraction
+        holdings, fraction = holdings or self.holdings, self.max_drop_fraction
         absent = {
             client
             for client, departure in departures.items()

@@ -11,6 +11,7 @@ import numpy as np
 from gpsl.audit.substitute_replay import replay_substitutes
 from gpsl.sampling import build_sample_order, draw_block, draw_head_slots
 from gpsl.sampling.draws import draw_return_offsets
+from gpsl.sampling.substitution import MAX_ROUNDS
 from gpsl.settings import WindowSchedule
 from tests.cluster_simulation import model
 
@@ -136,7 +137,9 @@ class ReferenceEpoch:
         ]
         void_indices = {index for index, sample in enumerate(candidates) if sample in self._planned_rows}
         epoch_key, hole_rows = f"{self._seed}/{self.index}", [first_row + row for row in holes]
-        for hole, index in replay_substitutes(epoch_key, hole_rows, [range(len(candidates))], void_indices):
+        for hole, index in replay_substitutes(
+            epoch_key, hole_rows, [range(len(candidates))], void_indices, MAX_ROUNDS
+        ):
             rows[holes[hole]] = candidates[index]
         substitutes = [rows[row] for row in holes]
         self._planned_rows |= dict.fromkeys(substitutes, first_row + planned_row_count)

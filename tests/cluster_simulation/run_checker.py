@@ -54,7 +54,7 @@ class RunChecker:
         self.continuation_count = self.previous_finish_count = 0
         self._stopping = StoppingChecker(self._training.early_stopping_evaluations)
         self._checkpoint_step = self._provisional_index = None
-        self._missing_count = 0
+        self._missing_count, self._epoch_holdings = 0, None
         self._replies = replies
         self._roster = roster
         self._scenario = scenario
@@ -116,6 +116,12 @@ class RunChecker:
             case commands.InitializeRun():
                 self._failing_window = get_failing_window(self._training) if command.pipeline.trial else None
                 self._add_link(command, entry)
+            case commands.RecordHoldings():
+                reports = command.sample_counts.items()
+                require(
+                    reports <= self._replies.sample_counts, f"{command} has a count that was not reported"
+                )
+                self._guard.record_sample_counts(command.sample_counts)
             case commands.OpenEpoch():
                 self._check_opening(command)
             case commands.VoidOpening():
@@ -214,7 +220,7 @@ class RunChecker:
         self._check_loss(counts, self.departures, {})
         self._recorded_drops = Counter({c: self._recorded_drops[c] for c in self.departures})
         self.epoch, self._provisional_index = self.epoch.reopen_epoch(counts), None
-        self._missing_count = self._count_missing_samples()
+        self._missing_count, self._epoch_holdings = self._count_missing_samples(), self._guard.holdings.copy()
 
     def _check_members(self, command):
         allocations = {
@@ -267,7 +273,7 @@ class RunChecker:
                 self.opening.sample_counts.keys() - self.epoch.sample_counts.keys() - self.departures.keys()
             )
         self.epoch, self.opening = self.opening, None
-        self._missing_count = self._count_missing_samples()
+        self._missing_count, self._epoch_holdings = self._count_missing_samples(), self._guard.holdings.copy()
         self._coverage["returns at an epoch"] += len(self.departures.keys() & self.epoch.sample_counts.keys())
         self.departures = {c: d for c, d in self.departures.items() if c not in self.epoch.sample_counts}
 
@@ -383,23 +389,33 @@ class RunChecker:
                 count = departure.last_known_count
                 self._coverage["departures with a last known count"] += count is not None
                 require(
-                    count == self.earlier_holdings.get(client)
-                    or (client, count) in self._replies.sample_counts,
+                    count == self.earlier_holdings.get(client),
                     f"P4: {departure} lacks the client's last known sample count",
                 )
         guarded_clients = {d.client for d in departures if d.reason in GUARDED_REASONS}
         unknown_clients = guarded_clients - self._guard.holdings.keys()
         is_last_epoch = self.epoch and self.epoch.index == self._training.epochs - 1
         require(is_last_epoch or not unknown_clients, f"drop guard: {unknown_clients} have no known size")
+        if is_last_epoch:
+            unknown_clients = guarded_clients - members.keys()
         # The next opening answers for a wrong layout, because the round before it found that.
         if any(
             d.reason != "wrong_layout" for d in departures if d.client in guarded_clients - unknown_clients
         ):
             self._check_current_loss()
 
-    def _check_current_loss(self):
-        if self.epoch:
-            self._check_loss(self.epoch.sample_counts, self.departures, self._count_unreadable_samples())
+    def _check_current_loss(self, absences=()):
+        if self.epoch and (self.epoch.index != self._provisional_index):
+            unreadable_counts = self._count_unreadable_samples()
+            self._check_loss(
+                self.epoch.sample_counts,
+                self.departures | dict(absences),
+                unreadable_counts,
+                self._epoch_holdings,
+            )
+        else:
+            counts = {c: n for c, n in self._guard.holdings.items() if c not in self.departures}
+            self._check_loss(counts, self.departures, {})
 
     def _check_loss(self, *loss):
         violation = self._guard.find_violation(*loss)
@@ -453,9 +469,7 @@ class RunChecker:
             self._remove_client(client, command.withdrawal)
             self.epoch.defer_client(client, self.reference.step_count)
         absences = {c: commands.Departure(c, "no_contact", 0, 0, True) for c in self.epoch.deferral_steps}
-        self._check_loss(
-            self.epoch.sample_counts, self.departures | absences, self._count_unreadable_samples()
-        )
+        self._check_current_loss(absences)
 
     def _check_deferral_limits(self):
         epoch, scenario = self.epoch, self._scenario

@@ -52,7 +52,7 @@ def draw_scenario(seed):
     while (scenario := _draw_candidate(random, *window_count_range)) is None:
         pass
     cluster = msgspec.structs.replace(
-        scenario.runs[0].cluster, deferral_timeout_s=random.choice([0.8, 1.2, 45.0])
+        scenario.runs[0].cluster, deferral_timeout_s=random.choice([0.6, 1.2, 45.0])
     )
     runs = [msgspec.structs.replace(run, cluster=cluster) for run in scenario.runs]
     return replace(scenario, runs=runs, max_deferral_fraction=random.choice([0.3, 1.0]))

@@ -15,7 +15,7 @@ from tests.cluster_simulation.test_liveness import SCENARIO, disable_logging  # 
     ("run_count", "has_answered"), [(2, False), (1, True)], ids=["earlier run", "discarded round"]
 )
 def test_status_counts_a_client_that_departs_before_the_first_epoch(run_count, has_answered):
-    """It returns with fewer samples, which is no loss: those are its first holdings in this run."""
+    """It returns with fewer samples, which is a loss only if it has reported more in this run."""
 
     class DepartureInjector(ClusterFaultInjector):
         def __init__(self, simulation):
@@ -40,6 +40,6 @@ def test_status_counts_a_client_that_departs_before_the_first_epoch(run_count, h
     status = simulation.cluster.get_leader().process.application.coordinator.get_status().run
     assert [(loss.dropped_samples, loss.unknown_client_count) for loss in status.epoch_losses] == [
         (20, 0),
-        (0, 0),
+        (12 * has_answered, 0),
     ]
     assert not simulation.coverage["entries: AcceptLoss"]

@@ -76,3 +76,18 @@ def test_accepted_unreadable_samples_are_limited_to_their_count_in_later_epochs(
     assert check_unreadable_samples(run.state, 0, {0: 300})
     run.commit_windows(1)  # The storage was back for that whole epoch.
     assert check_unreadable_samples(run.state, 0, {0: 200})
+
+
+def test_samples_that_enter_the_next_epoch_are_no_loss_of_the_current_one():
+    run = RecordedRun([1000, 1000, 30], batch_size=64, window_steps=31, epochs=2).commit_windows(1)
+    run.sample_counts = [1200, 1200, 300]
+    run.open_epoch()
+    assert check_unreadable_samples(run.state, 0, {0: 1}) is None
+    assert check_unreadable_samples(run.state, 0, {0: 51})
+    assert check_departures(run.state, [2]) is None
+
+
+@pytest.mark.parametrize(("clients", "is_held"), [([10], False), ([10, 11, 12], True), ([1], True)])
+def test_departure_before_the_first_epoch_counts_against_all_holdings(run, clients, is_held):
+    run.state.epoch = None
+    assert bool(check_departures(run.state, clients)) == is_held

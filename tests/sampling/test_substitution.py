@@ -215,3 +215,16 @@ def test_returns_that_depend_on_the_drawn_slots_are_biased(monkeypatch):
 def test_candidates_of_adjacent_rows_and_rounds_are_uniform_and_independent():
     first, second = (substitution.draw_candidates(f"1/0/{index}", np.arange(50_001), 7) for index in range(2))
     assert stats.chisquare(np.bincount(49 * first[1::2] + 7 * first[:-1:2] + second[1::2])).pvalue > 1e-4
+
+
+def draw_without_rounds(seed, excluded_keys):
+    counts = np.array([3, 3])
+    return tuple(substitution.draw_substitutes(seed, 0, np.arange(2), counts * 0, counts, excluded_keys, 0))
+
+
+def test_draw_after_the_last_round_is_uniform_and_ignores_exclusions_that_it_has_not_drawn():
+    draws = [draw_without_rounds(seed, np.array([1])) for seed in range(2000)]
+    counts = Counter(draws)
+    assert len(counts) == 5 * 4 and stats.chisquare(list(counts.values())).pvalue > 1e-4
+    for seed, keys in enumerate(draws[:200]):
+        assert (draw_without_rounds(seed, np.array([1, 2])) == keys) == (2 not in keys)

@@ -90,12 +90,13 @@ def test_stalls_are_those_of_the_simulation():
 @pytest.mark.parametrize(
     ("cluster", "window_count", "expected_s"),
     [
-        ({}, 4, 45),
-        ({}, 6, 300),
+        ({"deferral_timeout_s": 45}, 4, 45),
+        ({"deferral_timeout_s": 45}, 6, 300),
+        ({}, 4, 300),
         ({"deferral_timeout_s": 1000}, 4, 300),
         ({"max_drop_fraction": 0.01}, 4, None),
     ],
-    ids=["deferral", "beyond_5_percent", "no_deferral", "drop_guard"],
+    ids=["deferral", "beyond_5_percent", "default", "no_deferral", "drop_guard"],
 )
 def test_outage_costs_the_timeout_that_applies_to_it(cluster, window_count, expected_s):
     outage = {"clients": [1], "fraction": 0.999, "median_ms": 1e9, "max_ms": 1e9}
@@ -117,7 +118,10 @@ def test_deferral_during_the_backward_phase_repeats_that_phase(monkeypatch):
 
     monkeypatch.setattr("gpsl.tuning.client_timing.build_link_profiles", build_links)
     costs = Costs(step_s=0.02, weight_gradient_bytes=7)
-    timing = estimate_timing(build_workload([98_000, 2000]), [WindowPlan(100, 0)] * 2, costs)
+    workload = msgspec.structs.replace(
+        build_workload([98_000, 2000]), cluster=ClusterSettings(deferral_timeout_s=45)
+    )
+    timing = estimate_timing(workload, [WindowPlan(100, 0)] * 2, costs)
     assert timing.train_s == pytest.approx(2 + 45 + 2 + 2)
     assert timing.upload_bytes[0] == 3 * 7
 

@@ -238,7 +238,7 @@ class EpochReplay:
         self.used += np.bincount(clients, minlength=len(self.used))
         return Slots(clients, self._assign_positions(clients), np.ones(len(clients), bool))
 
-    def take_samples(self, sample_count: int, seed: int, planned_rows: int) -> Slots:
+    def take_samples(self, sample_count: int, seed: int, planned_rows: int, max_rounds: int | None) -> Slots:
         """Consume the shortest prefix of the sequence that has `sample_count` rows, at least one."""
         first_row, parts = int(self.used.sum()), []
         while sample_count:
@@ -247,7 +247,7 @@ class EpochReplay:
         slots = _ClassifiedSlots(*map(np.concatenate, zip(*parts, strict=True)))
         self.used += np.bincount(slots.clients[slots.is_usable], minlength=len(self.used))
         if slots.is_hole.any():
-            return self._fill_holes(slots, first_row, seed, planned_rows)
+            return self._fill_holes(slots, first_row, seed, planned_rows, max_rounds)
         return slots.get_samples()
 
     def take_final_slots(self) -> Slots:
@@ -255,7 +255,9 @@ class EpochReplay:
         clients = self._consume_slots(self.sequence_length) if not self._undrawn.any() else self._logged[:0]
         return self._classify_slots(clients, 0).get_samples()
 
-    def _fill_holes(self, slots: _ClassifiedSlots, first_row: int, seed: int, planned_rows: int) -> Slots:
+    def _fill_holes(
+        self, slots: _ClassifiedSlots, first_row: int, seed: int, planned_rows: int, max_rounds: int | None
+    ) -> Slots:
         rows = first_row + np.flatnonzero(slots.is_hole[slots.is_usable | slots.is_hole])
         is_eligible = self.is_present & (first_row >= self._planned_rows)
         if self.remaining[is_eligible].sum() < len(rows):
@@ -268,7 +270,9 @@ class EpochReplay:
             )
             for client in np.flatnonzero(is_eligible).tolist()
         ]
-        draws = replay_substitutes(f"{seed}/{self.index}", rows.tolist(), candidates, self._void_keys)
+        draws = replay_substitutes(
+            f"{seed}/{self.index}", rows.tolist(), candidates, self._void_keys, max_rounds
+        )
         indices = np.cumsum(slots.is_usable | slots.is_unreadable)[slots.is_hole].tolist()
         insertions, holes = [], []
         for hole, key in draws:

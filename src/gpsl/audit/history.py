@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from gpsl.audit.deferred_steps import DeferredSteps
 from gpsl.audit.epoch_replay import CLIENT_DTYPE, Array, EpochReplay
 from gpsl.audit.result import Drop, Findings
 from gpsl.audit.schedule_replay import ScheduleReplay
@@ -74,6 +75,7 @@ class History:
     strata: list[Stratum] = dataclasses.field(default_factory=list)
     epochs: list[EpochReplay] = dataclasses.field(default_factory=list)
     drops: list[Drop] = dataclasses.field(default_factory=list)
+    deferrals: DeferredSteps = dataclasses.field(default_factory=DeferredSteps)
     evaluations: list[commands.RecordEvaluation] = dataclasses.field(default_factory=list)
     continuations: list[tuple[int, commands.ContinueRun]] = dataclasses.field(default_factory=list)
     """Each with the steps that had committed. `settings` has the last one's limits."""

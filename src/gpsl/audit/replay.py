@@ -59,6 +59,9 @@ class _RunReplay:
                     raise ReplayError("P3", "the run is initialized a second time")
                 self.history.initialization = command
                 self._append_link(0, command.weights_digest, logged.digest)
+            case commands.RecordHoldings():
+                for client, sample_count in command.sample_counts.items():
+                    self._update_holdings(client, sample_count)
             case commands.OpenEpoch():
                 self._open_epoch(command)
             case commands.ReopenEpoch():
@@ -163,7 +166,7 @@ class _RunReplay:
         if window.step_count != 1:
             raise ReplayError("P1", f"the boundary window has {window.step_count} steps")
         tail_count = int(self._get_epoch().remaining.sum())
-        tail = self._take_samples(tail_count)
+        tail = self._take_samples(tail_count, 0, window.max_substitute_rounds)
         head = self._begin_epoch(self._opening)
         self._commit_window(logged, window, *map(np.concatenate, zip(tail, head, strict=True)))
 
@@ -171,9 +174,11 @@ class _RunReplay:
         windows, self._pending_windows = self._pending_windows, []
         if not windows:
             return
-        batch_size = self.history.batch_size
+        batch_size, (_, first) = self.history.batch_size, windows[0]
         clients, positions = self._take_samples(
-            sum(window.step_count for _, window in windows) * batch_size, windows[0][1].planned_steps
+            sum(window.step_count for _, window in windows) * batch_size,
+            first.planned_steps,
+            first.max_substitute_rounds,
         )
         stop = 0
         for logged, window in windows:
@@ -197,11 +202,13 @@ class _RunReplay:
         previous_hash = bytes(history.chain[-32:]) or history.run_id
         history.chain += body + hashlib.sha256(previous_hash + body).digest()
 
-    def _take_samples(self, sample_count: int, planned_steps: int = 0) -> tuple[Array, Array]:
+    def _take_samples(
+        self, sample_count: int, planned_steps: int, max_rounds: int | None
+    ) -> tuple[Array, Array]:
         epoch, seed = self._get_epoch(), self.history.settings.training.get_order_seed()
         was_eligible, self._is_eligible = self._is_eligible, epoch.is_eligible
         pool = epoch.pool if self._has_new_pool or (was_eligible != self._is_eligible).any() else None
-        slots = epoch.take_samples(sample_count, seed, self._count_epoch_rows(planned_steps))
+        slots = epoch.take_samples(sample_count, seed, self._count_epoch_rows(planned_steps), max_rounds)
         self._has_new_pool = not (self._is_eligible.all() or self._is_eligible[slots.clients].all())
         if self._has_new_pool:
             # A returned client completes a window that was planned without it. The window is not tested.
@@ -327,6 +334,7 @@ class _RunReplay:
                 f"{departure.dropped_samples} dropped samples, but drops {sample_count}",
             )
         self._departed_clients.add(departure.client)
+        self.history.deferrals.end_deferral(departure.client, departure.step)
         self._update_holdings(departure.client, departure.sample_count)
         self._last_known_counts[departure.client] = departure.last_known_count
         self._has_new_pool = True
@@ -340,6 +348,7 @@ class _RunReplay:
         epoch.deferral_steps[client], self._has_new_pool = withdrawal.step, True
         epoch.deferral_totals.begin_deferral(client, int(epoch.used.sum()), int(epoch.remaining.sum()))
         self._add_drop("deferral", client, 0)
+        self.history.deferrals.begin_deferral(client, withdrawal.step)
 
     def _withdraw_client(self, client: int, withdrawal: commands.Withdrawal) -> int:
         """Return the epoch's rows in which the client's slots are holes."""
@@ -397,6 +406,7 @@ class _RunReplay:
                 f"over {MAX_RETURN_FRACTION:.0%} of the remaining {later_slots}",
             )
         self._departed_clients.discard(command.client)
+        self.history.deferrals.end_deferral(command.client, max(command.step, command.planned_steps))
         self._has_new_pool = True
         epoch.release_slots(command.client, command.planned_slots, np.frombuffer(command.hole_slots, UINT32))
         planned_slots = epoch.sequence_length - later_slots

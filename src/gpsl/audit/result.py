@@ -107,6 +107,8 @@ class AuditResult(msgspec.Struct, frozen=True):
     """For each of the run's own epochs."""
     builds: list[RecordBuild] = []
     skipped_backward_windows: list[int] = []
+    deferred_steps: dict[str, int] = {}
+    """For each client that was deferred, the committed steps that were drawn without it."""
     abandonment: AbandonedRun | None = None
     """Set if this run's trial failed. It then also counts as finished."""
     predecessor: AbandonedRun | None = None

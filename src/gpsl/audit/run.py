@@ -11,7 +11,15 @@ from gpsl.audit.client_evidence import EvidenceReader
 from gpsl.audit.history import History, extract_run
 from gpsl.audit.ledger_file import read_ledger
 from gpsl.audit.replay import replay_run
-from gpsl.audit.result import AuditResult, DecileSummary, EpochSummary, Findings, Promise, format_names
+from gpsl.audit.result import (
+    MAX_DETAILS,
+    AuditResult,
+    DecileSummary,
+    EpochSummary,
+    Findings,
+    Promise,
+    format_names,
+)
 from gpsl.audit.sample_check import SampleCheck
 from gpsl.audit.sampling_check import FALSE_REJECTION_PROBABILITY, check_sampling
 from gpsl.consensus.interface import Entry
@@ -86,6 +94,15 @@ def audit_entries(
         f"epochs without a loss: {sum(loss.is_complete for loss in losses):,} of {len(losses):,}",
         "P5": f"{2 * len(statistics):,} tests at a family-wise level of {FALSE_REJECTION_PROBABILITY:g}",
     }
+    biased_step_count, step_counts = history.deferrals.count_steps(history.step_count)
+    deferred_steps = {names[client]: count for client, count in step_counts.most_common()}
+    if deferred_steps:
+        summaries["P5"] += (
+            f", except that {biased_step_count:,} of {history.step_count:,} steps lack deferred clients: "
+            f"{format_names(list(deferred_steps))}"
+        )
+    for name, count in list(deferred_steps.items())[:MAX_DETAILS]:
+        findings.add_note("P5", f"{count:,} steps were drawn without the deferred client {name!r}")
     verdicts = [findings.build_verdict(promise, summary) for promise, summary in summaries.items()]
     result = AuditResult(
         passed=all(verdict.status == "passed" for verdict in verdicts),
@@ -105,6 +122,7 @@ def audit_entries(
         epoch_losses=losses,
         builds=history.builds,
         skipped_backward_windows=sorted(history.skipped_backward_windows),
+        deferred_steps=deferred_steps,
         abandonment=history.abandonment,
         predecessor=history.predecessor.run if history.predecessor else None,
     )

@@ -3,35 +3,50 @@
 import bisect
 import hashlib
 import itertools
-from collections.abc import Container, Iterator
+from collections.abc import Container
 
 _MASK = 2**64 - 1
 
 
 def replay_substitutes(
-    epoch_key: str, rows: list[int], candidates: list[range], void_keys: Container[int]
+    epoch_key: str,
+    rows: list[int],
+    candidates: list[range],
+    void_keys: Container[int],
+    max_rounds: int | None,
 ) -> list[tuple[int, int]]:
-    """Return every draw as an index into `rows` and a sample key. Each row's last one is its substitute."""
+    """Return the first draw of each sample, as an index into `rows` and a sample key.
+
+    Each row's last one is its substitute.
+    """
     starts = list(itertools.accumulate(map(len, candidates), initial=0))
-    substitutes: dict[int, int] = {}
-    draws = []
-    for state in _iterate_round_states(epoch_key):
-        if not (holes := sorted(set(range(len(rows))).difference(substitutes.values()))):
-            break
+    draws: dict[int, int] = {}
+
+    def draw_candidate(hole: int, index: int) -> bool:
+        """Return whether the candidate fills the hole."""
+        client_index = bisect.bisect_right(starts, index) - 1
+        key = candidates[client_index][index - starts[client_index]]
+        if key in draws:
+            return False
+        draws[key] = hole
+        return key not in void_keys
+
+    holes, round_index = list(range(len(rows))), 0
+    while holes and round_index != max_rounds:
+        state = _compute_state(f"{epoch_key}/{round_index}")
+        holes = [h for h in holes if not draw_candidate(h, _compute_split_mix(state, rows[h]) % starts[-1])]
+        round_index += 1
+    if holes:
+        state = _compute_state(f"{epoch_key}/order/{rows[0]}")
+        order = iter(sorted(range(starts[-1]), key=lambda index: _compute_split_mix(state, index)))
         for hole in holes:
-            index = _compute_split_mix(state, rows[hole]) % starts[-1]
-            client_index = bisect.bisect_right(starts, index) - 1
-            key = candidates[client_index][index - starts[client_index]]
-            draws.append((hole, key))
-            if key not in void_keys:
-                substitutes.setdefault(key, hole)
-    return draws
+            while not draw_candidate(hole, next(order)):
+                pass
+    return [(hole, key) for key, hole in draws.items()]
 
 
-def _iterate_round_states(epoch_key: str) -> Iterator[int]:
-    for round_index in itertools.count():
-        digest = hashlib.shake_128(f"gpsl/substitute/{epoch_key}/{round_index}".encode()).digest(8)
-        yield int.from_bytes(digest, "little")
+def _compute_state(key: str) -> int:
+    return int.from_bytes(hashlib.shake_128(f"gpsl/substitute/{key}".encode()).digest(8), "little")
 
 
 def _compute_split_mix(state: int, index: int) -> int:

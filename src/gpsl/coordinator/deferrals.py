@@ -31,7 +31,7 @@ class Deferrals:
     def defer_silent_clients(self, pipeline: Pipeline, timers: ClientTimers) -> None:
         cluster = self._run.settings.cluster
         clients = (
-            pipeline.get_awaited_clients() if cluster.deferral_timeout_s < cluster.departure_timeout_s else ()
+            pipeline.get_awaited_clients() if cluster.silence_timeout_s < cluster.departure_timeout_s else ()
         )
         suspects = timers.find_silent_clients(
             clients, SUSPECT_HEARTBEATS * get_heartbeat_interval_s(cluster.departure_timeout_s)
@@ -62,7 +62,7 @@ class Deferrals:
         has_joined = self._changes.sum_history.has_client(client)
         heartbeat_count = MIN_TIMEOUT_HEARTBEATS if has_joined else FIRST_SESSION_HEARTBEATS
         min_timeout_s = heartbeat_count * get_heartbeat_interval_s(cluster.departure_timeout_s)
-        if not timers.find_silent_clients([client], max(cluster.deferral_timeout_s, min_timeout_s)):
+        if not timers.find_silent_clients([client], max(cluster.silence_timeout_s, min_timeout_s)):
             return False
         row_count = (run.list_planned_steps()[1] - run.step_count) * run.settings.training.batch_size
         has_progressed = self._last_deferrals.get(client) != self._get_progress(client)

@@ -38,7 +38,7 @@ def check_departures(run: RunState, clients: Collection[int]) -> GuardedLoss | N
     """Return the loss if `clients` may not depart from the current epoch."""
     if run.epoch and run.next_epoch_index == run.settings.training.epochs:
         # No epoch lacks the samples of a new client, which could only lend some to the last step.
-        clients = [client for client in clients if client in run.holdings]
+        clients = [client for client in clients if run.epoch.get_allocation(client)]
     return _check_current_epoch(run, clients, {}) if clients else None
 
 
@@ -55,7 +55,7 @@ def check_opening(
     if run.next_epoch_index == run.settings.training.epochs:
         return check_departures(run, departing_clients)
     absent_clients = (_find_absent_clients(run) - sample_counts.keys()) | set(departing_clients)
-    return _check_loss(run, sample_counts, absent_clients, {})
+    return _check_loss(run, run.holdings, sample_counts, absent_clients, {})
 
 
 def _find_absent_clients(run: RunState) -> set[int]:
@@ -65,25 +65,34 @@ def _find_absent_clients(run: RunState) -> set[int]:
 def _check_current_epoch(
     run: RunState, departing_clients: Collection[int], unreadable_counts: Mapping[int, int]
 ) -> GuardedLoss | None:
-    absent_clients = _find_absent_clients(run)
-    if run.epoch:
-        absent_clients &= run.holdings.keys()
+    absent_clients, epoch = _find_absent_clients(run), run.epoch
+    if epoch is None or run.is_epoch_provisional:
+        expected_counts = {c: count for c, count in run.holdings.items() if c not in run.departures}
+        return _check_loss(run, run.holdings, expected_counts, absent_clients.union(departing_clients), {})
+    # Samples and clients that were reported after the epoch began enter the next one, so this one lacks none.
+    holdings = {
+        client: count
+        for client, count in enumerate(epoch.holdings.tolist())
+        if client in run.holdings and (count or epoch.allocations[client])
+    }
+    absent_clients = (absent_clients & holdings.keys()).union(departing_clients)
     total_counts = Counter(unreadable_counts)
     total_counts.update(run.get_unreadable_counts())
-    sample_counts = get_sample_counts(run.epoch.allocations) if run.epoch else {}
-    return _check_loss(run, sample_counts, absent_clients.union(departing_clients), total_counts)
+    sample_counts = get_sample_counts(epoch.allocations)
+    return _check_loss(run, run.holdings | holdings, sample_counts, absent_clients, total_counts)
 
 
 def _check_loss(
     run: RunState,
+    known_holdings: Mapping[int, int],
     sample_counts: Mapping[int, int],
     absent_clients: set[int],
     unreadable_counts: Mapping[int, int],
 ) -> GuardedLoss | None:
     """`sample_counts` has the epoch's members."""
     fraction = run.settings.cluster.max_drop_fraction
-    holdings = {client: run.holdings[client] for client in absent_clients & run.holdings.keys()}
-    holdings |= {client: max(count, run.holdings.get(client, 0)) for client, count in sample_counts.items()}
+    holdings = {client: known_holdings[client] for client in absent_clients & known_holdings.keys()}
+    holdings |= {client: max(count, known_holdings.get(client, 0)) for client, count in sample_counts.items()}
     shortfalls = {
         client: holdings[client] - count
         for client, count in sample_counts.items()

@@ -55,7 +55,6 @@ class EpochOpener:
         self.pool_problem = ""
         self.guarded_loss: GuardedLoss | None = None
         self._blocked_at: float | None = None
-        self._created_at = environment.get_time()
         self._proposer = proposer
         self._prepared = prepared
         self._environment = environment
@@ -92,8 +91,15 @@ class EpochOpener:
                 propose_blocks(self._proposer, needs_slots=True)
                 return
         candidates, now = self._membership.get_candidates(), self._environment.get_time()
-        self.inventory = InventoryRound(next(self._proposer.ids), run, tail, candidates, self._sessions, now)
-        self.inventory.awaits_all_clients = self._are_clients_rejoining(now)
+        self.inventory = InventoryRound(
+            next(self._proposer.ids),
+            run,
+            tail,
+            candidates,
+            self._sessions,
+            now,
+            self._membership.offline_clients,
+        )
 
     def complete_round(self) -> None:
         """Once every awaited client has answered, open the epoch, or set `pool_problem` or `guarded_loss`."""
@@ -140,8 +146,7 @@ class EpochOpener:
         """Stop waiting for `timed_out_clients`, which had departed before."""
         if self.inventory is None:
             return
-        self.inventory.missing_clients.difference_update(timed_out_clients)
-        self.inventory.awaits_all_clients = self._are_clients_rejoining(now)
+        self.inventory.timed_out_clients.update(timed_out_clients)
         interval_s = wire.get_heartbeat_interval_s(self._run.settings.cluster.departure_timeout_s)
         if self._blocked_at is not None and now > self._blocked_at + RECOUNT_HEARTBEATS * interval_s:
             self.inventory = self._blocked_at = None  # Count again: clients may have more samples by now.
@@ -164,11 +169,6 @@ class EpochOpener:
             reply.schedule,
         )
         self._proposer.propose(command, [weights, state])
-
-    def _are_clients_rejoining(self, now: float) -> bool:
-        """A continuation ends all sessions. A departed client must not miss an epoch for joining last."""
-        interval_s = wire.get_heartbeat_interval_s(self._run.settings.cluster.departure_timeout_s)
-        return bool(self._run.rate_change) and now < self._created_at + RECOUNT_HEARTBEATS * interval_s
 
     def _is_tail_drawn(self) -> bool:
         """Commits do not change the tail's samples, but may turn its holes into skipped slots."""

@@ -2,7 +2,7 @@
 
 import statistics
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
 import numpy as np
 
@@ -28,11 +28,14 @@ class InventoryRound:
         candidates: list[int],
         sessions: Sessions,
         now: float,
+        offline_clients: Container[int] = (),
     ) -> None:
         self.started_at = now
         self.inventories: dict[int, Inventory] = {}
         self.missing_clients: set[int] = set()
-        self.awaits_all_clients = False
+        self.timed_out_clients: set[int] = set()
+        """Departed clients that are no longer awaited. An answer still counts."""
+        self._offline_clients = offline_clients
         self._candidates: set[int] = set()
         self._request_id = request_id
         self._run = run
@@ -94,10 +97,16 @@ class InventoryRound:
         return True
 
     def get_awaited_clients(self) -> set[int]:
-        """A departed client enters the epoch if it answers, but is awaited only while it has a session."""
-        if self.awaits_all_clients:
-            return set(self.missing_clients)
-        return {c for c in self.missing_clients if c not in self._run.departures or c in self._sessions}
+        """A departed client enters if it answers, so it is awaited unless it is known to be offline."""
+        run = self._run
+        lacks_no_sample = self._epoch >= run.settings.training.epochs  # It only lends some to the last step.
+        return {
+            client
+            for client in self.missing_clients - self.timed_out_clients
+            if client not in run.departures
+            or client in self._sessions
+            or not (lacks_no_sample or client in self._offline_clients)
+        }
 
     def get_majority_layout(self) -> Layout | None:
         layouts = Counter(

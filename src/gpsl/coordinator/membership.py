@@ -40,8 +40,10 @@ class Membership:
         choose the client again, so it waits for the epoch after."""
         self.outage_clients: set[int] = set()
         """The clients whose last problem was an outage."""
-        self.reported_counts: dict[int, int] = {}
-        """Each client's last sample count in an inventory round of this leader, even a discarded one."""
+        self.offline_clients: set[int] = set()
+        """Departed clients that have had no session since they announced their departure, were silent for a
+        whole timeout, or an operator accepted their absence. Any other may only be reconnecting."""
+        self._unrecorded_counts: dict[int, int] = {}
         self._run = run
         self._proposer = proposer
         self._sessions = sessions
@@ -60,6 +62,15 @@ class Membership:
             and not (client in run.departures and (run.next_epoch_index, client) in self.boundary_failures)
         ]
 
+    def report_sample_count(self, client: int, sample_count: int) -> None:
+        if sample_count > self._unrecorded_counts.get(client, self._run.holdings.get(client, -1)):
+            self._unrecorded_counts[client] = sample_count
+
+    def record_holdings(self) -> None:
+        if counts := self._unrecorded_counts:
+            self._unrecorded_counts = {}
+            self._proposer.propose(commands.RecordHoldings(counts))
+
     def report_problem(self, client: int, detail: str, is_outage: bool = False) -> None:
         if self.problems.get(client) != detail:
             logger.warning("client %r cannot serve: %s", self._proposer.proposed.clients[client].name, detail)
@@ -73,13 +84,17 @@ class Membership:
         operator: str = "",
     ) -> None:
         """Call it as a `RowChanges` action. `sample_counts` has the current inventory round's answers."""
+        self.record_holdings()
         run, departures = self._run, []
         for client, reason in sorted(reasons.items()):
             if run.opening and reason in (*commands.TIMEOUT_REASONS, "accepted"):
                 self.boundary_failures.add((run.opening.epoch, client))
             may_return, detail = self._may_return(client, reason), self.problems.get(client, "")
-            counts = sample_counts.get(client), self.reported_counts.get(client)
-            departures.append(build_departure(run, client, reason, may_return, detail, *counts))
+            departures.append(
+                build_departure(run, client, reason, may_return, detail, sample_counts.get(client))
+            )
+            if reason in ("no_contact", "accepted"):
+                self.offline_clients.add(client)
         self._changes.propose_change(
             commands.DepartClients(departures, self._changes.build_withdrawal()), operator
         )
@@ -119,6 +134,7 @@ class Membership:
         self._returning_clients.discard(client)
         if leave.reason == "announced":
             self._changes.leaving_clients.add(client)
+            self.offline_clients.add(client)
         if needs_departure():
             self._changes.submit_change([client], depart_client)
 
@@ -129,6 +145,7 @@ class Membership:
             self._sessions.send_request(client, wire.ReturnOffer(allocation))
 
     def request_return(self, client: int) -> None:
+        self.offline_clients.discard(client)
         self._returning_clients.add(client)
 
     def process_returns(self, on_return: Callable[[int], None]) -> None:
@@ -150,7 +167,7 @@ class Membership:
         """Depart the clients that timed out, if the guard allows. Return those that had departed before."""
         run, timeout_s = self._run, self._run.settings.cluster.departure_timeout_s
         self.timers.advance_time(now, awaited_clients, timeout_s)
-        needed_clients = set(awaited_clients or ())
+        needed_clients = set(awaited_clients or ()) | (run.departures.keys() - self.offline_clients)
         if run.epoch:
             needed_clients.update(
                 np.flatnonzero(run.epoch.schedule.get_remaining_counts()).tolist(), run.deferrals
@@ -160,6 +177,7 @@ class Membership:
         limit_s = get_departure_limit_s(timeout_s)
         expired = {client for client, timeout in timeouts.items() if timeout.elapsed_s >= limit_s}
         departed_before, expired = sorted(expired - suspects), expired & suspects
+        self.offline_clients.update(c for c in departed_before if timeouts[c].reason == "no_contact")
         loss = check_departures(run, suspects) if expired else None
         if loss and not self.guarded_loss:
             logger.error("%s", loss.reason)
@@ -235,14 +253,13 @@ def build_departure(
     may_return: bool,
     detail: str = "",
     sample_count: int | None = None,
-    reported_count: int | None = None,
 ) -> commands.Departure:
     is_member = run.epoch is not None and run.epoch.get_allocation(client) is not None
     has_samples = is_member and client not in run.departures
     dropped_samples = int(run.epoch.schedule.get_unused_counts()[client]) if run.epoch and has_samples else 0
     last_known_count = None
     if sample_count is None and client not in run.holdings:
-        last_known_count = run.earlier_holdings.get(client) if reported_count is None else reported_count
+        last_known_count = run.earlier_holdings.get(client)
         detail = detail or (
             "its sample count is unknown"
             if last_known_count is None

@@ -71,8 +71,9 @@ def _exclude_clients(
     run = proposer.proposed.run
     assert run
     clients = [client for client in clients if not is_excluded_by_operator(run.departures.get(client))]
-    counts = run_leader.membership.reported_counts if run_leader else {}
-    if departures := [build_departure(run, c, reason, False, reported_count=counts.get(c)) for c in clients]:
+    if run_leader:
+        run_leader.membership.record_holdings()
+    if departures := [build_departure(run, c, reason, False) for c in clients]:
         withdrawal = run_leader.changes.build_withdrawal() if run_leader else build_withdrawal(run)
         _propose_row_change(commands.DepartClients(departures, withdrawal), operator, proposer, run_leader)
 

@@ -253,10 +253,11 @@ class RunLeader:
         if self.resumes_at:
             self.discard_speculation()
             self.evaluation = None
+            self.membership.offline_clients.clear()  # They may start when the hours begin.
         windows = self.pipeline.windows.values() if self.pipeline else ()
         is_trainer_busy = any(window.phase in (Phase.TRAINING, Phase.UPDATING) for window in windows)
         self.activity.handle_tick(() if is_trainer_busy else self.find_awaited_clients()[0])
-        self.membership.timers.propose_record(self._proposer)
+        self.membership.timers.propose_record(self._proposer, self.membership.offline_clients)
         if self._run.is_finished or self._run.is_paused or self.resumes_at:
             self.speed_meter.discard_round()
             self.membership.timers = ClientTimers(now)
@@ -277,6 +278,8 @@ class RunLeader:
         """Act on everything that has happened since the last call."""
         if self.pipeline:
             self.pipeline.send_ready_requests()
+        if self._proposer.is_idle:  # The answers that arrive during one commit share the next entry.
+            self.membership.record_holdings()
         self.changes.process_queue()
         self.membership.process_returns(self._handle_return)
         self.reports.process_errors()
@@ -367,6 +370,7 @@ class RunLeader:
         self.changes.sum_history.record_client(client, event.gradient_history)
         self.changes.leaving_clients.discard(client)
         self.changes.send_withdrawal(client)
+        self.membership.offline_clients.discard(client)
         self.membership.offer_return(client)
         if self.pipeline:
             self.pipeline.requests.repeat_requests(client)
@@ -388,7 +392,9 @@ class RunLeader:
         match event:
             case wire.Inventory():
                 if self.opener.inventory and self.opener.inventory.add_inventory(client, event):
-                    self.membership.reported_counts[client] = event.sample_count
+                    if client not in self.arbiter.get_conflicting_clients():
+                        self.membership.report_sample_count(client, event.sample_count)
+                    self.membership.offline_clients.discard(client)
                     self.membership.timers.record_progress(client)
             case wire.InputOutlier() if self.pipeline:
                 self.reports.handle_input_outlier(self.pipeline, client, event, self._environment.get_time())

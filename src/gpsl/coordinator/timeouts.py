@@ -122,7 +122,7 @@ class ClientTimers:
                 timeouts[client] = Timeout(reason, max(silent_s, waiting_s))
         return timeouts
 
-    def propose_record(self, proposer: Proposer) -> None:
+    def propose_record(self, proposer: Proposer, offline_clients: Iterable[int] = ()) -> None:
         """Keep the timers in the ledger current. One that has been reset is removed at once."""
         run = proposer.proposed.run
         assert run
@@ -130,10 +130,9 @@ class ClientTimers:
         if not is_due and run.timers == RecordTimers():
             return
         record = self._build_record(run.settings.cluster.departure_timeout_s)
-        for client in run.departures:
-            if not run.is_present(client):
-                record.silent_s.pop(client, None)
-                record.waiting_s.pop(client, None)
+        for client in offline_clients:
+            record.silent_s.pop(client, None)
+            record.waiting_s.pop(client, None)
         has_reset = (
             run.timers.silent_s.keys() - record.silent_s or run.timers.waiting_s.keys() - record.waiting_s
         )

@@ -132,6 +132,12 @@ class InitializeRun(_Command, frozen=True, tag="InitializeRun"):
         )
 
 
+class RecordHoldings(_Command, frozen=True, tag="RecordHoldings"):
+    """Raises the holdings of clients that have answered an inventory round, even if no epoch opens."""
+
+    sample_counts: dict[int, int]
+
+
 class OpenEpoch(_Command, frozen=True, tag="OpenEpoch"):
     """Fixes an epoch's membership. With head slots, it takes effect when the boundary step commits."""
 
@@ -182,6 +188,8 @@ class CommitWindow(_Command, frozen=True, tag="CommitWindow"):
     """Replaces the schedule for the windows that are not planned yet. None leaves it unchanged."""
     planned_steps: int = 0
     """The last step of the planned windows. Up to it, the slots of this window's substitutes are holes."""
+    max_substitute_rounds: int | None = 64
+    """`gpsl.sampling.substitution.MAX_ROUNDS`. `decode_record` sets None, for no limit, before format 5."""
 
 
 class RescaleGradients(_Command, frozen=True, tag="RescaleGradients"):
@@ -401,6 +409,7 @@ Command = (
     | RevokeClient
     | StartRun
     | InitializeRun
+    | RecordHoldings
     | OpenEpoch
     | ReopenEpoch
     | VoidOpening
@@ -489,4 +498,18 @@ def decode_record(payload: bytes) -> Record:
         raise GpslError(f"a ledger entry is not of format 1 to {LEDGER_FORMAT_VERSION}: {error}") from error
     if not 1 <= record.format_version <= LEDGER_FORMAT_VERSION:
         raise GpslError(f"a ledger entry has format {record.format_version}; upgrade gpsl to read it")
+    if record.format_version < 5:
+        return msgspec.structs.replace(record, command=_upgrade_command(record.command))
     return record
+
+
+def _upgrade_command(command: Command) -> Command:
+    """Return a command of format 1 to 4 without the defaults that have changed since."""
+    if isinstance(command, CommitWindow):
+        return msgspec.structs.replace(command, max_substitute_rounds=None)
+    if isinstance(command, StartRun):
+        cluster = command.settings.cluster.remove_former_default()
+        return msgspec.structs.replace(
+            command, settings=msgspec.structs.replace(command.settings, cluster=cluster)
+        )
+    return command

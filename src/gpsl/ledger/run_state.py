@@ -19,6 +19,7 @@ from gpsl.ledger.epoch_loss import EpochLoss
 from gpsl.sampling.draws import SLOT_DTYPE
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.sampling.schedule import EpochCounts, Selection, rank_occurrences
+from gpsl.sampling.substitution import MAX_ROUNDS
 from gpsl.schedule.windows import PlannedWindow, fill_pipeline
 from gpsl.settings import RateChange, RunSettings, WindowSchedule
 
@@ -219,10 +220,10 @@ class RunState(msgspec.Struct):
         assert 0 <= self.window_count - version < len(self.weights_digests), f"version {version} is not held"
         return self.weights_digests[version - self.window_count - 1]
 
-    def select_boundary_samples(self) -> Selection:
+    def select_boundary_samples(self, max_rounds: int | None = MAX_ROUNDS) -> Selection:
         """Return the current epoch's tail followed by the pending epoch's head."""
         assert self.epoch and self.opening
-        tail = self.epoch.schedule.select_samples(self.get_remaining_samples())
+        tail = self.epoch.schedule.select_samples(self.get_remaining_samples(), max_rounds=max_rounds)
         assert tail, "an epoch opens only after the previous tail is drawn"
         head = np.frombuffer(self.opening.head_slots, SLOT_DTYPE)
         positions = np.concatenate([tail.positions, rank_occurrences(head).astype(INDEX_DTYPE)])
@@ -242,6 +243,8 @@ class RunState(msgspec.Struct):
                 return Effects(released, self._extend_chain(0, payload))
             case commands.CommitWindow():
                 return self._commit_window(command, payload)
+            case commands.RecordHoldings():
+                self._update_holdings(command.sample_counts)
             case commands.OpenEpoch():
                 is_provisional = command.epoch >= self.settings.training.epochs
                 self.provisional_epoch_index = command.epoch if is_provisional else None
@@ -394,10 +397,12 @@ class RunState(msgspec.Struct):
         assert self.epoch and self.schedule and command.window == self.window_count
         sample_count = command.step_count * self.settings.training.batch_size
         if self.opening:
-            selection: Selection | None = self.select_boundary_samples()
+            selection: Selection | None = self.select_boundary_samples(command.max_substitute_rounds)
             self._begin_pending_epoch()
         else:
-            selection = self.epoch.schedule.select_samples(sample_count)
+            selection = self.epoch.schedule.select_samples(
+                sample_count, max_rounds=command.max_substitute_rounds
+            )
             assert selection, "a window commits only after its slots"
             self.epoch.schedule.commit_selection(selection, self._count_epoch_rows(command.planned_steps))
         assert selection and len(selection.clients) == sample_count, "every step has exactly B samples"

@@ -18,7 +18,13 @@ import numpy as np
 from gpsl.sampling.draws import Array
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.sampling.sequence import SlotSequence
-from gpsl.sampling.substitution import decode_sample_keys, draw_substitutes, encode_sample_keys, find_keys
+from gpsl.sampling.substitution import (
+    MAX_ROUNDS,
+    decode_sample_keys,
+    draw_substitutes,
+    encode_sample_keys,
+    find_keys,
+)
 
 MAX_RETURN_FRACTION = 0.01
 NO_SAMPLE = -1
@@ -148,7 +154,9 @@ class EpochSchedule(msgspec.Struct):
             self.sample_counts, self.used_counts, self.get_dropped_counts(), self.unreadable_counts
         )
 
-    def select_samples(self, sample_count: int, cursor: Cursor | None = None) -> Selection | None:
+    def select_samples(
+        self, sample_count: int, cursor: Cursor | None = None, max_rounds: int | None = MAX_ROUNDS
+    ) -> Selection | None:
         """Return the window of `sample_count` rows after `cursor`, or None if too few slots are drawn."""
         cursor = cursor or self.cursor
         if sample_count == 0:
@@ -156,7 +164,7 @@ class EpochSchedule(msgspec.Struct):
         if (rows := self._scan_slots(sample_count, cursor)) is None:
             return None
         if rows.is_hole.any():
-            return self._fill_holes(rows, int(cursor.used_counts.sum()))
+            return self._fill_holes(rows, int(cursor.used_counts.sum()), max_rounds)
         return Selection(rows.clients, rows.positions, rows.end)
 
     def commit_selection(self, selection: Selection, planned_rows: int = 0) -> None:
@@ -269,7 +277,7 @@ class EpochSchedule(msgspec.Struct):
         )
         return _Rows(offsets, clients, positions[offsets].astype(INDEX_DTYPE), is_hole, end)
 
-    def _fill_holes(self, rows: _Rows, first_row: int) -> Selection:
+    def _fill_holes(self, rows: _Rows, first_row: int, max_rounds: int | None) -> Selection:
         _, clients, positions, is_hole, end = rows
         holes = np.flatnonzero(is_hole)
         moved_keys = encode_sample_keys(clients[holes], positions[holes])
@@ -288,6 +296,7 @@ class EpochSchedule(msgspec.Struct):
             end.positions,
             (self.sample_counts - end.positions) * is_eligible,
             _merge_keys(self.void_keys, end.substitute_keys),
+            max_rounds,
         )
         clients[holes], positions[holes] = decode_sample_keys(keys)
         end = end._replace(

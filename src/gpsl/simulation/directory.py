@@ -14,7 +14,7 @@ from gpsl.ledger.replica_files import ReplicaFiles
 from gpsl.simulation.workload import Workload
 from gpsl.storage.files import write_file_atomically
 
-MANIFEST_FORMAT_VERSION = 2
+MANIFEST_FORMAT_VERSION = 3
 FORMAT_1_DEFAULTS = {"client_update": "optimizer", "trainer_threads": 1}
 """The keys of `[training]` whose default is now automatic."""
 
@@ -33,7 +33,10 @@ class Manifest(msgspec.Struct):
         for key, default in FORMAT_1_DEFAULTS.items() if self.format_version == 1 else ():
             if getattr(training, key) == default and getattr(other.workload.training, key) is None:
                 training = replace(training, **{key: None})
-        workload = replace(self.workload, training=training)
+        cluster = self.workload.cluster
+        if self.format_version < 3 and other.workload.cluster.deferral_timeout_s is None:
+            cluster = cluster.remove_former_default()
+        workload = replace(self.workload, training=training, cluster=cluster)
         migrated = replace(self, format_version=other.format_version, workload=workload)
         return msgspec.json.encode(migrated, order="sorted") == msgspec.json.encode(other, order="sorted")
 

@@ -63,4 +63,4 @@ class Outages:
         max_fraction = min(MAX_TOTAL_FRACTION, MAX_RETURN_FRACTION / share)
         if row_count > min(MAX_DEFERRAL_FRACTION * pool_size, max_fraction * remaining_rows):
             return cluster.departure_timeout_s
-        return min(cluster.deferral_timeout_s, cluster.departure_timeout_s)
+        return cluster.silence_timeout_s

@@ -1,0 +1,106 @@
+"""Every client that is present enters an epoch, and every reported sample is used or dropped on record."""
+
+from dataclasses import replace
+
+import pytest
+
+from gpsl.ledger import commands
+from gpsl.settings import ClusterSettings, RunSettings, TrainingSettings
+from tests.cluster_simulation.faults import ClusterFaultInjector
+from tests.cluster_simulation.simulation import run_scenario
+from tests.cluster_simulation.test_liveness import SCENARIO, disable_logging  # noqa: F401
+
+SAMPLE_COUNTS = [200, 200, 16]
+
+
+def run_with_triggers(*triggers, epochs=2, timeout_s=12.0):
+    """Each trigger is a predicate on a proposed command and a fault. They fire once each, in order."""
+    pending = list(triggers)
+
+    class TriggerInjector(ClusterFaultInjector):
+        def __init__(self, simulation):
+            super().__init__(simulation)
+            self._is_active = False
+
+        def handle_proposal(self, payload):
+            if pending and pending[0][0](commands.decode_record(payload).command):
+                self._scheduler.schedule(0.0, pending.pop(0)[1], self, self._simulation.clients)
+
+    settings = RunSettings(
+        TrainingSettings(16, epochs, window_steps=1), ClusterSettings(departure_timeout_s=timeout_s)
+    )
+    scenario = replace(SCENARIO, sample_counts=SAMPLE_COUNTS, runs=[settings], max_return_fraction=0.1)
+    simulation = run_scenario(1, scenario, TriggerInjector)
+    assert not pending
+    return simulation
+
+
+def match_command(kind, **fields):
+    return lambda command: (
+        isinstance(command, kind) and all(getattr(command, k) == v for k, v in fields.items())
+    )
+
+
+def list_dropped_counts(simulation):
+    status = simulation.cluster.get_leader().process.application.coordinator.get_status().run
+    return [loss.dropped_samples for loss in status.epoch_losses]
+
+
+def isolate_leader(faults):
+    network, leader_id = faults._cluster.network, faults._cluster.get_leader().replica_id
+    network.partition({leader_id}, {node.replica_id for node in faults._cluster.nodes} - {leader_id})
+    faults._scheduler.schedule(3.0, network.blocked_links.clear)
+
+
+def test_outage_below_the_departure_timeout_changes_no_batch_by_default():
+    simulation = run_with_triggers(
+        (
+            match_command(commands.CommitWindow),
+            lambda faults, clients: faults._pause_client(clients[2], 200.0),
+        ),
+        epochs=1,
+        timeout_s=ClusterSettings().departure_timeout_s,
+    )
+    assert simulation.coverage["runs compared with iterate_batches"]
+
+
+def test_new_leader_awaits_a_departed_client_that_is_back():
+    def fail_over_before_client_rejoins(faults, clients):
+        faults._scheduler.schedule(0.3, isolate_leader, faults)
+        faults._scheduler.schedule(8.0, clients[2].start)
+
+    simulation = run_with_triggers(
+        (match_command(commands.CommitWindow), lambda f, clients: f._announce_departure(clients[2], 1000.0)),
+        (match_command(commands.DepartClients), fail_over_before_client_rejoins),
+    )
+    assert list_dropped_counts(simulation)[1] == 0
+
+
+def test_client_that_has_left_delays_no_epoch():
+    simulation = run_with_triggers(
+        (match_command(commands.CommitWindow), lambda f, clients: f._announce_departure(clients[2], 1000.0)),
+        epochs=3,
+        timeout_s=120.0,
+    )
+    assert commands.decode_record(simulation.history.run.link_entries[-1].payload).time < 120.0
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_list_that_shrinks_before_the_first_epoch_is_a_guarded_loss(has_failover):
+    def shrink_list(faults, client):
+        client.mark_disturbed()
+        client.kill(resets_connections=True)
+        client.sample_count = 50
+        faults._scheduler.schedule(1.0, client.start)
+        if has_failover:
+            isolate_leader(faults)
+
+    simulation = run_with_triggers(
+        (match_command(commands.StartRun), lambda faults, clients: faults._pause_client(clients[2], 9.0)),
+        (
+            lambda command: isinstance(command, commands.RecordHoldings) and 0 in command.sample_counts,
+            lambda faults, clients: faults._scheduler.schedule(1.0, shrink_list, faults, clients[0]),
+        ),
+        epochs=1,
+    )
+    assert simulation.coverage["entries: AcceptLoss"] and list_dropped_counts(simulation) == [150]
