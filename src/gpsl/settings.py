@@ -172,6 +172,8 @@ class PipelineSettings(Table, frozen=True):
     client_lr_gain: float = 1.0
     """Only stored runs have other values of these two."""
     automatic_trainer_threads: int = 1
+    client_learning_rate: float = 0.0
+    """See `TensorSizes`. It limits the staleness outside a trial, as does any higher rate of a scheduler."""
 
     @property
     def is_integrated(self) -> bool:

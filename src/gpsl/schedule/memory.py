@@ -30,7 +30,7 @@ class TensorSizes(msgspec.Struct, frozen=True):
     integrator_state_bytes: int = 0
     """The part of `state_bytes` that only the integrated update needs."""
     client_learning_rate: float = 0.0
-    """The highest rate with which the client-side optimizer was built."""
+    """The highest rate with which the client-side optimizer was built, converted to a rate of Adam."""
 
     @property
     def client_parameter_count(self) -> int:

@@ -23,6 +23,8 @@ SMALL_CLIENT_SIZE = 200_000
 HIGH_ADAM_RATE = 0.003
 MAX_RATE_ROUND_FACTOR = 3.0
 LEVELS_PER_DOUBLING = 4
+SGD_RATE_PER_ADAM_RATE = 100
+"""SGD at 0.01 with a momentum of 0.9 counts as Adam at 0.001."""
 
 
 def compute_size_factor(sizes: TensorSizes) -> float:

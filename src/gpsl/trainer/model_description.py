@@ -9,6 +9,7 @@ from gpsl.schedule.memory import TensorSizes
 from gpsl.trainer.evaluator import has_validation
 from gpsl.trainer.gradient_covariance import count_factor_elements
 from gpsl.trainer.halves import SplitModel
+from gpsl.trainer.optimizers import compute_adam_rate
 
 _STATE_COPIES_PER_PARAMETER = 2
 """Adam's two moments. Used only to estimate the state's size before the first step creates them."""
@@ -23,7 +24,7 @@ def describe_model(model: SplitModel, run_id: bytes = b"") -> Prepared:
     gradient_bytes = 4 * sum(parameter.numel() for parameter in model.client.parameters)
     factor_bytes = 4 * sum(count_factor_elements(parameter.shape) for parameter in model.client.parameters)
     integrator_bytes = _UPDATE_COPIES_PER_CLIENT_PARAMETER * gradient_bytes + factor_bytes
-    groups = model.client.optimizer.param_groups if model.client.optimizer else []
+    optimizer = model.client.optimizer if model.client.has_plain_optimizer else None
     sizes = TensorSizes(
         sample_bytes=0,
         client_weight_bytes=len(model.encode_client_weights()),
@@ -32,7 +33,7 @@ def describe_model(model: SplitModel, run_id: bytes = b"") -> Prepared:
         + _STATE_COPIES_PER_PARAMETER * parameter_bytes
         + integrator_bytes,
         integrator_state_bytes=integrator_bytes,
-        client_learning_rate=max((float(group.get("lr") or 0) for group in groups), default=0.0),
+        client_learning_rate=compute_adam_rate(optimizer) if optimizer else 0.0,
         has_sgd_client_optimizer=isinstance(model.client.optimizer, torch.optim.SGD),
         server_parameter_count=sum(map(torch.numel, model.server.parameters)),
         has_plain_client_optimizer=model.client.has_plain_optimizer,

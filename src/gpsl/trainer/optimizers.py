@@ -10,6 +10,7 @@ from torch.optim.lr_scheduler import LRScheduler
 from torch.utils._pytree import tree_map_only
 
 from gpsl.errors import TaskError
+from gpsl.schedule.staleness import SGD_RATE_PER_ADAM_RATE
 from gpsl.trainer.cpu.fused_step import is_unmodified
 
 _MOMENT_KEYS = ("exp_avg", "exp_avg_sq", "momentum_buffer")
@@ -40,7 +41,20 @@ def check_optimizer(optimizer: object, model: torch.nn.Module) -> None:
 def is_plain_optimizer(optimizer: Optimizer) -> bool:
     """A subclass, a hook or a replaced `step` may do anything, which another update would leave out."""
     return is_unmodified(optimizer) and not any(
-        group["maximize"] or group.get("dampening") for group in optimizer.param_groups
+        group["maximize"] or group.get("dampening") or group.get("momentum", 0) >= 1
+        for group in optimizer.param_groups
+    )
+
+
+def compute_adam_rate(optimizer: Optimizer) -> float:
+    """Return the highest present rate of the plain `optimizer`, converted to a rate of Adam."""
+    return max(
+        float(
+            group["lr"]
+            if "betas" in group
+            else group["lr"] / (1 - group["momentum"]) / SGD_RATE_PER_ADAM_RATE
+        )
+        for group in optimizer.param_groups
     )
 
 

@@ -108,6 +108,7 @@ def is_unmodified(optimizer: Optimizer) -> bool:
     return (
         type(optimizer) in (Adam, AdamW, SGD)
         and (wrapper is None or getattr(wrapper, "__wrapped__", None) is type(optimizer).step)
+        and (wrapper is None or hasattr(wrapper, "_wrapped_by_lr_sched"))
         and not (optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks)
         and not (module._global_optimizer_pre_hooks or module._global_optimizer_post_hooks)
     )
