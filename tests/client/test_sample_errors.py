@@ -10,7 +10,9 @@ import torch
 
 from gpsl.client.content_probes import _project_inputs, is_other_content
 from gpsl.client.inputs import measure_magnitude
+from gpsl.client.model_check import check_sample_independence
 from gpsl.client.sample_errors import find_host_error, measure_burst
+from gpsl.errors import TaskError
 
 SAMPLE_COUNT = 100_000
 
@@ -103,3 +105,11 @@ def test_content_probes_ignore_rounding_and_tell_similar_images_apart():
         first, second = anatomy + 0.5 * torch.rand(2, 8, 64, 64, generator=generator)
         assert not is_other_content(probe(first), probe(first.half()))
         assert is_other_content(probe(first), probe(second))
+
+
+def test_mixing_is_found_beside_a_string_input():
+    inputs, other_inputs = (
+        {"x": torch.tensor([[1.0], [value]]), "name": ["a", str(value)]} for value in (1, 2)
+    )
+    with pytest.raises(TaskError, match="depends on the other samples"):
+        check_sample_independence(lambda batch: batch["x"] + batch["x"].mean(), inputs, other_inputs)

@@ -99,3 +99,12 @@ def test_forked_data_loader_workers_decode_independently(tmp_path):
         multiprocessing_context="fork",
     )
     np.testing.assert_allclose(list(loader), [EXPECTED] * 20, atol=0.51 / 4095)
+
+
+def test_file_that_timed_out_is_decoded_again_only_after_a_change(tmp_path, monkeypatch):
+    pool, path = decoder_process.DecoderPool(), write_compressed_dicom(tmp_path / "image")
+    for timeout_s in (0, 60):
+        monkeypatch.setattr(decoder_process, "DECODE_TIMEOUT_S", timeout_s)
+        with pytest.raises(ValueError, match="not decoded within"):
+            pool.load_image(path, 8, 8)
+    assert pool.load_image(write_compressed_dicom(path), 8, 8).shape == (8, 8)

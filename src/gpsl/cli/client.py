@@ -116,6 +116,7 @@ def _check_client(bundle: "Bundle", settings: "RunSettings", data_dir: Path | No
     from gpsl.client.check import DatasetScan, check_connections
     from gpsl.client.dataset_source import DatasetSource
     from gpsl.client.engine import ClientEngine
+    from gpsl.client.validation_split import find_shared_samples
     from gpsl.model.loading import convert_task_errors, select_device
     from gpsl.model.task import ClientContext
     from gpsl.processes import run_event_loop
@@ -136,7 +137,8 @@ def _check_client(bundle: "Bundle", settings: "RunSettings", data_dir: Path | No
         )
     datasets = DatasetSource(engine, ClientContext(bundle.identity.name, 0, data_dir), client_index or 0)
     with convert_task_errors("load_dataset"):
-        training = DatasetScan.from_dataset(datasets.load_training_dataset(0), engine)
+        training_dataset = datasets.load_training_dataset(0)
+        training = DatasetScan.from_dataset(training_dataset, engine)
     if layout := training.loader.layout:
         print_lines(
             f"Each sample sends {layout}: {layout.activation.row_bytes:,} bytes of activations "
@@ -152,6 +154,10 @@ def _check_client(bundle: "Bundle", settings: "RunSettings", data_dir: Path | No
         problems += _scan_samples("validation", validation)
         if layout and validation.loader.layout not in (None, layout):
             problems.append(f"validation samples have {validation.loader.layout}, expected {layout}")
+    if dataset is not None and (shared_keys := find_shared_samples(engine, training_dataset, dataset)):
+        problems.append(
+            f"{len(shared_keys)} validation samples are training samples too, such as {shared_keys[0]}"
+        )
     if not (training.loader.row_count or (validation and validation.loader.row_count)):
         problems.append("the client has no samples")
     if problems:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 import signal
 import time
 from contextlib import ExitStack
@@ -25,6 +26,7 @@ PROGRESS_LOG_INTERVAL_S = 60.0
 EXPIRY_LOG_INTERVAL_S = 3600.0
 MIN_OUTAGE_LOG_INTERVAL_S = 15.0
 MAX_OUTAGE_LOG_INTERVAL_S = 600.0
+STOP_SIGNALS = signal.SIGTERM, signal.SIGINT
 
 
 class _LoggingRunner(ClientRunner):
@@ -71,8 +73,13 @@ async def serve_client(config: ClientConfig, device: torch.device, expires_at: d
     """Serve until SIGTERM or SIGINT. The client stays a member of the run."""
     retain_freed_memory()
     stopped = asyncio.Event()
-    for signal_number in (signal.SIGTERM, signal.SIGINT):
+    for signal_number in STOP_SIGNALS:
         asyncio.get_running_loop().add_signal_handler(signal_number, stopped.set)
+    os.register_at_fork(
+        before=lambda: signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS),
+        after_in_parent=lambda: signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS),
+        after_in_child=_reset_signal_handlers,
+    )
     with ExitStack() as stack:
         _start_runner(config, device, stack)
         logger.info(
@@ -100,6 +107,14 @@ async def leave_run(config: ClientConfig, device: torch.device, timeout_s: float
                 else "no leader announced a run"
             )
             raise GpslError(f"the departure is not confirmed after {timeout_s:g} s: {cause}") from None
+
+
+def _reset_signal_handlers() -> None:
+    """A Task's forked worker would otherwise pass its own signals to the client's event loop."""
+    signal.set_wakeup_fd(-1)
+    for signal_number in STOP_SIGNALS:
+        signal.signal(signal_number, signal.SIG_DFL)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS)
 
 
 async def _report_expiry(expires_at: datetime) -> None:

@@ -29,25 +29,25 @@ class DatasetSource:
     def load_training_dataset(self, epoch: int) -> Dataset[Any]:
         validation = self._try_load_validation_dataset() if epoch and not self.is_split_random else None
         seed_epoch = 0 if self.is_split_random else epoch
-        dataset, is_random = self._call_load_dataset(epoch, seed_epoch)
+        dataset, is_random = self.call_load_dataset(epoch, seed_epoch)
         # `load_dataset` may store the rest of a `random_split` for `load_validation_dataset`.
         if seed_epoch and is_random and validation is not None and self._is_validation_changed(validation):
             self.is_split_random = True
-            dataset, _ = self._call_load_dataset(epoch, 0)
+            dataset, _ = self.call_load_dataset(epoch, 0)
         return dataset
 
     def load_in_previous_order(self, epoch: int) -> Dataset[Any] | None:
         """Load `epoch` from the previous epoch's random state. Return None if that makes no difference."""
         if self.is_split_random:
             return None
-        dataset, is_random = self._call_load_dataset(epoch, epoch - 1)
+        dataset, is_random = self.call_load_dataset(epoch, epoch - 1)
         return dataset if is_random else None
 
     def restore_task_datasets(self) -> None:
         """Call `load_dataset` if the Task lacks what that stores for this client's validation."""
         if self.has_validation and self.client_index not in self.engine.loaded_clients:
             with contextlib.suppress(Exception):  # Training reports the error.
-                self._call_load_dataset(0, 0)
+                self.call_load_dataset(0, 0)
 
     def load_validation_dataset(self) -> Dataset[Any] | None:
         self.restore_task_datasets()
@@ -57,7 +57,7 @@ class DatasetSource:
         finally:
             self.is_split_random |= self._encode_states() != initial_states
 
-    def _call_load_dataset(self, epoch: int, seed_epoch: int) -> tuple[Dataset[Any], bool]:
+    def call_load_dataset(self, epoch: int, seed_epoch: int) -> tuple[Dataset[Any], bool]:
         """Return the dataset, and whether loading it drew random numbers."""
         task, initial_states = self.engine.task, self._seed_construction(seed_epoch)
         attributes = dict(vars(task))

@@ -12,6 +12,7 @@ attempt, and no withdrawal contains it. It may occur more than once. Records hol
 """
 
 import itertools
+import logging
 import os
 import re
 import weakref
@@ -23,10 +24,13 @@ import msgspec
 import numpy as np
 
 from gpsl.errors import GpslError
+from gpsl.ledger.chain import MAGIC, ChainFile
 from gpsl.ledger.commands import Withdrawal
 from gpsl.ledger.layout import RowType
-from gpsl.storage.files import LocalFileSystem
+from gpsl.storage.files import LocalFileSystem, create_directory, write_file_atomically
 from gpsl.storage.records import encode_record, iterate_records
+
+logger = logging.getLogger(__name__)
 
 RECORDS_FORMAT_VERSION = 2
 MAX_RECORDED_LABEL_BYTES = 1024
@@ -75,14 +79,19 @@ class RecordWriter:
         self._run_directory = run_directory
         self._header = RecordsHeader(RECORDS_FORMAT_VERSION, client_name, batch_size)
         self._file: BinaryIO | None = None
+        self._file_numbers = itertools.count()
+        """Never reused, so that records which were moved away can be merged with later ones."""
 
     def append_record(self, record: SampleRecord) -> None:
         """Write `record`. After a failed write, the next record starts a new file behind the torn one."""
         data = encode_record(msgspec.msgpack.encode(record))
         file, self._file = self._file, None
+        if file and not os.path.exists(file.name):
+            file.close()
+            file = None
         is_new_file = file is None
         if file is None:
-            paths = (self._run_directory / f"samples-{number:06d}" for number in itertools.count())
+            paths = (self._run_directory / f"samples-{number:06d}" for number in self._file_numbers)
             file = next(path for path in paths if not path.exists()).open("xb")
             data = encode_record(msgspec.msgpack.encode(self._header)) + data
         file.write(data)
@@ -105,6 +114,17 @@ class GradientWindowsFile:
     def add_window(self, window: int) -> None:
         self.window_count = max(self.window_count, window + 1)
         os.pwrite(self._descriptor, self.window_count.to_bytes(4, "little"), 0)
+
+
+def restore_run_directory(run_directory: Path, chain: ChainFile, is_synced: bool) -> ChainFile:
+    """Create a directory again that was deleted or moved while `chain` was open, and return the new chain."""
+    logger.warning("%s was deleted or moved; an audit needs the earlier records too", run_directory)
+    create_directory(run_directory.parent, 0o700)
+    create_directory(run_directory)
+    write_file_atomically(
+        run_directory / CHAIN_FILE_NAME, MAGIC + chain.read_links(0, chain.get_link_count())
+    )
+    return ChainFile(run_directory / CHAIN_FILE_NAME, is_writable=True, is_synced=is_synced)
 
 
 def read_sample_records(run_directory: Path) -> Iterator[tuple[RecordsHeader, list[SampleRecord]]]:

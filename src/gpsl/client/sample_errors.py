@@ -1,5 +1,6 @@
 """Tells a corrupt sample from an outage: an error of the host, or a burst of unreadable samples."""
 
+import bisect
 import errno
 import math
 import os
@@ -13,6 +14,7 @@ MIN_BURST_FRACTION = 0.1
 RANDOM_PROBE_COUNT = 64
 INITIAL_PROBE_COUNT = 24
 """If this many random samples are readable, the others are not tried."""
+MAX_RANGE_SEARCHES = 16
 
 _FILE_ERRNOS = (
     errno.ENOENT,
@@ -78,25 +80,36 @@ def measure_burst(
     if not (
         _is_burst(len(failed_indices), requested_count)
         or _is_burst(failed_count, RANDOM_PROBE_COUNT)
-        or _has_unreadable_neighbours(is_unreadable, sample_count, index)
+        or find_unreadable_ranges(is_unreadable, sample_count, failed_indices)
     ):
         return 0
     low_fraction = (failed_count - 2 * math.sqrt(failed_count)) / RANDOM_PROBE_COUNT
     return max(MIN_BURST_COUNT, len(failed_indices), int(low_fraction * sample_count))
 
 
+def find_unreadable_ranges(
+    is_unreadable: Callable[[int], bool], sample_count: int, failed_indices: Sequence[int]
+) -> list[tuple[int, int]]:
+    """Return the start and stop of each run of adjacent unreadable samples that is a burst."""
+    ranges: list[tuple[int, int]] = []
+    for index in failed_indices:
+        if len(ranges) < MAX_RANGE_SEARCHES and not any(start <= index < stop for start, stop in ranges):
+            before = _count_unreadable_prefix(is_unreadable, range(index - 1, -1, -1))
+            after = _count_unreadable_prefix(is_unreadable, range(index + 1, sample_count))
+            ranges.append((index - before, index + 1 + after))
+    return [(start, stop) for start, stop in ranges if stop - start >= MIN_BURST_COUNT]
+
+
+def _count_unreadable_prefix(is_unreadable: Callable[[int], bool], indices: range) -> int:
+    """Search exponentially, because a directory may hold many thousands of samples."""
+    low, high = 0, 0
+    while high < len(indices) and is_unreadable(indices[high]):
+        low, high = high + 1, high + 1 if high < MIN_BURST_COUNT else 2 * high
+    return bisect.bisect_left(indices, True, low, min(high, len(indices)), key=lambda i: not is_unreadable(i))
+
+
 def _is_burst(failed_count: int, tried_count: int) -> bool:
     return failed_count >= max(MIN_BURST_COUNT, MIN_BURST_FRACTION * tried_count)
-
-
-def _has_unreadable_neighbours(is_unreadable: Callable[[int], bool], sample_count: int, index: int) -> bool:
-    """Return whether `index` lies in `MIN_BURST_COUNT` consecutive unreadable samples."""
-    start, stop = index, index + 1
-    while stop - start < MIN_BURST_COUNT and start > 0 and is_unreadable(start - 1):
-        start -= 1
-    while stop - start < MIN_BURST_COUNT and stop < sample_count and is_unreadable(stop):
-        stop += 1
-    return stop - start == MIN_BURST_COUNT
 
 
 def _is_allocation_failure(message: str) -> bool:

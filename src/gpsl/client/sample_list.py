@@ -5,7 +5,8 @@ extended dataset still resolves it. Without ids, the list is the dataset's indic
 
 Format 1 is MessagePack: the version, then the ids or their count. Its digest is its SHA-256. Format 2 appends
 a secret salt, without which nobody can test a guessed id. Its digest is `_SALTED_PREFIX`, 4 bytes that
-identify the salt, a check byte, and the first 23 bytes of its SHA-256.
+identify the salt, a check byte, and the first 23 bytes of its SHA-256. Format 3 is a list that was rebuilt
+without its salt. Its last field is a SHA-256 of the committed digest and the ids.
 """
 
 import hashlib
@@ -22,6 +23,7 @@ from gpsl.sampling.draws import Array
 from gpsl.storage.files import create_directory, write_file_atomically
 
 SAMPLE_LIST_FORMAT_VERSION = 2
+REBUILT_LIST_FORMAT_VERSION = 3
 SAMPLE_LISTS_DIRECTORY_NAME = "sample-lists"
 MISSING_ROW = -1
 MIN_IDS_FOR_CHECK_BYTE = 100
@@ -38,6 +40,7 @@ class _SavedList(msgspec.Struct, array_like=True):
     format_version: int
     ids: list[str]
     salt: bytes = b""
+    checksum: bytes = b""
 
 
 class SampleList:
@@ -92,6 +95,15 @@ class SampleList:
             create_directory(directory)
             write_file_atomically(directory / self.digest.hex(), _encode_list(self.ids, self._salt))
 
+    def save_as(self, digest: bytes, directory: Path) -> None:
+        """Save a list that has been accepted, with its content probes, for another salt's `digest`."""
+        if self.ids is not None and digest != self.digest and read_sample_ids(directory, digest) is None:
+            create_directory(directory)
+            saved = _SavedList(
+                REBUILT_LIST_FORMAT_VERSION, self.ids, b"", _compute_checksum(self.ids, digest)
+            )
+            write_file_atomically(directory / digest.hex(), msgspec.msgpack.encode(saved))
+
     def get_rows(self, indices: Array) -> Array:
         """Return the dataset row of each index, or `MISSING_ROW` for a sample that was removed."""
         return indices.astype(np.int64) if self._rows is None else self._rows[indices]
@@ -113,12 +125,18 @@ def derive_salt(private_key: bytes) -> bytes:
 
 
 def read_sample_ids(directory: Path, digest: bytes) -> list[str] | None:
-    """Return the saved list with `digest`, or None if it is missing or damaged."""
+    """Return the saved list with `digest`, or None if it is missing, unreadable or damaged."""
     try:
         saved = msgspec.msgpack.decode((directory / digest.hex()).read_bytes(), type=_SavedList)
-    except (FileNotFoundError, UnicodeDecodeError, msgspec.DecodeError):
+    except (OSError, UnicodeDecodeError, msgspec.DecodeError):
         return None
+    if saved.checksum:
+        return saved.ids if saved.checksum == _compute_checksum(saved.ids, digest) else None
     return saved.ids if _compute_digest(saved.ids, saved.salt) == digest else None
+
+
+def _compute_checksum(ids: list[str], digest: bytes) -> bytes:
+    return hashlib.sha256(digest + _encode_list(ids, b"")).digest()
 
 
 def _encode_list(samples: list[str] | int, salt: bytes) -> bytes:

@@ -6,9 +6,15 @@ from typing import Generic, TypeVar
 
 import msgspec
 
+from gpsl.client.sample_errors import describe_kind
+from gpsl.errors import DataError, TaskError
 from gpsl.storage.files import create_directory, write_file_atomically
 
 ValueT = TypeVar("ValueT")
+
+
+class StateFileError(TaskError, DataError):
+    """Passes `convert_task_errors` unchanged."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -18,11 +24,18 @@ class StateFile(Generic[ValueT]):
     is_synced: bool = True
 
     def read_value(self) -> ValueT | None:
-        """Return None if the file is missing or damaged. Any other error may be transient, and is raised."""
+        """Return None if the file is missing. A damaged one may hold evidence, so only a user deletes it."""
         try:
             return msgspec.msgpack.decode(self.path.read_bytes(), type=self.value_type)
-        except (FileNotFoundError, UnicodeDecodeError, msgspec.DecodeError):
+        except FileNotFoundError:
             return None
+        except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
+            if not self.is_synced and not isinstance(error, OSError):
+                return None  # A crash has interrupted the write.
+            raise StateFileError(
+                f"cannot read {self.path.parent.name}/{self.path.name} in its state directory "
+                f"({describe_kind(error)}); restore the file, or delete it if the data is unchanged"
+            ) from error
 
     def write_value(self, value: ValueT) -> None:
         if self.is_synced:

@@ -18,6 +18,7 @@ from torch.overrides import TorchFunctionMode
 from torch.utils.data import ConcatDataset, Dataset, Subset
 
 from gpsl.client.dataset_source import DatasetSource
+from gpsl.client.engine import ClientEngine
 from gpsl.client.row_reader import RowReader
 from gpsl.client.sample_search import (
     SIGNATURE_GROUP_ROWS,
@@ -92,11 +93,12 @@ class CheckedDatasets:
         validation, sizes = None, list[int]()
         with contextlib.suppress(Exception):  # An evaluation reports the error, and training continues.
             validation, sizes = self._load_validation_dataset()
-        if saved is None and previous_count not in (0, len(cast(Sized, training))):
+        if saved is None and validation is not None and previous_count not in (0, len(cast(Sized, training))):
             with _PermutationRecorder() as recorder:
-                training = source.load_training_dataset(epoch)
-            if set(recorder.sizes) & set(sizes) if sizes else recorder.sizes and source.is_split_random:
-                raise SplitChangedError
+                training, _ = source.call_load_dataset(epoch, 0 if source.is_split_random else epoch)
+            counts = [len(cast(Sized, dataset)) for dataset in (training, validation)]
+            if all(counts) and not {*sizes, sum(counts)}.isdisjoint(recorder.sizes):
+                raise SplitChangedError  # Both datasets are parts of one permutation.
         self._check_split(training, validation, sizes)
         return training
 
@@ -105,7 +107,7 @@ class CheckedDatasets:
         validation, sizes = self._load_validation_dataset()
         if validation is None:
             return None
-        saved, keys = self._file.read_value(), self._list_keys(validation)
+        saved, keys = self._file.read_value(), _list_keys(self._source.engine, validation)
         if (
             saved is None
             or not (keys.keys() <= saved.validation_keys if keys else sizes == saved.permutation_sizes)
@@ -118,7 +120,12 @@ class CheckedDatasets:
                     raise
                 return validation  # No training sample is known.
             self._check_split(training, validation, sizes)
-            self._check_overlap(training, validation)
+            if shared_keys := find_shared_samples(self._source.engine, training, validation):
+                if saved := self._file.read_value():
+                    self._file.write_value(
+                        replace(saved, training_keys=saved.training_keys.union(shared_keys))
+                    )
+                raise SplitOverlapError(len(shared_keys))
         return validation
 
     def _load_validation_dataset(self) -> tuple[Dataset[Any] | None, list[int]]:
@@ -130,7 +137,9 @@ class CheckedDatasets:
         """A key in both datasets may name two samples, such as equal paths in different directories."""
         validation = Subset(training, []) if validation is None else validation
         saved = self._file.read_value() or _Split(2, frozenset(), frozenset(), [])
-        all_training_keys, all_validation_keys = (self._list_keys(d).keys() for d in (training, validation))
+        all_training_keys, all_validation_keys = (
+            _list_keys(self._source.engine, d).keys() for d in (training, validation)
+        )
         training_keys = all_training_keys - all_validation_keys
         validation_keys = all_validation_keys - all_training_keys
         if all_training_keys and all_validation_keys:
@@ -170,36 +179,6 @@ class CheckedDatasets:
         signature = compute_signature(training_reader)
         return signature if signature.fingerprints else saved.training_signature, validation_signature
 
-    def _check_overlap(self, training: Dataset[Any], validation: Dataset[Any]) -> None:
-        """A shared key names one sample if the datasets have one directory, or if the content is equal."""
-        training_rows, validation_rows = self._list_keys(training), self._list_keys(validation)
-        if not (shared_keys := sorted(training_rows.keys() & validation_rows.keys())):
-            return
-        directory, other = (getattr(_list_layers(d)[-1], "directory", None) for d in (training, validation))
-        compared_keys = shared_keys[:: len(shared_keys) // SIGNATURE_GROUP_ROWS + 1]
-
-        def list_fingerprints(dataset: Dataset[Any], rows: dict[str, int]) -> list[bytes]:
-            return [
-                *compute_fingerprints(self._open_reader(dataset), [rows[k] for k in compared_keys]).values()
-            ]
-
-        first = list_fingerprints(_apply_validation_transform(training, validation), training_rows)
-        if (first and first == list_fingerprints(validation, validation_rows)) or (
-            isinstance(directory, Path) and directory == other and (directory / shared_keys[0]).is_file()
-        ):
-            if saved := self._file.read_value():
-                self._file.write_value(replace(saved, training_keys=saved.training_keys.union(shared_keys)))
-            raise SplitOverlapError(len(shared_keys))
-
-    def _list_keys(self, dataset: Dataset[Any]) -> dict[str, int]:
-        """Map the sample ids, or the indices of a `Subset`, to rows. The inventory reports any error."""
-        with contextlib.suppress(Exception):
-            keys: Any = self._source.engine.task.get_sample_ids(dataset)
-            if keys is None and isinstance(dataset, Subset):
-                keys = map(int, dataset.indices)
-            return {str(key): row for row, key in enumerate(() if keys is None else keys)}
-        return {}
-
     def _has_stable_ids(self, dataset: Dataset[Any]) -> bool:
         """The ids of a `ConcatDataset` contain the positions of its parts."""
         with contextlib.suppress(Exception):
@@ -209,6 +188,32 @@ class CheckedDatasets:
 
     def _open_reader(self, dataset: Dataset[Any]) -> RowReader:
         return RowReader(dataset, self._source.engine)
+
+
+def find_shared_samples(engine: ClientEngine, training: Dataset[Any], validation: Dataset[Any]) -> list[str]:
+    """A key in both datasets names one sample if they have one directory, or if the content is equal."""
+    training_rows, validation_rows = _list_keys(engine, training), _list_keys(engine, validation)
+    if not (shared_keys := sorted(training_rows.keys() & validation_rows.keys())):
+        return []
+    directory, other = (getattr(_list_layers(d)[-1], "directory", None) for d in (training, validation))
+    if isinstance(directory, Path) and directory == other and (directory / shared_keys[0]).is_file():
+        return shared_keys
+    compared_keys = shared_keys[:: len(shared_keys) // SIGNATURE_GROUP_ROWS + 1]
+    first, second = (
+        [*compute_fingerprints(RowReader(dataset, engine), [rows[key] for key in compared_keys]).values()]
+        for dataset, rows in ((training, training_rows), (validation, validation_rows))
+    )
+    return shared_keys if first and first == second else []
+
+
+def _list_keys(engine: ClientEngine, dataset: Dataset[Any]) -> dict[str, int]:
+    """Map the sample ids, or the indices of a `Subset`, to rows. The inventory reports any error."""
+    with contextlib.suppress(Exception):
+        keys: Any = engine.task.get_sample_ids(dataset)
+        if keys is None and isinstance(dataset, Subset):
+            keys = map(int, dataset.indices)
+        return {str(key): row for row, key in enumerate(() if keys is None else keys)}
+    return {}
 
 
 def _has_moved_samples(saved: Signature, own_reader: RowReader, other_reader: RowReader) -> bool:

@@ -28,10 +28,11 @@ from gpsl.client.records import (
     GradientWindowsFile,
     RecordWriter,
     SampleRecord,
+    restore_run_directory,
     write_withdrawal,
 )
 from gpsl.client.row_reader import RowReader
-from gpsl.client.sample_errors import measure_burst
+from gpsl.client.sample_errors import find_unreadable_ranges, measure_burst
 from gpsl.client.sample_list import (
     MISSING_ROW,
     SAMPLE_LISTS_DIRECTORY_NAME,
@@ -146,6 +147,7 @@ class ClientWorker:
         self._datasets = CheckedDatasets(self._source, state_directory, announcement.run_id, syncs_records)
         self._borrowed_samples = BorrowedSamples(state_directory, announcement.run_id, syncs_records)
         self._salt = salt
+        self._syncs_records = syncs_records
         self._lists_directory = state_directory / SAMPLE_LISTS_DIRECTORY_NAME
         self._records = RecordWriter(
             run_directory, context.client_id, engine.training.batch_size, syncs_records
@@ -218,7 +220,12 @@ class ClientWorker:
         self._open_allocation(allocation)
 
     def record_withdrawal(self, withdrawal: Withdrawal) -> None:
+        self._restore_records()
         write_withdrawal(self._run_directory, withdrawal)
+
+    def _restore_records(self) -> None:
+        if not (self._run_directory / CHAIN_FILE_NAME).exists():
+            self.chain = restore_run_directory(self._run_directory, self.chain, self._syncs_records)
 
     def run_forward(self, job: WindowJob) -> Generator[None, None, _ForwardOutcome]:
         """Decoding may start at once. The rest runs when the generator does."""
@@ -417,6 +424,7 @@ class ClientWorker:
             content_probes, _, data.label_magnitude = probe_content(data.loader, samples)
             if is_other_content(allocation.content_probes, content_probes):
                 raise SampleListChangedError("the samples are not those that were committed for this epoch")
+        samples.save_as(allocation.digest, self._lists_directory)
         return samples
 
     def _split_request(self, request: wire.ForwardRequest, first_row: int = 0) -> list[_Chunk]:
@@ -490,7 +498,10 @@ class ClientWorker:
         requested_count = sum(len(chunk.indices) for chunk in chunks)
         burst_size = 0 if is_augmentation else self._measure_burst(failures, requested_count)
         detail = ", ".join(sorted(set(errors.values())))
-        return wire.UnreadableSamples(job.request_key, list(errors), detail, burst_size)
+        data = failures[0][0]
+        indices = [index for other, index in failures if other is data and burst_size]
+        ranges = find_unreadable_ranges(data.is_unreadable, data.committed_list.sample_count, indices)
+        return wire.UnreadableSamples(job.request_key, list(errors), detail, burst_size, ranges)
 
     def _measure_burst(self, failures: list[tuple[_EpochData, int]], requested_count: int) -> int:
         data = failures[0][0]
@@ -547,6 +558,7 @@ class ClientWorker:
             is_substitution,
             request.moved_offsets if is_substitution else b"",
         )
+        self._restore_records()
         self._records.append_record(record)
 
 

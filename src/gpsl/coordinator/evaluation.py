@@ -226,6 +226,10 @@ class Evaluation:
     def _check_reply(self, reply: ValidationReply, row_count: int) -> str:
         if reply.error:
             return f"its validation failed with {reply.error}; see the client's log"
+        if reply.layout not in (None, self._layout):
+            return f"its validation samples have {reply.layout}, expected {self._layout}"
+        if row_count > max(0, min(self._max_rows, reply.total_rows - reply.first_row)):
+            return f"its validation reply has {row_count} rows, more than requested"
         activation, label = self._layout.activation, self._layout.label
         if (len(reply.activations), len(reply.labels)) != (
             row_count * activation.row_bytes,

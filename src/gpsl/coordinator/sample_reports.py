@@ -9,7 +9,7 @@ that its window waits and its request is repeated:
 
 import dataclasses
 import logging
-from collections import Counter
+from collections import Counter, defaultdict
 
 from gpsl.coordinator.drop_guard import ALLOWED_UNREADABLE_SAMPLES, GuardedLoss, check_unreadable_samples
 from gpsl.coordinator.membership import Membership
@@ -22,6 +22,9 @@ from gpsl.protocol import client_messages as wire
 from gpsl.protocol import gateway_messages as local
 
 logger = logging.getLogger(__name__)
+
+MAX_COINCIDENTAL_RANGE = 16
+"""Among many scattered corrupt samples, this many may be adjacent by chance."""
 
 
 @dataclasses.dataclass
@@ -36,6 +39,33 @@ class _HeldReport:
     has_outlier: bool = False
 
 
+@dataclasses.dataclass
+class _PersistentBursts:
+    """A client's bursts that have outlasted the timeout. A burst of other samples is a new outage."""
+
+    max_size: int = 0
+    ranges: set[tuple[int, int]] = dataclasses.field(default_factory=set)
+    is_scattered: bool = False
+
+    def add_burst(self, event: local.UnreadableResult) -> None:
+        # A burst's size is an estimate, which varies between requests.
+        self.max_size = max(self.max_size, 2 * event.burst_size + ALLOWED_UNREADABLE_SAMPLES)
+        self.ranges.update(event.burst_ranges)
+        self.is_scattered |= (
+            event.burst_size > sum(stop - start for start, stop in self.ranges) or not event.burst_ranges
+        )
+
+    def contains_burst(self, event: local.UnreadableResult) -> bool:
+        return event.burst_size <= self.max_size and (
+            all(map(self._contains_range, event.burst_ranges)) if event.burst_ranges else self.is_scattered
+        )
+
+    def _contains_range(self, bounds: tuple[int, int]) -> bool:
+        start, stop = bounds
+        is_coincidence = self.is_scattered and stop - start <= MAX_COINCIDENTAL_RANGE
+        return is_coincidence or any(low <= start and stop <= high for low, high in self.ranges)
+
+
 class SampleReports:
     def __init__(self, run: RunState, membership: Membership, changes: RowChanges) -> None:
         self.errors: dict[tuple[Window, int, int], str] = {}
@@ -47,8 +77,7 @@ class SampleReports:
         self._held: dict[tuple[int, int], _HeldReport] = {}
         """By client and window."""
         self._retry_times: dict[int, float] = {}
-        self._persistent_bursts: dict[int, int] = {}
-        """For each client, the largest burst size that a burst which outlasted the timeout explains."""
+        self._persistent_bursts: dict[int, _PersistentBursts] = defaultdict(_PersistentBursts)
 
     @property
     def _timeout_s(self) -> float:
@@ -86,7 +115,7 @@ class SampleReports:
         if window is None or not (positions := window.get_requested_positions(client, event.revision)):
             return
         run = self._run
-        if self._is_outage(window, client, event.burst_size):
+        if self._is_outage(window, event):
             detail = f"at least {event.burst_size} of its samples are unreadable ({event.detail}); retrying"
             self._report_problem(client, detail, is_outage=True)
             self._hold_report(window, client, now, is_outage=True)
@@ -146,15 +175,15 @@ class SampleReports:
         if head_error and run.opening:
             self._changes.propose_change(head_error)
 
-    def _is_outage(self, window: Window, client: int, burst_size: int) -> bool:
+    def _is_outage(self, window: Window, event: local.UnreadableResult) -> bool:
+        client, bursts = event.client, self._persistent_bursts[event.client]
         accepted_count = self._run.accepted_unreadable_counts.get(client, 0)
-        if burst_size <= max(accepted_count, self._persistent_bursts.get(client, 0)):
+        if event.burst_size <= accepted_count or bursts.contains_burst(event):
             return False
         held = self._held.get((client, window.spec.window))
         if held is None or held.outage_duration_s < self._timeout_s:
             return True
-        # A burst's size is an estimate, which varies between requests.
-        self._persistent_bursts[client] = 2 * burst_size + ALLOWED_UNREADABLE_SAMPLES
+        bursts.add_burst(event)
         return False
 
     def _report_problem(self, client: int, detail: str, is_outage: bool) -> None:

@@ -13,6 +13,7 @@ import errno
 import os
 import signal
 import socket
+import time
 from multiprocessing.connection import Connection
 from pathlib import Path
 
@@ -24,6 +25,13 @@ from gpsl.data.image_decoding import configure_libraries, decode_image, read_ima
 from gpsl.processes import Child, start_child
 
 DECODE_TIMEOUT_S = 60.0
+TIMEOUT_RETRY_INTERVAL_S = 600.0
+"""A client loads an unreadable sample several times in a row. One timeout answers all of those loads."""
+
+
+class _DecodeTimeoutError(ValueError):
+    def __init__(self) -> None:
+        super().__init__(f"its pixel data was not decoded within {DECODE_TIMEOUT_S:g} s")
 
 
 class DecoderConfig(msgspec.Struct):
@@ -44,6 +52,8 @@ class DecoderPool:
 
     def __init__(self) -> None:
         self._idle_children: list[Child] = []
+        self._timeouts: dict[Path, tuple[int, float]] = {}
+        """For each file that timed out, its `st_ctime_ns` and the time of the next attempt."""
         os.register_at_fork(after_in_child=self._idle_children.clear)  # DataLoader workers need their own.
 
     def load_image(self, path: Path, height: int, width: int) -> NDArray[np.float32]:
@@ -51,6 +61,16 @@ class DecoderPool:
 
         Raise ValueError for a corrupt file, and OSError if the file cannot be read or the child cannot run.
         """
+        changed_at_ns, retry_at = self._timeouts.get(path, (0, 0.0))
+        if time.monotonic() < retry_at and path.stat().st_ctime_ns == changed_at_ns:
+            raise _DecodeTimeoutError
+        try:
+            return self._decode_image(path, height, width)
+        except _DecodeTimeoutError:
+            self._timeouts[path] = path.stat().st_ctime_ns, time.monotonic() + TIMEOUT_RETRY_INTERVAL_S
+            raise
+
+    def _decode_image(self, path: Path, height: int, width: int) -> NDArray[np.float32]:
         request = msgspec.msgpack.encode((os.fsencode(path.absolute()), height, width))
         reply = None
         # The list may be empty, and an idle child may have exited. A new child then tries.
@@ -72,7 +92,7 @@ class DecoderPool:
                 connection.recv_bytes()
                 is_decoding = True
                 if not connection.poll(DECODE_TIMEOUT_S):
-                    raise ValueError(f"its pixel data was not decoded within {DECODE_TIMEOUT_S:g} s")
+                    raise _DecodeTimeoutError
                 reply: bytearray | _Failure = _REPLY_DECODER.decode(connection.recv_bytes())
             # A failed decoder may have corrupted its heap.
             is_reusable = not isinstance(reply, _Failure) or reply.error_number is not None

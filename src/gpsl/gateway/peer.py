@@ -1,6 +1,7 @@
 """What a gateway knows about one connection."""
 
 import dataclasses
+from collections import deque
 from collections.abc import Iterator
 from datetime import datetime
 from typing import Protocol
@@ -55,6 +56,8 @@ class Peer:
     """In heartbeat intervals."""
     observed_bytes: int = 0
     """The received bytes at the last `ObserveClients` that named this client."""
+    _lazy_messages: deque[Iterator[msgspec.Struct]] = dataclasses.field(default_factory=deque)
+    """What the channel has yet to take, in order."""
 
     @property
     def is_silent(self) -> bool:
@@ -63,7 +66,20 @@ class Peer:
 
     def get_download_flow(self, is_paced: bool) -> Flow | None:
         """A request that is not paced still follows the earlier ones."""
-        return self.flow if self.flow and (is_paced or self.flow.has_downloads) else None
+        if not (self.flow and (is_paced or self.flow.has_downloads)):
+            return None
+        # A message omits the weights and keys of those built before it, so none may be built out of order.
+        self._lazy_messages = deque(iter(list(messages)) for messages in self._lazy_messages)
+        return self.flow
+
+    def send_lazily(self, messages: Iterator[msgspec.Struct], byte_count: int) -> None:
+        self._lazy_messages.append(messages)
+        self.channel.send_lazily(self._take_lazy_messages(), byte_count)
+
+    def _take_lazy_messages(self) -> Iterator[msgspec.Struct]:
+        while (message := next(self._lazy_messages[0], None)) is not None:
+            yield message
+        self._lazy_messages.popleft()
 
     def allow_reply(self, reply_bytes: int) -> None:
         if reply_bytes > self.max_reply_bytes:

@@ -107,7 +107,7 @@ class WindowRelay:
                 flow.queue_download(Priority(batch_index, len(slots), spec.window), messages)
             else:
                 messages = iter([*self._chain.take_updates(peer), *messages])
-                peer.channel.send_lazily(messages, len(request.weights))
+                peer.send_lazily(messages, len(request.weights))
 
     def revise_window(self, command: local.ReviseWindow, sessions: Mapping[int, Peer]) -> None:
         if window := self._windows.get(command.span_offset):
@@ -133,7 +133,7 @@ class WindowRelay:
                     priority = Priority(batch_index, len(outstanding.offsets), batch.window)
                     flow.queue_download(priority, messages)
                 else:
-                    peer.channel.send_lazily(messages, len(outstanding.offsets) * row_bytes)
+                    peer.send_lazily(messages, len(outstanding.offsets) * row_bytes)
 
     def _build_backward_messages(
         self, peer: Peer, outstanding: OpenRequest, batch: local.BackwardBatch
@@ -201,6 +201,7 @@ class WindowRelay:
                     reply.detail,
                     reply.burst_size,
                     request_key.revision,
+                    reply.burst_ranges,
                 )
             )
         elif batch := outstanding.backward_batch:

@@ -161,6 +161,10 @@ class UnreadableSamples(Message):
     detail: Detail
     burst_size: Count = 0
     """If the failures are not isolated, a low estimate of the client's unreadable samples."""
+    burst_ranges: Annotated[list[tuple[Count, Count]], Meta(max_length=64)] = msgspec.field(
+        default_factory=list
+    )
+    """The start and stop, in the sample list, of each run of unreadable samples. They identify the burst."""
 
 
 class InputOutlier(Message):

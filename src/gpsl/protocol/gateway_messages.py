@@ -218,6 +218,7 @@ class UnreadableResult(Message):
     detail: str
     burst_size: int = 0
     revision: int = 0
+    burst_ranges: list[tuple[int, int]] = msgspec.field(default_factory=list)
 
 
 class FromClient(Message):

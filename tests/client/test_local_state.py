@@ -1,0 +1,118 @@
+"""A client's files may be deleted, damaged or of an earlier release, and its Task may fork."""
+
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch
+
+from gpsl.client.records import read_sample_records, read_withdrawals
+from gpsl.client.sample_list import SAMPLE_LISTS_DIRECTORY_NAME, read_sample_ids
+from gpsl.client.validation_split import SPLITS_DIRECTORY_NAME
+from gpsl.errors import DataError
+from gpsl.ledger.chain import LINK_BYTES, ChainFile
+from gpsl.ledger.commands import Withdrawal
+from tests.client.test_sample_identity import (
+    NumberedSamples,
+    get_numbers,
+    open_epoch,
+    request_rows,
+    start_split_worker,
+)
+from tests.client.test_worker import run_validation, start_worker
+
+RUN_NAME = bytes(16).hex()
+
+
+def test_deleted_records_directory_is_created_again(tmp_path, caplog):
+    worker = start_worker(tmp_path, load_dataset=lambda _: NumberedSamples(range(10)))
+    allocation, run_directory = open_epoch(worker, 0), tmp_path / "records" / RUN_NAME
+    worker.chain.write_links(0, bytes(LINK_BYTES))
+    request_rows(worker, allocation, [0])
+    shutil.rmtree(tmp_path / "records")
+    worker.record_withdrawal(Withdrawal(1, 2, 3))
+    request_rows(worker, allocation, [1])
+    assert read_withdrawals(run_directory) == [Withdrawal(1, 2, 3)] and "deleted or moved" in caplog.text
+    assert [len(records) for _, records in read_sample_records(run_directory)] == [2]
+    assert ChainFile(run_directory / "chain").get_link_count() == 1
+
+
+def test_replaced_host_saves_its_sample_list_under_the_committed_digest(tmp_path):
+    def start_host(name, sample_count):
+        dataset = NumberedSamples(range(sample_count), has_ids=True)
+        return start_worker(tmp_path / name, salt=name.encode(), load_dataset=lambda _: dataset)
+
+    allocation = open_epoch(start_host("old", 10), 0)
+    for sample_count in (10, 11):
+        reply = request_rows(start_host("new", sample_count), allocation, range(10))
+        assert sorted(get_numbers(reply)) == list(range(10))
+    directory = tmp_path / "new" / SAMPLE_LISTS_DIRECTORY_NAME
+    assert read_sample_ids(directory, allocation.digest) == list("0123456789")
+    (directory / allocation.digest.hex()).rename(directory / bytes(32).hex())
+    assert read_sample_ids(directory, bytes(32)) is None
+
+
+def test_replaced_host_accepts_grown_data_beside_a_random_validation_subset(tmp_path):
+    def start_host(sample_count):
+        return start_worker(
+            tmp_path / str(sample_count),
+            load_dataset=lambda _: NumberedSamples(range(sample_count)),
+            load_validation_dataset=lambda _: NumberedSamples(500 + torch.randperm(100)[:10]),
+        )
+
+    assert open_epoch(start_host(31), 1, open_epoch(start_host(30), 0)).sample_count == 31
+
+
+def test_damaged_split_is_named_and_kept(tmp_path):
+    worker = start_worker(tmp_path, syncs_records=True, load_dataset=lambda _: NumberedSamples(range(10)))
+    open_epoch(worker, 0)
+    (path := tmp_path / SPLITS_DIRECTORY_NAME / RUN_NAME).write_bytes(b"damaged")
+    with pytest.raises(DataError, match=f"cannot read {SPLITS_DIRECTORY_NAME}/{RUN_NAME}"):
+        open_epoch(worker, 1)
+    assert path.read_bytes() == b"damaged"
+
+
+def test_split_of_format_1_still_applies(tmp_path):
+    """0.3.0 stored it for the samples 0 to 19, of which the last 5 of a NumPy permutation were held out."""
+    shutil.copytree(
+        Path(__file__).parents[1] / "compatibility/72dc0bd-client-state", tmp_path, dirs_exist_ok=True
+    )
+
+    def start_split(training_count):
+        return start_split_worker(
+            tmp_path,
+            lambda: [
+                NumberedSamples(part, True) for part in np.split(np.random.permutation(20), [training_count])
+            ],
+        )
+
+    with pytest.raises(DataError, match="samples moved between"):
+        run_validation(start_split(14))
+    assert run_validation(start_split(15)).total_rows == 5
+
+
+def test_signal_to_a_forked_worker_does_not_stop_the_client():
+    program = """
+import asyncio, multiprocessing, time
+from datetime import datetime
+from unittest.mock import Mock
+from gpsl.client import daemon
+from gpsl.processes import run_event_loop
+
+async def terminate_worker():
+    daemon._start_runner = Mock()
+    client = asyncio.create_task(daemon.serve_client(Mock(), None, datetime(3000, 1, 1)))
+    await asyncio.sleep(0)
+    worker = multiprocessing.get_context("fork").Process(target=time.sleep, args=[2])
+    worker.start()
+    worker.terminate()
+    worker.join()
+    await asyncio.sleep(0.1)
+    assert worker.exitcode == -15 and not client.done()
+
+run_event_loop(terminate_worker())
+"""
+    subprocess.run([sys.executable, "-c", program], check=True)
