@@ -42,13 +42,14 @@ def test_reply_with_the_right_size_and_another_layout_is_refused(layout):
         GatewayWindow.write_last_rows(
             window, Mock(first_row=0), wire.ForwardReply(Mock(), *rows, layout=layout)
         )
-    assert str(layout) in Evaluation._check_reply(
-        evaluation, wire.ValidationReply(1, 0, 1, *rows, layout=layout)
-    )
-    assert (
-        Evaluation._check_reply(evaluation, wire.ValidationReply(1, 0, 1, *rows, layout=build_layout())) == ""
-    )
-    assert "more than requested" in Evaluation._check_reply(evaluation, wire.ValidationReply(1, 0, 0, *rows))
+
+    def check_reply(total_rows, layout):
+        return Evaluation._check_reply(
+            evaluation, wire.ValidationReply(1, 0, total_rows, *rows, "", layout), 1
+        )
+
+    assert str(layout) in check_reply(1, layout) and check_reply(1, build_layout()) == ""
+    assert "more than requested" in check_reply(0, build_layout())
 
 
 def test_waiting_messages_are_built_before_a_paced_one():
