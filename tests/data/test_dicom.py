@@ -176,4 +176,4 @@ def test_short_lookup_table_names_its_tag():
 def test_overlay_bits_of_a_compressed_frame_are_cleared(compression, encode_frame):
     pixels = PIXELS_12.copy()
     pixels[:2, :2] |= 0x8000
-    assert_dicom_decodes(build_dicom(pixels, bits=12, compression=compression, frame=encode_frame(pixels)))
+    assert_dicom_decodes(build_dicom(PIXELS_12, bits=12, compression=compression, frame=encode_frame(pixels)))
