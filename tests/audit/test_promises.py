@@ -406,8 +406,15 @@ def test_audit_does_not_import_the_code_that_it_checks():
 def test_stopped_run_is_not_called_finished(tmp_path, tmp_path_factory):
     run = build_run(max_steps=10)
     assert "10 steps, finished" in format_audit(run.audit(tmp_path))
+    run.append(commands.ContinueRun(b"id", 1, 20, 20, 1.0, False))
     run.append(commands.StopRun())
     assert "10 steps, stopped" in format_audit(run.audit(tmp_path_factory.mktemp("stopped")))
+
+
+def test_run_that_was_stopped_after_its_end_is_finished(tmp_path):
+    run = build_run(max_steps=10)
+    run.append(commands.StopRun())
+    assert "10 steps, finished" in format_audit(run.audit(tmp_path))
 
 
 def test_large_clients_are_read_in_separate_jobs():

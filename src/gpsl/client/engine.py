@@ -28,8 +28,9 @@ from gpsl.client.pass_cache import ChunkKey, PassCache, RetainedGraph, count_inp
 from gpsl.client.split_check import check_split_model
 from gpsl.errors import DataError, TaskError
 from gpsl.ledger.layout import Layout, RowType
+from gpsl.model.client_definition import compute_definition_digest
 from gpsl.model.gradients import compute_gradient
-from gpsl.model.loading import build_client_model, compute_fingerprint, get_trainable_parameters, load_task
+from gpsl.model.loading import build_client_model, get_trainable_parameters, load_task
 from gpsl.model.model_part import list_model_parts
 from gpsl.model.precision import run_client_model
 from gpsl.model.private_generators import PrivateGenerators
@@ -111,7 +112,7 @@ class ClientEngine:
         self._initial_weights = memoryview(self._codec.encode_weights())
         self._model_generators = PrivateGenerators(self._model)
         self.is_model_checked = False
-        self.fingerprint = compute_fingerprint(self.training.task, self._model)
+        self.fingerprint = compute_definition_digest(self.task, self._model)
 
     def measure_layout(self, inputs: Any, labels: torch.Tensor) -> Layout:
         outputs = self._run_probe(inputs)

@@ -28,6 +28,7 @@ from gpsl.client.worker import ClientWorker
 from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.errors import ConfigurationError, GpslError
 from gpsl.model.task import ClientContext
+from gpsl.model.task_modules import TASK_MODULES
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.masking import GradientMasker
 from gpsl.sampling.permutation import INDEX_DTYPE
@@ -68,6 +69,7 @@ class ComputeResources:
 
     def get_engine(self, announcement: wire.Announcement) -> ClientEngine:
         if self._engine is None or self._engine[0] != announcement.task_key:
+            TASK_MODULES.unload_changed_modules()
             engine = ClientEngine(announcement.settings, self._device, PassCache(self._has_own_host))
             self._engine = announcement.task_key, engine
         return self._engine[1]

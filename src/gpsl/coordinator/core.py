@@ -75,7 +75,7 @@ class Coordinator:
         self._prepare_error = ""
         self._last_device_error: tuple[bytes, int] | None = None
         """The run id and the committed steps at that error."""
-        self._build: commands.Build | None = None
+        self._trainer_build: commands.Build | None = None
         self._awaiting_commit: set[_Requester] = set()
         self._queued_changes: dict[_Requester, Callable[[], None]] = {}
         """For each request that waits in the `RunLeader`, a function that handles it again."""
@@ -104,7 +104,7 @@ class Coordinator:
     def handle_trainer_reply(self, reply: trainer.TrainerReply) -> None:
         self.health.handle_trainer_reply(reply)
         if isinstance(reply, trainer.TrainerStarted):
-            self._build = reply.build
+            self._trainer_build = reply.build
         elif isinstance(reply, trainer.Prepared):
             self._prepared = reply if reply.run_id == self._preparing_run_id else None
             self._prepare_error = ""
@@ -223,7 +223,13 @@ class Coordinator:
             self._replicas,
             self._build,
             self._awaits_final_evaluation(state.run),
+            not (self._is_ready or self._prepare_error),
         )
+
+    @property
+    def _build(self) -> commands.Build | None:
+        task_digest = self._prepared.task_digest if self._prepared else ""
+        return self._trainer_build and msgspec.structs.replace(self._trainer_build, task_digest=task_digest)
 
     @property
     def _is_ready(self) -> bool:
@@ -283,6 +289,10 @@ class Coordinator:
         run, build = (self._proposer.proposed if self._proposer else self.state).run, self._build
         if not (run and run.build and build) or run.is_finished or build.has_same_arithmetic(run.build):
             return ""
+        if not run.initialization and msgspec.structs.replace(build, task_digest="").has_same_arithmetic(
+            run.build
+        ):
+            return ""  # No state comes from the recorded code yet.
         return (
             f"it does not train, because the run's build is {run.build}; install that build here, or run "
             f"`gpsl replicas accept-build --replica {self._replica_id}`"

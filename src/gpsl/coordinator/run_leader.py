@@ -92,7 +92,7 @@ class RunLeader:
             proposer, prepared, environment, self.sessions, self.arbiter, self.membership, self.fail_run
         )
         environment.write_links(run.run_id, 0, b"")  # The gateways open the chain, and cannot create it.
-        fingerprint = run.initialization.fingerprint if run.initialization else prepared.fingerprint
+        fingerprint = prepared.definition_digest or prepared.fingerprint
         broadcast_command(
             environment,
             local.Leadership(proposer.term, run.run_id, run.settings, fingerprint, run.link_count),

@@ -362,18 +362,24 @@ class Build(msgspec.Struct, frozen=True):
     device: str
     libraries: dict[str, str] = {}
     """The versions of NumPy and of the packages that build on PyTorch."""
+    task_digest: str = ""
+    """Of the Task's source files. Empty before format 5, and until the trainer has loaded the Task."""
 
     def has_same_arithmetic(self, other: "Build") -> bool:
         """Replicas of different releases refuse each other, and a Task uses no package that only one has."""
         shared_names = self.libraries.keys() & other.libraries.keys()
-        is_equal = other == msgspec.structs.replace(self, release=other.release, libraries=other.libraries)
+        task_digest = other.task_digest and (self.task_digest or other.task_digest)
+        is_equal = other == msgspec.structs.replace(
+            self, release=other.release, libraries=other.libraries, task_digest=task_digest
+        )
         return is_equal and all(self.libraries[name] == other.libraries[name] for name in shared_names)
 
     def __str__(self) -> str:
         kernel = "native kernel" if self.has_native_kernel else "no native kernel"
         versions = {"gpsl": self.release, "PyTorch": self.torch_version} | self.libraries
         libraries = ", ".join(f"{name} {version}" for name, version in versions.items())
-        return f"{libraries}, {self.cpu_class}, {kernel}, device {self.device}"
+        task = self.task_digest and f", Task code {self.task_digest}"
+        return f"{libraries}, {self.cpu_class}, {kernel}, device {self.device}{task}"
 
 
 class RecordBuild(_Command, frozen=True, tag="RecordBuild"):

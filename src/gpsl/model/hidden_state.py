@@ -130,6 +130,10 @@ def _is_extension_object(value: object) -> bool:
     return bool(kind.__basicsize__ > object.__basicsize__ + pointer_count * struct.calcsize("P"))
 
 
+def clear_source_cache() -> None:
+    _parse_functions.cache_clear()
+
+
 @functools.lru_cache(64)
 def _parse_functions(file_name: str) -> dict[int, list[ast.AST]]:
     """Return the functions by their first line."""

@@ -2,7 +2,6 @@
 
 import functools
 import hashlib
-import importlib
 import os
 import sys
 import traceback
@@ -20,6 +19,7 @@ from gpsl.model.model_part import list_aliases, list_model_parts
 from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import seed_generators
 from gpsl.model.task import Task
+from gpsl.model.task_modules import TASK_MODULES
 from gpsl.model.tensors import get_state_tensors
 from gpsl.settings import RunSettings, decode_task_value, split_task_name
 
@@ -60,7 +60,7 @@ def import_task_class(name: str) -> type[Task]:
     if os.getcwd() not in sys.path:
         sys.path.append(os.getcwd())
     with convert_task_errors(f"importing task {name!r}"):
-        task_class = getattr(importlib.import_module(module_name), class_name)
+        task_class = getattr(TASK_MODULES.import_module(module_name), class_name)
     if not (isinstance(task_class, type) and issubclass(task_class, Task)):
         raise TaskError(f"training.task = {name!r} is not a subclass of gpsl.Task")
     return task_class

@@ -143,6 +143,8 @@ class ReplicaStatus(Message):
     """None until the trainer has started."""
     awaits_final_evaluation: bool = False
     """The run has ended, and its last state is to be validated, or may be once the Task is loaded."""
+    is_loading_task: bool = False
+    """Until that has succeeded or failed, `build` is incomplete."""
 
 
 class ClientStatus(msgspec.Struct):

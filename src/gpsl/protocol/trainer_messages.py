@@ -116,6 +116,10 @@ class Prepared(Message):
     has_validation: bool
     gradient_sizes: tuple[int, ...] = ()
     """The element count of each trainable client-side parameter that is not empty."""
+    definition_digest: bytes = b""
+    """What a client must match. Unlike `fingerprint`, the ledger does not store it."""
+    task_digest: str = ""
+    """See `Build`."""
 
     def get_tensor_sizes(self, layout: Layout) -> TensorSizes:
         return msgspec.structs.replace(

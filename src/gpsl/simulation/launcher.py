@@ -257,7 +257,7 @@ class _Launcher:
 
 async def _accept_local_build(cluster: LocalCluster) -> None:
     """Whoever resumes a simulation on another host, or after an upgrade, has chosen its build."""
-    while (status := await cluster.operator.call_leader(api.GetStatus(), api.ReplicaStatus)).build is None:
+    while (status := await cluster.operator.call_leader(api.GetStatus(), api.ReplicaStatus)).is_loading_task:
         await asyncio.sleep(POLL_INTERVAL_S)
     run, build = status.run, status.build
     assert run and build

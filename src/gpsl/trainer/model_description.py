@@ -2,10 +2,13 @@
 
 import torch
 
+from gpsl.model.client_definition import compute_definition_digest
 from gpsl.model.loading import compute_fingerprint
+from gpsl.model.task_modules import TASK_MODULES
 from gpsl.model.tensors import get_state_tensors
 from gpsl.protocol.trainer_messages import Prepared
 from gpsl.schedule.memory import TensorSizes
+from gpsl.settings import split_task_name
 from gpsl.trainer.evaluator import has_validation
 from gpsl.trainer.gradient_covariance import count_factor_elements
 from gpsl.trainer.halves import SplitModel
@@ -44,4 +47,6 @@ def describe_model(model: SplitModel, run_id: bytes = b"") -> Prepared:
         sizes,
         gradient_sizes=tuple(filter(None, map(torch.numel, model.client.parameters))),
         has_validation=has_validation(model.task),
+        definition_digest=compute_definition_digest(model.task, model.client.model),
+        task_digest=TASK_MODULES.compute_digest(split_task_name(training.task)[0]),
     )

@@ -1,0 +1,86 @@
+"""Each run gets the Task's current code and a new model, and hosts with other code are told apart."""
+
+import pytest
+from msgspec.structs import replace
+
+from gpsl.client.engine import ClientEngine
+from gpsl.ledger.commands import Build
+from gpsl.model.task_modules import TASK_MODULES
+from gpsl.settings import RunSettings, TrainingSettings
+from gpsl.trainer.fresh_engine import build_fresh_engine
+from gpsl.trainer.model_description import describe_model
+from tests.training.test_trainer import CPU
+
+SETTINGS = RunSettings(TrainingSettings(task="edited_task:EditedTask"))
+SOURCE = """
+import torch
+import gpsl
+from edited_constants import RATE
+
+class Scale(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.factor = 2.0
+        self.register_buffer("mean", torch.tensor([0.485]), persistent=False)
+
+    def forward(self, inputs):
+        return self.factor * (inputs - self.mean)
+
+SERVER = torch.nn.Linear(2, 2)
+
+class EditedTask(gpsl.Task):
+    def build_client_model(self):
+        return torch.nn.Sequential(Scale(), torch.nn.Linear(2, 2), torch.nn.LeakyReLU(0.1))
+
+    def build_server_model(self):
+        return SERVER
+
+    def build_optimizer(self, parameters):
+        return torch.optim.SGD(parameters, RATE)
+
+    def compute_loss(self, outputs, labels):
+        return outputs.mean()
+
+    def load_dataset(self, client):
+        return []
+"""
+
+
+@pytest.fixture
+def engine(tmp_path, monkeypatch):
+    (tmp_path / "edited_task.py").write_text(SOURCE)
+    (tmp_path / "edited_constants.py").write_text("RATE = 0.1")
+    monkeypatch.syspath_prepend(tmp_path)
+    yield build_fresh_engine(SETTINGS, CPU, None)
+    TASK_MODULES.unload_modules()
+
+
+def test_next_run_has_the_changed_code_and_another_build(engine, tmp_path):
+    build = Build("", "", "", True, "cpu", task_digest=describe_model(engine.model).task_digest)
+    (tmp_path / "edited_constants.py").write_text("RATE = 0.25")
+    model = build_fresh_engine(SETTINGS, CPU, None).model
+    assert model.server.optimizer.param_groups[0]["lr"] == 0.25
+    assert not replace(build, task_digest=describe_model(model).task_digest).has_same_arithmetic(build)
+    assert build.has_same_arithmetic(replace(build, task_digest=""))
+
+
+def test_next_run_does_not_start_from_the_weights_of_a_global_model(engine):
+    engine.model.server.model.weight.data.fill_(7)
+    assert build_fresh_engine(SETTINGS, CPU, engine).model.server.model.weight.abs().max() < 1
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "is_admitted"),
+    [
+        ("return []", "return [0]", True),
+        ("LeakyReLU(0.1)", "LeakyReLU(0.25)", False),
+        ("factor = 2.0", "factor = 2.25", False),
+        ("0.485", "0.5", False),
+        ("inputs - self.mean", "inputs", False),
+    ],
+)
+def test_only_a_client_with_the_same_function_is_admitted(engine, tmp_path, old, new, is_admitted):
+    expected_digest = describe_model(engine.model).definition_digest
+    (tmp_path / "edited_task.py").write_text(SOURCE.replace(old, new))
+    assert TASK_MODULES.unload_changed_modules()
+    assert (ClientEngine(SETTINGS, CPU).fingerprint == expected_digest) is is_admitted
