@@ -66,6 +66,19 @@ def test_replaced_host_accepts_grown_data_beside_a_random_validation_subset(tmp_
     assert open_epoch(start_host(31), 1, open_epoch(start_host(30), 0)).sample_count == 31
 
 
+@pytest.mark.parametrize(
+    ("salt", "numbers"), [(b"secret", [*range(20), 205, *range(20, 30)]), (b"renewed", range(34))]
+)
+def test_replaced_host_finds_its_borrowed_samples_in_grown_data(tmp_path, salt, numbers):
+    worker = start_worker(tmp_path / "old", load_dataset=lambda _: NumberedSamples(range(30), True))
+    allocation = open_epoch(worker, 1, head_count=9)
+    borrowed = get_numbers(request_rows(worker, allocation, range(9), is_head=True))
+    worker = start_worker(
+        tmp_path / "new", 2, salt=salt, load_dataset=lambda _: NumberedSamples(numbers, True)
+    )
+    assert {sorted(numbers, key=str)[i] for i in open_epoch(worker, 1, allocation).excluded} == set(borrowed)
+
+
 def test_damaged_split_is_named_and_kept(tmp_path):
     worker = start_worker(tmp_path, syncs_records=True, load_dataset=lambda _: NumberedSamples(range(10)))
     open_epoch(worker, 0)

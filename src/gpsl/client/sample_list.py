@@ -10,6 +10,7 @@ without its salt. Its last field is a SHA-256 of the committed digest and the id
 """
 
 import hashlib
+import itertools
 from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
@@ -28,6 +29,8 @@ SAMPLE_LISTS_DIRECTORY_NAME = "sample-lists"
 MISSING_ROW = -1
 MIN_IDS_FOR_CHECK_BYTE = 100
 """The check byte is an unsalted hash of the ids. For fewer it is 0, because it would narrow them down."""
+MAX_GUESSED_IDS = 10**8
+"""Hashing them takes a few seconds."""
 _SALTED_PREFIX = b"salt"
 _SALT_ID, _CHECK_BYTE = slice(4, 8), 8
 
@@ -89,6 +92,25 @@ class SampleList:
             ):
                 return self
         raise SampleListChangedError(SAMPLE_LIST_CHANGED)
+
+    def remove_added_samples(self, digest: bytes, sample_count: int) -> "SampleList":
+        """Guess a lost list of `sample_count` ids, for `resolve_digest` to verify.
+
+        It is found if the added samples are the dataset's first or last rows, or adjacent in sorted order.
+        """
+        if self.ids is None or (added_count := self.sample_count - sample_count) <= 0:
+            return self
+        rows, ids = list(self._row_by_id), self.ids
+        appended = sorted(rows[:sample_count])
+        candidates = itertools.chain(
+            [appended, sorted(rows[added_count:]), ids[added_count:]],
+            (ids[:start] + ids[start + added_count :] for start in range(sample_count, 0, -1)),
+        )
+        guesses = itertools.islice(candidates, 4 + MAX_GUESSED_IDS // self.sample_count)
+        former_ids = next(
+            (guess for guess in guesses if _compute_digest(guess, self._salt) == digest), appended
+        )
+        return SampleList(former_ids, sample_count, self._row_by_id, self._salt)
 
     def save(self, directory: Path) -> None:
         if self.ids is not None and read_sample_ids(directory, self.digest) is None:

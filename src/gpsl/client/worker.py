@@ -38,6 +38,7 @@ from gpsl.client.sample_list import (
     SAMPLE_LISTS_DIRECTORY_NAME,
     SampleList,
     SampleListChangedError,
+    read_sample_ids,
 )
 from gpsl.client.sample_loader import (
     MIN_ROWS_FOR_OUTAGE,
@@ -391,7 +392,12 @@ class ClientWorker:
             return []
         if samples.ids is None:
             return self._borrowed_samples.find_rows(allocation, head, data.loader)
-        previous = samples.resolve_digest(allocation.digest, allocation.sample_count, self._lists_directory)
+        former = samples
+        if read_sample_ids(self._lists_directory, allocation.digest) is None:
+            former = samples.remove_added_samples(allocation.digest, allocation.sample_count)
+        previous = former.resolve_digest(allocation.digest, allocation.sample_count, self._lists_directory)
+        if previous is former and former.digest != allocation.digest:  # Another salt verifies little.
+            self._resolve_list(_EpochData(data.loader, former), allocation)
         return previous.translate_indices(head, samples)
 
     def _find_tail_samples(
