@@ -12,7 +12,7 @@ from gpsl.consensus.log_segments import CorruptLogError, get_segment_path, list_
 from gpsl.consensus.messages import RepairReply, RepairRequest
 from gpsl.storage.blobs import find_blob, get_blob_path, list_blobs, load_blob
 from gpsl.storage.files import StorageError
-from gpsl.storage.packs import get_pack_path, list_packs
+from gpsl.storage.packs import get_pack_path, list_packs, read_packed_blob
 from tests.deterministic import planted_bugs
 from tests.deterministic.cluster import SMALL_LIMITS
 from tests.deterministic.scenario import Scenario
@@ -178,13 +178,14 @@ def test_memory_and_blobs_stay_bounded_with_a_dead_follower(limits):
     if limits.pack_count:
         cluster.run_for(limits.pack_lifetime + 1)
     file_system = cluster.nodes[0].file_system
-    assert (list_blobs(file_system), list_packs(file_system)) == ([digest], [])
+    assert list_blobs(file_system) == [digest]
+    assert all(read_packed_blob(file_system, number, digest) for number in list_packs(file_system))
     cluster.wait_for_payloads(payloads)
     cluster.check_disks()
 
 
-def test_a_restart_reads_only_the_last_segment(monkeypatch):
-    cluster = Scenario(1)
+def test_a_restart_with_peers_reads_only_the_last_segment(monkeypatch):
+    cluster = Scenario(3)
     commit_states(cluster, 100)
     file_system, paths = cluster.nodes[0].file_system, []
     read = file_system.read

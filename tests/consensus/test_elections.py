@@ -120,7 +120,8 @@ def run_figure_8():
     cluster.network.partition({0, 1, 2})
     cluster.drop_messages(
         lambda _, __, message: (
-            isinstance(message, Append) and any(entry.index > 2 for entry in message.entries)
+            (isinstance(message, Append) and any(entry.index > 2 for entry in message.entries))
+            or getattr(message, "commit_index", 0) > 1  # A voter that knew of a commit would prevent (d).
         )
     )
     cluster.wait_until(lambda: cluster.get_replica(0).raft.leader is None)

@@ -71,7 +71,7 @@ def test_a_power_loss_at_each_operation_of_a_pack_expiry_loses_no_blob():
         cluster.wait_for_payloads([b"entry"])
         cluster.check_disks()
         assert [load_blob(node.file_system, digest) for digest in digests] == [b"weights", b"state"]
-    assert operation_count > 8
+    assert operation_count == 8  # Four for each blob. The pack stays.
 
 
 def test_a_full_disk_only_postpones_a_pack_expiry():
@@ -144,7 +144,7 @@ def test_a_directory_of_metadata_version_1_opens_whole_and_is_upgraded():
     cluster.restart(0)
     cluster.wait_for_payloads([*payloads, b"4"])
     cluster.check_disks()
-    assert [file_system.read(name)[8] for name in ("vote", "checkpoint")] == [3, 3]
+    assert [file_system.read(name)[8] for name in ("vote", "checkpoint")] == [4, 4]
 
 
 def test_a_power_loss_after_a_kill_at_each_file_operation_loses_no_blob():

@@ -43,7 +43,10 @@ def test_ids_follow_the_addresses_and_are_never_reused():
     assert replicas.plan_change(build_addresses("cXa")) is None
 
 
-@pytest.mark.parametrize("hosts", [["a", "abc"], ["a", "ab", "abc"], ["abc", "abcde", "abcdefg"]])
+@pytest.mark.parametrize(
+    "hosts",
+    [["a", "abc"], ["a", "ab"], ["ab", "a", "ac"], ["ab", "abcd", "abcde"], ["abc", "abcde", "abcdefg"]],
+)
 def test_an_earlier_set_must_not_become_a_minority(hosts):
     replicas = build_set(hosts[0])
     for target in hosts[1:-1]:
@@ -127,7 +130,7 @@ def test_a_removed_replica_says_so_and_is_ignored():
     assert "removed from the cluster" in cluster.get_status(0).problem
     leader = cluster.get_leader()
     status = leader.process.status
-    leader.receive_message(0, VoteRequest(status.term + 5, False, (status.term + 4, 1000)))
+    leader.receive_message(0, VoteRequest(status.term + 5, False, (status.term + 4, 1000, 0)))
     cluster.run_for(1)
     assert leader.process.status == status
 

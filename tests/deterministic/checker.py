@@ -39,6 +39,8 @@ class HistoryChecker:
 
     def check_election(self, process, term):
         """Election Safety. A restarted replica is another process, and must not lead the term again."""
+        if term not in self.leader_names and term > max(self.leader_names, default=0):
+            self._check_leader_completeness(process)
         if self.leader_names.setdefault(term, process.name) != process.name:
             raise SafetyViolation(f"{self.leader_names[term]} and {process.name} both lead term {term}")
 
@@ -72,6 +74,11 @@ class HistoryChecker:
         elif entry != (expected_entry := self.committed_entries[entry.index - 1]):
             raise SafetyViolation(f"{process.name} delivered {entry}, but {expected_entry} was committed")
 
+    def _check_leader_completeness(self, process):
+        for entry in self.committed_entries[-1:]:
+            if not process.replica.log.has_position((entry.term, entry.index, entry.term_nonce)):
+                raise SafetyViolation(f"{process.name} leads without {entry}, which was committed")
+
     def _check_ready_leader(self, process, term):
         index = process.delivered_index
         if index == 0 or self.committed_entries[index - 1].term != term:
@@ -80,9 +87,10 @@ class HistoryChecker:
 
     def check_blobs(self, process, digests):
         blob_files = process.node.file_system.directories.get(BLOB_DIRECTORY, {}).values()
-        if not any(file.is_corrupt for file in blob_files):
+        if not any(file.is_corrupt or file.bad_sectors for file in blob_files):
             for digest in digests:
                 try:
-                    load_blob(process.node.file_system, digest)
+                    with process.node.file_system.suspend_read_errors() as file_system:
+                        load_blob(file_system, digest)
                 except BlobError as error:
                     raise SafetyViolation(f"{process.name} leads, but {error}") from error

@@ -24,15 +24,15 @@ from gpsl.consensus.log_segments import (
     get_segment_path,
     list_segments,
     scan_intact_records,
-    scan_log,
 )
+from gpsl.consensus.metadata import UnreadableMetadataError
 from gpsl.consensus.replica import Replica
 from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
 from gpsl.consensus.startup import Startup
-from gpsl.consensus.stored_state import LogGap, load_stored_state
+from gpsl.consensus.stored_state import StoredState, load_stored_state
 from gpsl.storage.blobs import BLOB_DIRECTORY, list_blobs, load_blob
 from gpsl.storage.files import StorageError
-from gpsl.storage.packs import list_packs
+from gpsl.storage.packs import list_packs, read_packed_blob
 from gpsl.storage.records import RECORD_HEADER, iterate_records
 from tests.deterministic.checker import HistoryChecker, LivenessViolation
 from tests.deterministic.file_system import SimulatedCrash, SimulatedFileSystem
@@ -80,7 +80,7 @@ class Process:
         self._disk = DiskQueue(self)
         self.replica = None
         """None while `Startup` fills a gap in the log."""
-        if isinstance(state, LogGap):
+        if not isinstance(state, StoredState):
             self._startup = Startup(
                 node.replica_id,
                 node.bundle_replicas,
@@ -240,6 +240,8 @@ class Node:
         except SimulatedCrash:
             self.crash_and_restart()
             return
+        except (OSError, UnreadableMetadataError):
+            state = None  # `Startup` retries.
         self.start_count += 1
         self.process = Process(self, state)
         self.process.start()
@@ -299,19 +301,28 @@ class Node:
             self._has_lost_blob &= self._has_lost_data
         return self._has_lost_data
 
-    def corrupt_file(self, path, offset=None):
+    def corrupt_file(self, path, offset=None, is_unreadable=False):
         self._has_lost_data = True
         self._has_lost_blob |= path.startswith(BLOB_DIRECTORY)
-        self.file_system.corrupt_file(path, offset)
+        (self.file_system.add_bad_sector if is_unreadable else self.file_system.corrupt_file)(path, offset)
 
     def corrupt_record(self, index):
         """Corrupt one byte of the log record `index`, in its header or its payload."""
-        path, start, end = locate_record(self.file_system, index)
+        with self.file_system.suspend_read_errors():
+            path, start, end = locate_record(self.file_system, index)
         random = self.cluster.random
         self.corrupt_file(path, random.randrange(start, random.choice([start + RECORD_HEADER.size, end])))
 
     def list_intact_entries(self):
-        return [entry for entry, _ in scan_intact_records(self.file_system, 1)]
+        with self.file_system.suspend_read_errors():
+            return [entry for entry, _ in scan_intact_records(self.file_system, 1)]
+
+    def is_pack_used(self, number, digests):
+        """A damaged pack does not show which blobs have moved out of it."""
+        file = self.file_system.directories[BLOB_DIRECTORY][f"pack-{number}"]
+        if file.is_corrupt or file.bad_sectors:
+            return number in map(self.process.replica.log.blobs._packs._former_locations.get, digests)
+        return any(read_packed_blob(self.file_system, number, digest) is not None for digest in digests)
 
     def has_corruption(self):
         for directory, files in self.file_system.directories.items():
@@ -321,7 +332,7 @@ class Node:
                         RECORD_HEADER.size + len(payload) for payload in iterate_records(file.synced_content)
                     ]
                     file.is_corrupt = sum(sizes) != len(file.synced_content)
-                if file.is_corrupt:
+                if file.is_corrupt or file.bad_sectors:
                     return True
         return False
 
@@ -411,15 +422,19 @@ class Cluster:
         self.wait_until(has_converged)
 
     def check_disks(self):
-        """After the last proposal, every disk must reach the committed log and only its referenced blobs."""
+        """After the last proposal, every disk must reach the committed log and only its referenced blobs.
+
+        Each has its own file. A pack remains only if it has a copy of one.
+        """
 
         def are_disks_settled():
             referenced_blobs = self.checker.get_referenced_blobs()
             return all(
                 set(list_blobs(node.file_system)) == referenced_blobs
-                and not list_packs(node.file_system)
-                and [entry for entry, _ in scan_log(node.file_system, 1, None)]
-                == self.checker.committed_entries
+                and all(
+                    node.is_pack_used(number, referenced_blobs) for number in list_packs(node.file_system)
+                )
+                and node.list_intact_entries() == self.checker.committed_entries
                 for node in self.members
             )
 

@@ -2,10 +2,14 @@
 or every replica has lost other log records.
 """
 
+import errno
 import itertools
 from collections import defaultdict
 
+from gpsl.consensus.interface import OverrideRecovery
 from gpsl.transport.silence import INACTIVITY_TIMEOUT_S
+
+OPERATOR_DELAY = 30.0
 
 
 class FaultInjector:
@@ -127,11 +131,11 @@ class FaultInjector:
             node.replace_disk(self._random.choice([None, *self._snapshots[node][-2:]]))
             self._cluster.scheduler.schedule(self._random.random() * 0.2, node.start)
 
-    def _corrupt_file(self, node):
+    def _corrupt_file(self, node, is_unreadable=False):
         directory, files = self._random.choice(list(node.file_system.directories.items()))
         names = [name for name, file in files.items() if file.content and not file.is_corrupt]
         if names and self._can_damage(node):
-            node.corrupt_file(f"{directory}/{self._random.choice(names)}")
+            node.corrupt_file(f"{directory}/{self._random.choice(names)}", is_unreadable=is_unreadable)
 
     def _corrupt_every_log(self, _):
         """Corrupt committed records on all replicas at once. Each record keeps a majority of its copies."""
@@ -157,3 +161,43 @@ class FaultInjector:
     def _delay_disk(self, node):
         node.max_disk_delay = self._random.choice([0.5, 2.0])
         self._schedule_undo(setattr, node, "max_disk_delay", 0.03)
+
+
+class ReadFaultInjector(FaultInjector):
+    """Adds bad sectors, and transient read errors. Those lose no data, so they may strike every replica."""
+
+    def __init__(self, cluster):
+        super().__init__(cluster)
+        faults = [self._fail_reads, self._fail_all_reads, self._add_bad_sector]
+        self._faults += self._random.choices(faults, k=len(self._faults))
+
+    def heal(self):
+        for node in self._cluster.nodes:
+            node.file_system.restore_reads()
+        super().heal()
+        self._cluster.scheduler.schedule(OPERATOR_DELAY, self._override_bad_sectors)
+
+    def _fail_reads(self, *nodes):
+        random = self._random
+        prefix = random.choice(["", "log", "log", "blobs", "blobs/pack", "checkpoint", "vote"])
+        error_number, probability = (
+            random.choice([errno.EIO, errno.EIO, errno.ENOENT]),
+            random.choice([1, 1, 0.5]),
+        )
+        for node in nodes:
+            node.file_system.fail_reads(prefix, error_number, probability)
+            self._cluster.scheduler.schedule(random.uniform(0, 15), node.file_system.restore_reads)
+
+    def _fail_all_reads(self, _):
+        self._fail_reads(*self._cluster.nodes)
+        if self._random.random() < 0.5:
+            self._cut_all_power(None)
+
+    def _add_bad_sector(self, node):
+        self._corrupt_file(node, is_unreadable=True)
+
+    def _override_bad_sectors(self):
+        """Only the operator can rule that unreadable data without another copy is lost."""
+        for node in self._cluster.nodes:
+            if node.has_corruption() and node.get_role() == "recovering":
+                node.process.send_message(OverrideRecovery())

@@ -1,10 +1,14 @@
 """An in-memory `FileSystem` in which a power loss drops or tears whatever was not synced."""
 
 import errno
+import os
+from contextlib import contextmanager
 from dataclasses import dataclass, replace
 
 from gpsl.consensus.log_segments import LOG_DIRECTORY
 from gpsl.storage.blobs import BLOB_DIRECTORY
+
+SECTOR_BYTES = 64
 
 
 class SimulatedCrash(BaseException):
@@ -16,12 +20,18 @@ class File:
     content: bytes = b""
     synced_content: bytes = b""
     is_corrupt: bool = False
+    bad_sectors: frozenset = frozenset()
+    """Offsets at which reads fail, and so do writes unless they cover the whole sector."""
 
 
 class SimulatedFileSystem:
+    sector_bytes = SECTOR_BYTES
+
     def __init__(self, random):
         self.random = random
         self.is_full = False
+        self.get_read_errno = lambda path: 0
+        """For transient errors, which change no stored byte."""
         self.capacity_bytes = 2**40
         self.operations_before_crash = None
         self.wipe()
@@ -64,7 +74,36 @@ class SimulatedFileSystem:
         file.is_corrupt = True
 
     def read(self, path, max_bytes=None):
-        return self._get_file(path).content[:max_bytes]
+        return self._read_range(path, 0, max_bytes)
+
+    def read_sector(self, path, offset):
+        return self._read_range(path, offset, offset + SECTOR_BYTES)
+
+    def get_size(self, path):
+        return len(self._get_file(path).content)
+
+    def add_bad_sector(self, path, offset=None):
+        file = self._get_file(path)
+        offset = self.random.randrange(len(file.content)) if offset is None else offset % len(file.content)
+        file.bad_sectors |= {offset - offset % SECTOR_BYTES}
+
+    def fail_reads(self, prefix="", error_number=errno.EIO, probability=1.0):
+        self.get_read_errno = lambda path: (
+            error_number if path.startswith(prefix) and self.random.random() < probability else 0
+        )
+
+    def restore_reads(self):
+        self.get_read_errno = lambda path: 0
+
+    @contextmanager
+    def suspend_read_errors(self):
+        """For the checks, which examine the stored bytes."""
+        get_read_errno = self.get_read_errno
+        self.restore_reads()
+        try:
+            yield self
+        finally:
+            self.get_read_errno = get_read_errno
 
     def list_directory(self, path):
         return list(self.directories[path])
@@ -81,6 +120,10 @@ class SimulatedFileSystem:
         data = b"".join(chunks)
         if self.is_full:
             data = data[: self.random.randint(0, len(data))]
+        sectors = {s for s in file.bad_sectors if data and offset - SECTOR_BYTES < s < offset + len(data)}
+        if any(not offset <= sector <= offset + len(data) - SECTOR_BYTES for sector in sectors):
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        file.bad_sectors -= sectors
         file.content = file.content[:offset].ljust(offset, b"\0") + data + file.content[offset + len(data) :]
         if self.is_full:
             raise OSError(errno.ENOSPC, "No space left on device")
@@ -96,6 +139,7 @@ class SimulatedFileSystem:
         self._count_operation()
         file = self._get_file(path)
         file.content = file.content[:size]
+        file.bad_sectors = frozenset(sector for sector in file.bad_sectors if sector < size)
 
     def rename(self, source_path, target_path):
         self._count_operation()
@@ -115,6 +159,14 @@ class SimulatedFileSystem:
         else:
             file = self._get_file(path)
             file.synced_content = file.content
+
+    def _read_range(self, path, start, end):
+        file = self._get_file(path)
+        content = file.content[start:end]
+        is_bad = any(start <= sector < start + len(content) for sector in file.bad_sectors)
+        if error_number := errno.EIO if is_bad else self.get_read_errno(path):
+            raise OSError(error_number, os.strerror(error_number))
+        return content
 
     def _get_file(self, path):
         directory, _, name = path.rpartition("/")

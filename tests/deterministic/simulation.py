@@ -5,7 +5,7 @@ from random import Random
 from gpsl.consensus.environment import Limits
 from tests.deterministic.applications import PrefixWorkload, SupervisedWorkload
 from tests.deterministic.cluster import Cluster
-from tests.deterministic.faults import FaultInjector
+from tests.deterministic.faults import FaultInjector, ReadFaultInjector
 from tests.deterministic.replica_changes import ReplicaChanger
 
 FAULT_DURATION = 20.0
@@ -21,12 +21,17 @@ def run_change_seed(seed, is_tracing=False):
     return run_seed(seed, is_tracing, changes_replicas=True)
 
 
+def run_read_error_seed(seed, is_tracing=False):
+    return run_seed(seed, is_tracing, injector_type=ReadFaultInjector)
+
+
 def run_seed(
     seed,
     is_tracing=False,
     stage_bytes=Limits.stage_bytes,
     workload_type=SupervisedWorkload,
     changes_replicas=False,
+    injector_type=FaultInjector,
 ):
     """Raise on a violation. Return the `HistoryChecker`."""
     random = Random(f"settings {seed}")
@@ -51,7 +56,7 @@ def run_seed(
         return workload_type(process, lambda: is_active or process.replica.log.last_index < cluster.max_index)
 
     cluster = Cluster(seed, replica_count, build_workload, limits, is_tracing)
-    faults = FaultInjector(cluster)
+    faults = injector_type(cluster)
     changer = ReplicaChanger(cluster, faults, cluster.request_change) if changes_replicas else None
     cluster.start()
     cluster.scheduler.run_for(FAULT_DURATION)

@@ -2,7 +2,7 @@ import pytest
 
 from tests.deterministic import planted_bugs
 from tests.deterministic.checker import CHANGE_KINDS
-from tests.deterministic.simulation import run_change_seed, run_seed, run_staging_seed
+from tests.deterministic.simulation import run_change_seed, run_read_error_seed, run_seed, run_staging_seed
 
 
 @pytest.mark.parametrize(
@@ -16,6 +16,11 @@ def test_random_faults_break_neither_safety_nor_liveness(first_seed):
 def test_random_faults_break_nothing_while_blobs_are_staged():
     for seed in range(8):
         assert run_staging_seed(seed).committed_entries
+
+
+def test_read_errors_break_neither_safety_nor_liveness():
+    for seed in range(20):
+        assert run_read_error_seed(seed).committed_entries
 
 
 def test_random_faults_break_nothing_while_the_replicas_change():

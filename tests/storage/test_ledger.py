@@ -53,8 +53,8 @@ def test_a_corrupt_record_is_repaired_in_place(tmp_path, writer):
 
 
 def test_an_unknown_version_or_directory_is_a_named_error(tmp_path, writer):
-    (tmp_path / get_segment_path(1)).write_bytes(encode_record(b"\x03"))
-    with pytest.raises(StorageError, match="format version 3, expected 1 to 2"):
+    (tmp_path / get_segment_path(1)).write_bytes(encode_record(b"\x04"))
+    with pytest.raises(StorageError, match="format version 4, expected 1 to 3"):
         list(read_entries(tmp_path))
     with pytest.raises(StorageError, match=r"cannot read the log in .*absent"):
         list(read_entries(tmp_path / "absent"))

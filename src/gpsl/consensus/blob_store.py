@@ -5,6 +5,9 @@ deleted only when a durable checkpoint covers its release, so a restart never ex
 
 Small blobs are written together to a pack. Most are released within a few commits; the others move to their
 own files when the pack expires.
+
+A failed read deletes nothing. The blob is requested from the peers, and the local copy is kept and read again
+until it is valid, has a durable replacement or is released.
 """
 
 import itertools
@@ -16,14 +19,27 @@ from functools import partial
 from gpsl.consensus.disk_queue import DiskQueue
 from gpsl.consensus.environment import Limits
 from gpsl.consensus.interface import Entry
-from gpsl.consensus.pack_pool import PackPool
+from gpsl.consensus.pack_pool import PackPool, UnwrittenPack
 from gpsl.consensus.stored_state import StoredState, apply_references
-from gpsl.storage.blobs import BlobError, delete_blobs, load_blob_from, store_blob, store_packed_blobs
+from gpsl.storage.blobs import (
+    BlobError,
+    UnreadableBlobError,
+    delete_blobs,
+    load_blob_from,
+    store_blob,
+    store_packed_blobs,
+    verify_blob,
+)
 from gpsl.storage.files import Buffer, FileSystem
 from gpsl.storage.packs import get_pack_path
 from gpsl.storage.staged_blob import StagedBlob
 
 logger = logging.getLogger(__name__)
+
+
+def _store_pack(file_system: FileSystem, pack: UnwrittenPack) -> None:
+    is_new, pack.is_new = pack.is_new, True  # A failed write deletes the file.
+    store_packed_blobs(file_system, pack.number, pack.blobs, is_new)
 
 
 class BlobStore:
@@ -41,14 +57,29 @@ class BlobStore:
         self._pending_deletions: set[bytes] = set()
         # Needed, but not on disk. A dict, for a reproducible order.
         self.missing = dict.fromkeys(blob for blob in self.reference_counts if blob not in state.blob_sizes)
+        self._failed_reads = state.blob_errors
         # For each possibly unneeded blob, the index that a checkpoint must cover before its deletion.
-        self._garbage = dict.fromkeys([*state.blob_files, *state.blob_locations], state.committed.index)
+        self._garbage = dict.fromkeys(
+            [*state.blob_files, *state.blob_locations, *state.blob_errors], state.committed.index
+        )
 
     def __contains__(self, digest: bytes) -> bool:
         return digest in self._durable_sizes or digest in self.pending_writes
 
     def get_size(self, digest: bytes) -> int:
         return self._durable_sizes.get(digest) or sum(map(len, self.pending_writes.get(digest, ())))
+
+    def describe_read_error(self, digest: bytes) -> str:
+        """Return an empty string unless the disk may have an intact copy that it cannot read now."""
+        error = self._failed_reads.get(digest)
+        return str(error) if isinstance(error, UnreadableBlobError) else ""
+
+    def retry_failed_reads(self) -> None:
+        for digest in self._failed_reads:
+            if self._is_needed(digest) and not self._is_in_use(digest):
+                self._pending_reads.append(digest)
+                on_done = partial(self._finish_retry, digest)
+                self._disk.submit(digest, partial(verify_blob, self._file_system, digest), on_done, on_done)
 
     def stage_chunks(self, chunks: Sequence[Buffer], staged: StagedBlob | None) -> StagedBlob:
         """Start to hash and write the beginning of a blob, or the chunks appended since the last call."""
@@ -73,7 +104,8 @@ class BlobStore:
             self.discard_staged_blob(staged)
             return
         self.pending_writes[digest] = chunks
-        if sum(map(len, chunks)) >= self._stage_bytes:
+        # Unlike `store_blob`, a staged blob replaces an existing file only once it is durable.
+        if sum(map(len, chunks)) >= self._stage_bytes or digest in self._failed_reads:
             job = partial(self._start_hash(chunks, staged).store_blob, digest)
         elif may_have_file or not self._packs.add_blob(digest, chunks):
             job = partial(store_blob, self._file_system, digest, chunks)
@@ -84,7 +116,7 @@ class BlobStore:
 
     def write_packs(self) -> None:
         for pack in self._packs.unwritten_packs:
-            job = partial(store_packed_blobs, self._file_system, pack.number, pack.blobs, pack.is_new)
+            job = partial(_store_pack, self._file_system, pack)
             self._disk.submit(get_pack_path(pack.number), job, partial(self._finish_writes, pack.blobs))
         self._packs.unwritten_packs.clear()
 
@@ -133,7 +165,8 @@ class BlobStore:
                 if index <= retain_after_index or retained_bytes > max_retained_bytes:
                     del self._garbage[digest]
                     self._durable_sizes.pop(digest, None)
-                    self._packs.locations.pop(digest, None)
+                    self._failed_reads.pop(digest, None)
+                    self._packs.remove_blob(digest)
                     self._pending_deletions.add(digest)
         if self._pending_deletions:
             job = partial(delete_blobs, self._file_system, sorted(self._pending_deletions))
@@ -141,7 +174,7 @@ class BlobStore:
 
     def expire_packs(self, checkpoint_index: int) -> None:
         """Call this once per garbage collection."""
-        digests, pack_numbers = self._packs.expire_packs(checkpoint_index)
+        digests, pack_numbers = self._packs.expire_packs(checkpoint_index, bool(self._failed_reads))
         for digest in digests:
             if not self._is_in_use(digest):
                 self._unpack_blob(digest)
@@ -168,7 +201,7 @@ class BlobStore:
         def finish_copy(content: bytes | None) -> None:
             # A pending read still uses the pack. The next garbage collection then repeats the copy.
             if content is not None and digest not in self._pending_reads:
-                self._packs.locations.pop(digest, None)
+                self._packs.move_blob(digest)
 
         self._submit_read(digest, copy_blob, finish_copy)
 
@@ -178,7 +211,8 @@ class BlobStore:
         def handle_corruption(error: BlobError) -> None:
             if self._durable_sizes.pop(digest, None) is not None:
                 logger.error("%s; it will be fetched from the other replicas", error)
-                self._packs.locations.pop(digest, None)
+                self._failed_reads[digest] = error
+                self._packs.reserve_pack(digest)
                 self._mark_garbage(digest, 0)
                 if self._is_needed(digest):
                     self.missing[digest] = None
@@ -191,6 +225,16 @@ class BlobStore:
         self._pending_reads.append(digest)
         self._disk.submit(digest, job, finish_read, handle_corruption)
 
+    def _finish_retry(self, digest: bytes, outcome: tuple[int | None, int] | BlobError) -> None:
+        self._pending_reads.remove(digest)
+        if digest in self:
+            return
+        if not isinstance(outcome, tuple):
+            self._failed_reads[digest] = outcome
+        elif outcome[0] is None or self._packs.restore_location(digest, outcome[0]):
+            logger.warning("blob %s is readable again", digest.hex())
+            self._mark_durable(digest, outcome[1])
+
     def _is_needed(self, digest: bytes) -> bool:
         return digest in self.reference_counts or digest in self._unstable_counts
 
@@ -200,7 +244,7 @@ class BlobStore:
     def _release_blob(self, digest: bytes, index: int) -> None:
         if not self._is_needed(digest):
             self.missing.pop(digest, None)
-            if digest in self:
+            if digest in self or digest in self._failed_reads:
                 self._mark_garbage(digest, index)
 
     def _mark_garbage(self, digest: bytes, index: int) -> None:
@@ -208,5 +252,9 @@ class BlobStore:
 
     def _finish_writes(self, digests: Iterable[bytes], _: None) -> None:
         for digest in digests:
-            self._durable_sizes[digest] = sum(map(len, self.pending_writes.pop(digest)))
-            self.missing.pop(digest, None)
+            self._mark_durable(digest, sum(map(len, self.pending_writes.pop(digest))))
+
+    def _mark_durable(self, digest: bytes, size: int) -> None:
+        self._durable_sizes[digest] = size
+        self.missing.pop(digest, None)
+        self._failed_reads.pop(digest, None)

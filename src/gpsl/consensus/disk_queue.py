@@ -45,7 +45,8 @@ class DiskQueue:
 
     def describe_problem(self) -> str:
         for error in self._errors.values():
-            return f"disk operations fail ({error.strerror}) and are retried; free space or repair the disk"
+            cause = f"{error.strerror}: {error.filename}" if error.filename else error.strerror
+            return f"disk operations fail ({cause}) and are retried; free space or repair the disk"
         return ""
 
     def _start_job(self, key: Hashable) -> None:

@@ -10,6 +10,9 @@ from gpsl.transport.shared_buffer import Content
 
 MAX_PAYLOAD_BYTES = 128 * 2**20
 
+TermId = tuple[int, int]
+"""A term and its `Entry.term_nonce`."""
+
 
 class Entry(msgspec.Struct, array_like=True, frozen=True):
     """One log entry. Indices start at 1. An empty payload is the consensus layer's own entry.
@@ -25,6 +28,13 @@ class Entry(msgspec.Struct, array_like=True, frozen=True):
     released_blobs: tuple[bytes, ...] = ()
     replicas: ReplicaSet | None = None
     """One step of a change of the replicas."""
+    term_nonce: int = 0
+    """A random number of the term's leader; 0 up to release 0.3.0. Terms alone repeat after an override of
+    recovery or a restore of all replicas, and in other clusters."""
+
+    @property
+    def term_id(self) -> TermId:
+        return self.term, self.term_nonce
 
 
 class Subscribe(Message):
@@ -129,6 +139,8 @@ class ConsensusStatus(Message):
     leader_id: int | None
     problem: str = ""
     """Why this replica cannot participate, and what the operator can do; empty if it can."""
+    has_diverged: bool = False
+    """The delivered entries belong to another history than the cluster's."""
 
 
 class ReplicasChanged(Message):

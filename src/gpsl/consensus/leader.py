@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from gpsl.consensus.environment import Clock, Network, PeriodicTimer
-from gpsl.consensus.interface import Entry
+from gpsl.consensus.interface import Entry, TermId
 from gpsl.consensus.log import ReplicatedLog
 from gpsl.consensus.messages import Append, AppendRejection, AppendReply, BlobChunk, Heartbeat
 from gpsl.consensus.replica_change import ChangeGate
@@ -139,13 +139,13 @@ class Leader:
     def __init__(
         self,
         replica_id: int,
-        term: int,
+        term_id: TermId,
         log: ReplicatedLog,
         network: Network,
         outboxes: dict[int, Outbox],
         clock: Clock,
     ) -> None:
-        self.term = term
+        self.term, self._term_nonce = term_id
         self._replica_id = replica_id
         self._outboxes = outboxes
         self._log = log
@@ -179,12 +179,14 @@ class Leader:
         for digest, content in added_blobs:
             self._log.blobs.write_blob(digest, [content], index)
         digests = tuple(digest for digest, _ in added_blobs)
-        self._log.append_entry(Entry(self.term, index, payload, digests, tuple(released_blobs)))
+        entry = Entry(self.term, index, payload, digests, tuple(released_blobs), term_nonce=self._term_nonce)
+        self._log.append_entry(entry)
         return index
 
     def append_replicas(self, replicas: ReplicaSet) -> None:
         if self._can_change_replicas() and replicas.version == self._log.replicas.version + 1:
-            self._log.append_entry(Entry(self.term, self._log.last_index + 1, b"", replicas=replicas))
+            index = self._log.last_index + 1
+            self._log.append_entry(Entry(self.term, index, b"", (), (), replicas, self._term_nonce))
 
     def advance_change(self) -> None:
         """Call this on every tick."""
@@ -208,6 +210,8 @@ class Leader:
 
     def handle_reply(self, peer_id: int, reply: AppendReply) -> None:
         progress = self.followers[peer_id]
+        if not self._log.has_position(reply.commit_position):
+            return
         progress.contact_time = self._clock.now
         if reply.recovery_nonce is None:
             progress.voter_contact_time = self._clock.now
@@ -294,7 +298,9 @@ class Leader:
     def _broadcast_heartbeat(self) -> None:
         commit_index, read_id = self._log.commit_index, self._reads[-1][0] if self._reads else 0
         for peer_id, progress in self.followers.items():
-            rejoin = progress.rejoin if progress.rejoin and progress.rejoin[1] <= commit_index else None
+            rejoin = None
+            if progress.rejoin and progress.rejoin[1] <= commit_index:
+                rejoin = progress.rejoin[0], self._log.get_position(progress.rejoin[1])
             self._network.send_control(peer_id, Heartbeat(self.term, commit_index, rejoin, read_id))
 
     def _list_responsive_followers(self) -> list[int]:

@@ -16,8 +16,8 @@ from functools import partial
 from gpsl.consensus.blob_store import BlobStore
 from gpsl.consensus.disk_queue import Callback, DiskQueue
 from gpsl.consensus.environment import Limits
-from gpsl.consensus.interface import Entry
-from gpsl.consensus.log_segments import CorruptLogError, scan_log
+from gpsl.consensus.interface import Entry, TermId
+from gpsl.consensus.log_segments import LOG_DIRECTORY, CorruptLogError, scan_log
 from gpsl.consensus.messages import LogPosition
 from gpsl.consensus.metadata import LogSummary, store_metadata
 from gpsl.consensus.replica_set import ReplicaSet
@@ -37,6 +37,7 @@ class ReplicatedLog:
         self._disk = disk
         self._writer = state.log_writer
         self._term_starts = state.committed.term_starts
+        self._term_nonces = state.committed.term_nonces
         self._replica_sets = [(0, state.committed_replicas)]
         """The set at the start, and each later one with the index of its entry."""
         self._entries: dict[int, Entry] = {}
@@ -44,7 +45,7 @@ class ReplicatedLog:
         self._read_results: dict[int, list[Entry] | None] = {}
         self._pending_write_index: int | None = None
         self._is_checkpoint_pending = False
-        self._is_repair_pending = False
+        self._is_repair_pending = self._is_retry_pending = False
         self._scrub_index = 1
         self.corruption: CorruptLogError | None = None
         self.checkpoint_index = state.checkpoint_index
@@ -79,25 +80,27 @@ class ReplicatedLog:
         first_index, term = self._term_starts[-1]
         if index < first_index:
             term = self._term_starts[bisect_right(self._term_starts, (index + 1, 0)) - 1][1]
-        return term, index
+        return term, index, self._term_nonces.get(term, 0)
 
     def get_last_position(self) -> LogPosition:
-        return self._term_starts[-1][1], self.last_index
+        return self.get_position(self.last_index)
 
     def has_position(self, position: LogPosition) -> bool:
         return position[1] <= self.last_index and self.get_position(position[1]) == position
 
-    def has_later_entry(self, first_index: int, terms: list[int]) -> bool:
-        """Return whether an entry from `first_index` on has one of `terms`."""
+    def list_terms(self, first_index: int, last_index: int) -> list[TermId]:
+        """Return the terms of the entries from `first_index` through `last_index`."""
         if first_index > self.last_index:
-            return False
+            return []
         first_term = self.get_position(first_index)[0]
-        return any(term >= first_term and term in terms for _, term in self._term_starts)
+        terms = (term for index, term in self._term_starts if term >= first_term and index <= last_index)
+        return [(term, self._term_nonces.get(term, 0)) for term in terms]
 
     def append_entry(self, entry: Entry) -> None:
         assert entry.index == self.last_index + 1 and entry.term >= self._term_starts[-1][1]
         if entry.term != self._term_starts[-1][1]:
             self._term_starts.append((entry.index, entry.term))
+            self._term_nonces[entry.term] = entry.term_nonce
         if entry.replicas and entry.replicas.version > self.replicas.version:  # The bundle may be ahead.
             self._replica_sets.append((entry.index, entry.replicas))
         self._entries[entry.index] = entry
@@ -106,7 +109,7 @@ class ReplicatedLog:
         self.blobs.add_entry(entry)
 
     def conflicts_with_commit(self, previous_position: LogPosition, entries: list[Entry]) -> bool:
-        positions = [previous_position, *((entry.term, entry.index) for entry in entries)]
+        positions = [previous_position, *map(_get_entry_position, entries)]
         return any(
             position[1] <= self.commit_index and not self.has_position(position) for position in positions
         )
@@ -115,7 +118,7 @@ class ReplicatedLog:
         """Adopt another log's entries after the matching `previous_index`. Return the last matching index."""
         match_index = previous_index
         for entry in entries:
-            if not self.has_position((entry.term, entry.index)):
+            if not self.has_position(_get_entry_position(entry)):
                 if entry.index > commit_index and not all(blob in self.blobs for blob in entry.added_blobs):
                     break
                 self.truncate_after(match_index)
@@ -171,7 +174,7 @@ class ReplicatedLog:
     def repair_records(self, entries: list[Entry]) -> None:
         """Overwrite the corrupt record, if it is among another replica's `entries`.
 
-        Entries with the same term and index are equal, whether or not that replica knows of their commit.
+        Entries with the same position are equal, whether or not that replica knows of their commit.
         """
         if self.corruption is not None and not self._is_repair_pending:
             first_index = self.corruption.index
@@ -179,7 +182,7 @@ class ReplicatedLog:
                 entry
                 for entry in entries
                 if first_index <= entry.index <= self.stable_index
-                and self.has_position((entry.term, entry.index))
+                and self.has_position(_get_entry_position(entry))
             ]
             if entries and entries[0].index == first_index:
                 logger.warning("repairing log record %d with another replica's copy", first_index)
@@ -225,6 +228,7 @@ class ReplicatedLog:
 
         term_starts = [start for start in self._term_starts if start[0] <= index]
         checkpoint = LogSummary(index, term_starts, dict(self.blobs.reference_counts))
+        checkpoint.term_nonces = {term: self._term_nonces.get(term, 0) for _, term in term_starts}
         if (replicas := self.get_replicas(index)).version:
             checkpoint.replicas = replicas
         self._is_checkpoint_pending = True
@@ -245,6 +249,25 @@ class ReplicatedLog:
             job = partial(self._read_batch, first_index, self.stable_index)
             self._disk.submit("read", job, on_valid, self._record_corruption)
 
+    def retry_failed_read(self) -> None:
+        """The local record may be readable again, and no peer may have another copy."""
+        corruption = self.corruption
+
+        def finish_read(outcome: list[Entry] | StorageError) -> None:
+            self._is_retry_pending = False
+            if self.corruption is not corruption:
+                return
+            if isinstance(outcome, StorageError):
+                self._record_corruption(outcome)
+            else:
+                logger.warning("log record %d is readable again", outcome[0].index)
+                self.corruption = None
+
+        if corruption is not None and not self._is_retry_pending:
+            self._is_retry_pending = True
+            job = partial(self._read_batch, corruption.index, corruption.index)
+            self._disk.submit("read", job, finish_read, finish_read)
+
     def _are_blobs_written(self, entry: Entry) -> bool:
         return self.blobs.pending_writes.keys().isdisjoint(entry.added_blobs)
 
@@ -259,7 +282,10 @@ class ReplicatedLog:
 
     def _fail_repair(self, error: StorageError) -> None:
         self._is_repair_pending = False
-        self._record_corruption(error)
+        if isinstance(error, CorruptLogError):
+            self._record_corruption(error)
+        else:
+            logger.debug("%s", error)
 
     def _take_batch(self, entries: Iterable[Entry]) -> list[Entry]:
         batch = []
@@ -282,6 +308,10 @@ class ReplicatedLog:
                 raise
             # Another replica may need the valid entries before the corrupt one for its own repair.
             return self._read_batch(first_index, error.index - 1)
+        except OSError as error:  # A retry in the disk queue would stop this replica's acknowledgements.
+            raise CorruptLogError(
+                first_index, error.filename or LOG_DIRECTORY, str(error.strerror)
+            ) from error
 
     def _start_read(self, first_index: int, last_index: int) -> None:
         def finish_read(entries: list[Entry]) -> None:
@@ -301,5 +331,10 @@ class ReplicatedLog:
     def _record_corruption(self, error: StorageError) -> None:
         if not isinstance(error, CorruptLogError):
             raise error
-        logger.error("%s; it will be fetched from the other replicas", error)
+        if str(error) != str(self.corruption):
+            logger.error("%s; it will be fetched from the other replicas", error)
         self.corruption = error
+
+
+def _get_entry_position(entry: Entry) -> LogPosition:
+    return entry.term, entry.index, entry.term_nonce

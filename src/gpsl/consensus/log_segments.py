@@ -5,7 +5,10 @@ its own index) and the `Entry` in MessagePack. An entry's record has the same si
 corrupt one can be overwritten in place. It names its own index, so the records behind a corrupt one stay
 readable. The intact records on a disk always belong to one Raft log.
 
-Only an entry with a replica set has version 2. Version 1 lacks that field.
+A segment ends where the next one begins. An unreadable sector is repaired like a corrupt one, but its records
+may be intact, so it is never taken for a torn write.
+
+A record has the lowest version that can hold its entry: 2 adds the replica set, and 3 the term nonce.
 """
 
 import re
@@ -13,17 +16,26 @@ import struct
 from bisect import bisect_right
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 
 from gpsl.consensus.interface import Entry
-from gpsl.storage.files import FileSystem, LocalFileSystem, StorageError
+from gpsl.storage.files import (
+    FileContent,
+    FileSystem,
+    LocalFileSystem,
+    StorageError,
+    read_around_bad_sectors,
+    replace_file,
+)
 from gpsl.storage.records import RECORD_HEADER, encode_record, iterate_records
 
 LOG_DIRECTORY = "log"
-LOG_VERSION = 2
+LOG_VERSION = 3
+MAX_INDEX = 2**63 - 1
 
 _PREFIX = struct.Struct("<BQ")
 _SEGMENT_NAME = re.compile(r"[0-9]{20}\.log")
@@ -33,11 +45,15 @@ _decoder = msgspec.msgpack.Decoder(Entry)
 
 
 class CorruptLogError(StorageError):
-    """The record of `index` is missing or fails its checksum."""
+    """The record of `index` is missing, unreadable or fails its checksum."""
 
-    def __init__(self, index: int, path: str) -> None:
-        super().__init__(f"log record {index} in {path} is corrupt or missing")
+    def __init__(self, index: int, path: str, read_error: str = "", byte_count: int = 0) -> None:
+        state = f"unreadable ({read_error})" if read_error else "corrupt or missing"
+        super().__init__(f"log record {index} in {path} is {state}")
         self.index = index
+        self.read_error = read_error
+        self.byte_count = byte_count
+        """Of the unreadable records. One write must replace them: a bad sector is writable only whole."""
 
 
 class _Record(NamedTuple):
@@ -61,11 +77,8 @@ def find_segment(segments: list[int], index: int) -> int:
     return segments[position - 1] if position else 1
 
 
-def _read_segment(file_system: FileSystem, segment: int) -> bytes:
-    try:
-        return file_system.read(get_segment_path(segment))
-    except FileNotFoundError:
-        return b""
+def _read_segment(file_system: FileSystem, segment: int) -> FileContent:
+    return read_around_bad_sectors(file_system, get_segment_path(segment))
 
 
 def _locate_records(content: bytes, segment: int) -> Iterator[_Record]:
@@ -105,24 +118,50 @@ def _find_offset(records: list[_Record], segment: int, index: int) -> int | None
 
 
 def _encode_entry(entry: Entry, commit_index: int) -> bytes:
-    version, fields = (LOG_VERSION, entry) if entry.replicas else (1, msgspec.structs.astuple(entry)[:-1])
+    version = 3 if entry.term_nonce else 2 if entry.replicas else 1
+    fields = msgspec.structs.astuple(entry)[: 4 + version]
     prefix = _PREFIX.pack(version, min(commit_index, entry.index))
     return encode_record(prefix + msgspec.msgpack.encode(fields))
 
 
-def scan_intact_records(file_system: FileSystem, first_index: int) -> Iterator[tuple[Entry, int]]:
-    """Yield the entry and the commit index of each intact record from `first_index` on."""
-    segments = list_segments(file_system)
-    for segment in segments[max(bisect_right(segments, first_index) - 1, 0) :]:
-        content = _read_segment(file_system, segment)
-        for index, start, end in _locate_records(content, segment):
+def scan_records(file_system: FileSystem, first_index: int) -> Iterator[tuple[Entry, int] | CorruptLogError]:
+    """Yield the entry and the commit index of each intact record from `first_index` on.
+
+    Between them, yield an error for each sequence of invalid records in a segment. Its index is that of the
+    first one, and may be below `first_index`. After the log's last intact record, only a failed read counts.
+    """
+    segments = sorted({1, *list_segments(file_system)})
+    for segment, next_segment in pairwise(
+        [*segments[max(bisect_right(segments, first_index) - 1, 0) :], MAX_INDEX]
+    ):
+        content, path = _read_segment(file_system, segment), get_segment_path(segment)
+        next_index, offset = segment, 0
+        for index, start, end in _locate_records(content.data, segment):
+            if index >= next_segment:
+                break
             if index >= first_index:
-                payload = memoryview(content)[start + RECORD_HEADER.size : end]
+                payload = memoryview(content.data)[start + RECORD_HEADER.size : end]
                 if not 1 <= payload[0] <= LOG_VERSION:
-                    path = get_segment_path(segment)
                     raise StorageError(f"{path} has format version {payload[0]}, expected 1 to {LOG_VERSION}")
-                if (entry := _decoder.decode(payload[_PREFIX.size :])).index == index:
-                    yield entry, _PREFIX.unpack_from(payload)[1]
+                if (entry := _decoder.decode(payload[_PREFIX.size :])).index != index:
+                    continue
+                if index > max(next_index, first_index):
+                    yield _build_error(next_index, path, content, range(offset, start))
+                yield entry, _PREFIX.unpack_from(payload)[1]
+            next_index, offset = index + 1, end
+        error = _build_error(next_index, path, content, range(offset, len(content.data)))
+        if next_index < next_segment and (error.read_error or next_segment < MAX_INDEX):
+            yield error
+
+
+def _build_error(index: int, path: str, content: FileContent, offsets: range) -> CorruptLogError:
+    if any(max(offsets.start, r.start) < min(offsets.stop, r.stop) for r in content.unreadable_ranges):
+        return CorruptLogError(index, path, content.read_error, len(offsets))
+    return CorruptLogError(index, path)
+
+
+def scan_intact_records(file_system: FileSystem, first_index: int) -> Iterator[tuple[Entry, int]]:
+    return (record for record in scan_records(file_system, first_index) if isinstance(record, tuple))
 
 
 def scan_log(
@@ -130,15 +169,18 @@ def scan_log(
 ) -> Iterator[tuple[Entry, int]]:
     """Like `scan_intact_records`, for consecutive entries.
 
-    An invalid record ends the iteration if `last_index` is None, and raises `CorruptLogError` otherwise.
+    An invalid record raises `CorruptLogError`. If `last_index` is None and no read has failed, it ends the
+    iteration instead.
     """
     if last_index is not None and last_index < first_index:
         return
     index = first_index
-    for entry, commit_index in scan_intact_records(file_system, first_index):
-        if entry.index != index:
-            break
-        yield entry, commit_index
+    for record in scan_records(file_system, first_index):
+        if isinstance(record, CorruptLogError):
+            if last_index is None and not record.read_error:
+                return
+            raise record
+        yield record
         if index == last_index:
             return
         index += 1
@@ -149,9 +191,10 @@ def scan_log(
 def locate_corruption(file_system: FileSystem, index: int) -> CorruptLogError:
     """Return the error for the first of the consecutive invalid records of a segment that include `index`."""
     segment = find_segment(list_segments(file_system), index)
-    records = _locate_records(_read_segment(file_system, segment), segment)
+    content = _read_segment(file_system, segment)
+    records = _locate_records(content.data, segment)
     last_index = max((r.entry_index for r in records if r.entry_index < index), default=segment - 1)
-    return CorruptLogError(last_index + 1, get_segment_path(segment))
+    return CorruptLogError(last_index + 1, get_segment_path(segment), content.read_error)
 
 
 def read_entries(directory: Path, first_index: int = 1, last_index: int | None = None) -> Iterator[Entry]:
@@ -184,7 +227,8 @@ class LogWriter:
         self._next_index = None
         segments = list_segments(self._file_system)
         self._segment = find_segment(segments, next_index)
-        path, content = get_segment_path(self._segment), _read_segment(self._file_system, self._segment)
+        path = get_segment_path(self._segment)
+        content, unreadable_ranges, _ = _read_segment(self._file_system, self._segment)
         records = list(_locate_records(content, self._segment))
         offset = _find_offset(records, self._segment, next_index)
         later_starts = (record.start for record in records if record.entry_index >= next_index)
@@ -199,6 +243,8 @@ class LogWriter:
         has_removed_data = len(content) > self._offset or max(segments, default=1) > self._segment
         if offset is None:  # The preceding record awaits its repair, and its size is unknown.
             self._segment, self._offset = next_index, 0
+            if unreadable_ranges:  # The new segment hides removed records that become readable again.
+                self._write_records(next_index, 0, b"")
         self._next_index = next_index
         return path if has_removed_data else None
 
@@ -216,10 +262,20 @@ class LogWriter:
         self._next_index = entries[-1].index + 1
 
     def repair(self, entries: Sequence[Entry], commit_index: int) -> int:
-        """Write the consecutive `entries` up to the next intact record or segment. Return the index there."""
+        """Write the consecutive `entries` up to the next intact record or segment. Return the index there.
+
+        A failure raises `StorageError`, since the retries of an OSError would block every append.
+        """
+        try:
+            return self._overwrite_records(entries, commit_index)
+        except OSError as error:
+            self._next_index = None  # The next append then syncs the directory, in which a file may be new.
+            raise StorageError(f"cannot repair log record {entries[0].index}: {error}") from error
+
+    def _overwrite_records(self, entries: Sequence[Entry], commit_index: int) -> int:
         segments, first_index = list_segments(self._file_system), entries[0].index
         segment = find_segment(segments, first_index)
-        content = _read_segment(self._file_system, segment)
+        content, unreadable_ranges, _ = _read_segment(self._file_system, segment)
         records = list(_locate_records(content, segment))
         if (offset := _find_offset(records, segment, first_index)) is None:
             raise locate_corruption(self._file_system, first_index - 1)
@@ -229,10 +285,18 @@ class LogWriter:
         if offset == len(content) and self._is_segment_full(segment, offset, first_index):
             segment, offset = first_index, 0  # The segment that followed is missing.
         data = b"".join(_encode_entry(entry, commit_index) for entry in entries[: next_index - first_index])
+        path, end = get_segment_path(segment), offset + len(data)
+        ends_segment = next_index in segments and next_index > segment
+        suffix = b"" if ends_segment else content[end:]
+        is_replaceable = all(offset <= r.start and (r.stop <= end or not suffix) for r in unreadable_ranges)
+        if unreadable_ranges and is_replaceable and segment in segments:
+            # A write to a part of a bad sector fails, because the kernel reads the sector first.
+            replace_file(self._file_system, path, content[:offset] + data + suffix)
+            return next_index
         self._write_records(segment, offset, data)
-        if next_index in segments and next_index > segment:  # A torn write may follow its last record.
-            self._file_system.truncate(get_segment_path(segment), offset + len(data))
-            self._file_system.sync(get_segment_path(segment))
+        if ends_segment:  # A torn write may follow its last record.
+            self._file_system.truncate(path, end)
+            self._file_system.sync(path)
         return next_index
 
     def _is_segment_full(self, segment: int, size: int, next_index: int) -> bool:

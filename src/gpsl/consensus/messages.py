@@ -6,12 +6,16 @@ so they never queue behind large messages.
 
 from typing import Literal
 
-from gpsl.consensus.interface import Entry
+from gpsl.consensus.interface import Entry, TermId
 from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.transport.framing import Message
 
-LogPosition = tuple[int, int]
-"""The term and the index of an entry. Tuple order is Raft's "more up-to-date" relation."""
+LogPosition = tuple[int, int, int]
+"""An entry's term, index and term nonce. Logs that share a position are equal up to it.
+
+Tuple order is Raft's "more up-to-date" relation.
+"""
+INITIAL_POSITION = 0, 0, 0
 
 
 class TermMessage(Message):
@@ -30,12 +34,14 @@ class VoteRequest(TermMessage):
 class VoteReply(TermMessage):
     is_pre_vote: bool
     is_granted: bool
+    commit_position: LogPosition
+    """The vote counts only for a candidate that has this entry."""
 
 
 class Heartbeat(TermMessage):
     commit_index: int
-    rejoin: tuple[int, int] | None
-    """The receiver's recovery nonce, and the index of a committed entry created after the leader saw it."""
+    rejoin: tuple[int, LogPosition] | None
+    """The receiver's recovery nonce, and a committed entry created after the leader saw it."""
     read_id: int = 0
     """Of the latest `ConfirmLeadership`. Replies echo it."""
 
@@ -65,6 +71,8 @@ class AppendReply(TermMessage):
     is_disk_writable: bool
     is_application_ready: bool
     read_id: int
+    commit_position: LogPosition = INITIAL_POSITION
+    """A leader that lacks this entry ignores the reply. Its change alone causes no reply."""
 
 
 class AppendRejection(TermMessage):
@@ -76,6 +84,7 @@ class AppendRejection(TermMessage):
 class RecoveryRequest(TermMessage):
     nonce: int
     round_number: int
+    stable_position: LogPosition
 
 
 class RecoveryReply(TermMessage):
@@ -83,6 +92,10 @@ class RecoveryReply(TermMessage):
     round_number: int
     nonce: int
     durable_position: LogPosition
+    stable_position: LogPosition
+    has_request_position: bool
+    is_excluded: bool
+    """A quorum has committed another history than the sender's."""
 
 
 class LogRequest(TermMessage):
@@ -103,20 +116,25 @@ class RepairRequest(Message):
 
     first_index: int
     last_index: int
-    later_terms: list[int]
+    later_terms: list[TermId]
+    min_bytes: int
+    """The reply exceeds a batch if its records would otherwise be smaller than this."""
 
 
 class RepairReply(Message):
     request: RepairRequest
-    outcome: Literal["matches", "missing", "differs", "obsolete"]
+    outcome: Literal["matches", "missing", "differs", "obsolete", "unreadable"]
     """With "differs", the sender has an entry at `first_index`, but no proof that it is the requested one.
 
     With "obsolete", it leads a term that is not older than `later_terms`, and has no such entry.
+    With "unreadable", a read has failed, so it may have the entries.
     """
     entries: list[Entry]
     commit_index: int
     replicas: ReplicaSet | None = None
     """The sender's last committed set, so that the receiver waits for no removed replica."""
+    leader_term: int | None = None
+    """The term that the sender leads."""
 
 
 class BlobRequest(Message):
@@ -128,6 +146,8 @@ class BlobUnavailable(Message):
 
     digest: bytes
     commit_position: LogPosition
+    is_unreadable: bool
+    """The sender may still have an intact copy."""
 
 
 class BlobChunk(Message):

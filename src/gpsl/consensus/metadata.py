@@ -6,13 +6,22 @@ from typing import ClassVar, TypeVar
 import msgspec
 
 from gpsl.consensus.replica_set import ReplicaSet
-from gpsl.storage.files import FileSystem, StorageError, replace_file
+from gpsl.storage.files import FileSystem, StorageError, read_if_present, replace_file
 from gpsl.storage.records import encode_record, iterate_records
 
-METADATA_VERSION = 3
-"""Each version stops older readers: 2 those without packs, and 3 those that ignore the log's replica sets."""
+METADATA_VERSION = 4
+"""Each version stops older readers: 2 those without packs, 3 those that ignore the log's replica sets, and 4
+those that ignore term nonces."""
 
 logger = logging.getLogger(__name__)
+
+
+class UnreadableMetadataError(StorageError):
+    """A read has failed, so the file may still be intact."""
+
+    def __init__(self, file_name: str, error: OSError) -> None:
+        super().__init__(f"file {file_name!r} is unreadable ({error.strerror})")
+        self.file_name = file_name
 
 
 class Vote(msgspec.Struct, frozen=True):
@@ -33,6 +42,8 @@ class LogSummary(msgspec.Struct):
     reference_counts: dict[bytes, int] = {}
     replicas: ReplicaSet | None = None
     """The last set in those entries."""
+    term_nonces: dict[int, int] = {}
+    """By term. An absent one is 0."""
 
 
 Metadata = TypeVar("Metadata", Vote, LogSummary)
@@ -43,19 +54,25 @@ def store_metadata(file_system: FileSystem, value: Vote | LogSummary) -> None:
     replace_file(file_system, value.file_name, encode_record(payload))
 
 
-def load_metadata(file_system: FileSystem, metadata_type: type[Metadata]) -> Metadata:
-    """Return the stored value, or the initial one if the file is missing or corrupt. Upgrade an old file."""
+def read_metadata(file_system: FileSystem, metadata_type: type[Metadata]) -> tuple[Metadata, int]:
+    """Return the stored value, or the initial one if the file is missing or corrupt, and its version."""
     name = metadata_type.file_name
     try:
-        payload = next(iterate_records(file_system.read(name)), None)
-    except FileNotFoundError:
-        return metadata_type()
-    if not payload:
-        logger.error("file %r is corrupt; it will be rebuilt", name)
-        return metadata_type()
+        content = read_if_present(file_system, name)
+    except OSError as error:
+        raise UnreadableMetadataError(name, error) from error
+    if not (payload := next(iterate_records(content or b""), None)):
+        if content is not None:
+            logger.error("file %r is corrupt; it will be rebuilt", name)
+        return metadata_type(), METADATA_VERSION
     if not 1 <= payload[0] <= METADATA_VERSION:
         raise StorageError(f"file {name!r} has format version {payload[0]}, expected 1 to {METADATA_VERSION}")
-    value = msgspec.msgpack.decode(payload[1:], type=metadata_type)
-    if payload[0] < METADATA_VERSION:
+    return msgspec.msgpack.decode(payload[1:], type=metadata_type), payload[0]
+
+
+def load_metadata(file_system: FileSystem, metadata_type: type[Metadata]) -> Metadata:
+    """Like `read_metadata`, but upgrade an old file."""
+    value, version = read_metadata(file_system, metadata_type)
+    if version < METADATA_VERSION:
         store_metadata(file_system, value)
     return value

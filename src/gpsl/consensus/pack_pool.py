@@ -22,10 +22,14 @@ class PackPool:
         self._limits = limits
         self.locations = state.blob_locations
         """The pack number of each blob that has no durable file of its own. That pack is in use."""
+        self._former_locations: dict[bytes, int] = {}
+        """The pack from which each blob moved to its own file. It may be overwritten, but is not deleted:
+        a backup of an idle replica that listed the directory before the move has no other copy."""
         self.unwritten_packs: list[UnwrittenPack] = []
         # For each pack file, the garbage collections since it was written.
         self._ages = dict.fromkeys(state.pack_numbers, 0)
-        # These may hold released blobs that a restart needs until a checkpoint covers `_start_index`.
+        # These may hold released blobs that a restart needs until a checkpoint covers `_start_index`,
+        # or intact copies of blobs whose read has failed.
         self._reserved_numbers = set(state.pack_numbers)
         self._start_index = state.committed.index
 
@@ -41,19 +45,42 @@ class PackPool:
                 return False
             self.unwritten_packs.append(UnwrittenPack(number, is_new=number not in self._ages))
             self._ages[number] = 0
+            self._former_locations = {blob: n for blob, n in self._former_locations.items() if n != number}
         pack = self.unwritten_packs[-1]
         pack.blobs[digest] = chunks
         pack.byte_count += size
         self.locations[digest] = pack.number
         return True
 
-    def expire_packs(self, checkpoint_index: int) -> tuple[list[bytes], list[int]]:
+    def move_blob(self, digest: bytes) -> None:
+        """Call this once the blob's own file is durable."""
+        if digest in self.locations:
+            self._former_locations[digest] = self.locations.pop(digest)
+
+    def remove_blob(self, digest: bytes) -> int | None:
+        """Return the number of the pack that has a copy, if any."""
+        return self.locations.pop(digest, self._former_locations.pop(digest, None))
+
+    def reserve_pack(self, digest: bytes) -> None:
+        """Call this after a failed read of the blob."""
+        if (number := self.remove_blob(digest)) is not None:
+            self._reserved_numbers.add(number)
+
+    def restore_location(self, digest: bytes, number: int) -> bool:
+        """Return False if the pack may have been overwritten since the blob was read from it."""
+        if number in self._reserved_numbers:
+            self.locations[digest] = number
+        return number in self._reserved_numbers
+
+    def expire_packs(self, checkpoint_index: int, has_failed_reads: bool) -> tuple[list[bytes], list[int]]:
         """Return the blobs that must move out of expired packs, and the expired packs to delete."""
-        if checkpoint_index >= self._start_index:
+        if checkpoint_index >= self._start_index and not has_failed_reads:
             self._reserved_numbers.clear()
         self._ages = {number: age + 1 for number, age in self._ages.items()}
         expired_numbers = {number for number, age in self._ages.items() if age > self._limits.pack_lifetime}
-        unused_numbers = sorted(expired_numbers - self._get_used_numbers())
+        unused_numbers = sorted(
+            expired_numbers - self._get_used_numbers() - {*self._former_locations.values()}
+        )
         for number in unused_numbers:
             del self._ages[number]
         digests = [digest for digest, number in self.locations.items() if number in expired_numbers]

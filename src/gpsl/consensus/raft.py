@@ -8,15 +8,19 @@
 - A follower acknowledges only durable entries. The leader counts the acknowledgement only if the follower
   has recovered (see `recovery`) and holds every referenced blob.
 - Every majority is a quorum of the last set of replicas in the log (see `replica_set`).
+- A vote or an acknowledgement counts only for a replica that has the sender's last committed entry. Within
+  one history Raft implies this. It keeps a replica with another history (see `recovery`) from leading.
 """
 
 import logging
 from collections.abc import Callable
 from random import Random
 
+from msgspec.structs import replace
+
 from gpsl.consensus.disk_queue import DiskQueue
 from gpsl.consensus.environment import Clock, Network
-from gpsl.consensus.leader import Leader
+from gpsl.consensus.leader import CHECK_QUORUM_TIMEOUT, Leader
 from gpsl.consensus.log import ReplicatedLog
 from gpsl.consensus.messages import (
     Append,
@@ -68,7 +72,9 @@ class Raft:
         self.recovery: Recovery | None = None
         self.leader: Leader | None = None
         self.leader_id: int | None = None
-        self.has_diverged = False
+        self._term_leader_id: int | None = None
+        self._conflict_time: float | None = None
+        """Since when this term's leader lacks an entry that is committed here."""
         self.is_application_ready = True
         self.application_problem = ""
         # A follower acknowledges entries without waiting for its vote file, so the log's term can be higher.
@@ -94,6 +100,10 @@ class Raft:
             self.replica_id, self._outboxes.keys(), self._nonce, self._log, self._network, self._clock
         )
         self._enter_term(self.term)
+
+    @property
+    def has_diverged(self) -> bool:
+        return self.recovery is not None and (self._conflict_time is not None or self.recovery.has_diverged())
 
     def is_candidate(self) -> bool:
         return bool(self._votes or self._pre_votes)
@@ -124,6 +134,14 @@ class Raft:
                 self.leader.handle_rejection(peer_id, message)
             case Heartbeat() | Append() if message.term < self.term:
                 self._network.send_control(peer_id, AppendRejection(self.term, 0, 0))
+            case Heartbeat() | Append() if self._term_leader_id not in (None, peer_id):
+                logger.error(
+                    "replicas %s and %d lead term %d of two histories",
+                    self._term_leader_id,
+                    peer_id,
+                    self.term,
+                )
+                self._enter_term(self.term + 1)
             case Heartbeat():
                 self._handle_heartbeat(peer_id, message)
             case Append():
@@ -131,7 +149,8 @@ class Raft:
             case VoteRequest():
                 self._handle_vote_request(peer_id, message)
             case VoteReply() if message.is_granted and message.term == self.term:
-                self._count_vote(peer_id, message.is_pre_vote)
+                if self._log.has_position(message.commit_position):
+                    self._count_vote(peer_id, message.is_pre_vote)
             case Resignation() if message.term == self.term:
                 self.suspect_leader(peer_id, message.successor_id)
             case RecoveryRequest():
@@ -177,7 +196,7 @@ class Raft:
         self._votes = set()
         self._pre_votes = set()
         self._match_index = self._stream_id = self._read_id = 0
-        self.has_diverged = False
+        self._term_leader_id = self._conflict_time = None
 
     def _is_vote_durable(self) -> bool:
         return self._durable_vote == Vote(self.term, self._voted_id)
@@ -262,7 +281,9 @@ class Raft:
                 self._voted_id = peer_id
                 self._pre_votes = set()
                 self._campaign_deadline = self._get_retry_deadline() + 0.5
-        self._send_when_vote_is_durable(peer_id, VoteReply(self.term, request.is_pre_vote, is_granted))
+        commit_position = self._log.get_position(self._log.commit_index)
+        reply = VoteReply(self.term, request.is_pre_vote, is_granted, commit_position)
+        self._send_when_vote_is_durable(peer_id, reply)
 
     def _count_vote(self, voter_id: int, is_pre_vote: bool) -> None:
         votes = self._pre_votes if is_pre_vote else self._votes
@@ -279,9 +300,14 @@ class Raft:
         else:
             logger.info("replica %d leads term %d", self.replica_id, self.term)
             self._votes, self._pre_votes = set(), set()
-            self.leader_id = self.replica_id
+            self.leader_id = self._term_leader_id = self.replica_id
             self.leader = Leader(
-                self.replica_id, self.term, self._log, self._network, self._outboxes, self._clock
+                self.replica_id,
+                (self.term, self._nonce),
+                self._log,
+                self._network,
+                self._outboxes,
+                self._clock,
             )
             self.leader.send_heartbeats()
 
@@ -306,29 +332,31 @@ class Raft:
     # Following
 
     def _follow_leader(self, leader_id: int) -> None:
-        assert self.leader is None, f"replicas {self.replica_id} and {leader_id} both lead term {self.term}"
-        self.leader_id = leader_id
+        self.leader_id = self._term_leader_id = leader_id
         self._votes, self._pre_votes = set(), set()
         self._leader_contact_time = self._clock.now
         self._campaign_deadline = self._clock.now + 1 + self._get_stagger(leader_id)
 
     def _handle_heartbeat(self, leader_id: int, heartbeat: Heartbeat) -> None:
+        # A leader of the minority's history steps down sooner.
+        min_time = self._clock.now - 2 * CHECK_QUORUM_TIMEOUT
+        if self.recovery is None and self._conflict_time is not None and self._conflict_time < min_time:
+            self.start_recovery()
         self._follow_leader(leader_id)
         self._log.commit_through(min(heartbeat.commit_index, self._match_index))
         if self.recovery is not None and heartbeat.rejoin is not None and heartbeat.rejoin[0] == self._nonce:
-            self.recovery.rejoin_index = self.recovery.rejoin_index or heartbeat.rejoin[1]
+            self.recovery.rejoin_position = self.recovery.rejoin_position or heartbeat.rejoin[1]
         self._read_id = max(self._read_id, heartbeat.read_id)
         self._last_reply = None
 
     def _handle_append(self, leader_id: int, append: Append) -> None:
         # Only heartbeats postpone a campaign: data can arrive long after its leader has resigned or died.
         log, previous_index = self._log, append.previous_position[1]
+        self._term_leader_id = leader_id
         if not self._disk.is_writable():
             return
-        self.has_diverged = log.conflicts_with_commit(append.previous_position, append.entries)
-        if self.has_diverged:
-            # Without an override, only a deposed leader conflicts, and recovery learns the newer term.
-            assert self.recovery is not None, f"leader {leader_id} lacks an entry that is committed here"
+        if log.conflicts_with_commit(append.previous_position, append.entries):
+            self._conflict_time = self._conflict_time or self._clock.now
             return
         if log.has_position(append.previous_position):
             retry_index = log.merge_entries(previous_index, append.entries, append.commit_index)
@@ -355,15 +383,25 @@ class Raft:
         )
         if reply != self._last_reply:
             self._last_reply = reply
-            self._network.send_control(leader_id, reply)
+            commit_position = self._log.get_position(self._log.commit_index)
+            self._network.send_control(leader_id, replace(reply, commit_position=commit_position))
 
     # Recovery
 
     def _handle_recovery_request(self, peer_id: int, request: RecoveryRequest) -> None:
         if self.leader is not None:
             self.leader.handle_restart(peer_id, request.nonce)
-        position = self._log.get_position(self._log.durable_index)
-        reply = RecoveryReply(self.term, request.nonce, request.round_number, self._nonce, position)
+        log = self._log
+        reply = RecoveryReply(
+            self.term,
+            request.nonce,
+            request.round_number,
+            self._nonce,
+            log.get_position(log.durable_index),
+            log.get_position(log.stable_index),
+            log.has_position(request.stable_position),
+            self.recovery is not None and self.recovery.is_excluded,
+        )
         self._network.send_control(peer_id, reply)
 
     def _advance_recovery(self, recovery: Recovery) -> None:

@@ -46,6 +46,7 @@ from gpsl.consensus.messages import (
 )
 from gpsl.consensus.metadata import store_metadata
 from gpsl.consensus.raft import Raft
+from gpsl.consensus.recovery import DIVERGENCE_PROBLEM
 from gpsl.consensus.repair import RepairServer
 from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.consensus.stored_state import StoredState
@@ -236,7 +237,7 @@ class Replica:
                 return ConsensusStatus("leader", raft.term, raft.leader_id, problem)
             return ConsensusStatus("candidate", raft.term, None, problem)
         if raft.recovery is not None:
-            return ConsensusStatus("recovering", raft.term, raft.leader_id, problem)
+            return ConsensusStatus("recovering", raft.term, raft.leader_id, problem, raft.has_diverged)
         return ConsensusStatus(
             "candidate" if raft.is_candidate() else "follower", raft.term, raft.leader_id, problem
         )
@@ -286,15 +287,14 @@ class Replica:
 
     def _describe_problem(self) -> str:
         replica_id, replicas = self.raft.replica_id, self.committed_replicas
+        if self.raft.has_diverged:
+            return DIVERGENCE_PROBLEM
         if replica_id not in replicas.target_ids and not replicas.is_voter(replica_id):
             return "removed from the cluster; stop it once `gpsl status` no longer lists it"
         if not self._disk.is_writable():
             return self._disk.describe_problem()
-        if self.raft.has_diverged:
-            return (
-                "the leader lacks entries that are committed on this replica, as after an override of "
-                "recovery; stop this replica, move its directory elsewhere and start it again"
-            )
+        if read_problem := self._describe_unreadable_blob():
+            return read_problem
         if self.raft.recovery is not None:
             return self.raft.recovery.describe_problem()
         if self.log.corruption is not None:
@@ -307,6 +307,18 @@ class Replica:
             return "a change of the replicas will remove it; keep it running until then"
         if replica_id not in replicas.voter_ids:
             return "it votes once every added replica has caught up and could lead"
+        return ""
+
+    def _describe_unreadable_blob(self) -> str:
+        blobs = self.log.blobs
+        for digest in filter(blobs.describe_read_error, blobs.missing):
+            problem = f"{blobs.describe_read_error(digest)}; reading it again, and requesting another copy"
+            if digest in blobs.reference_counts:
+                return problem
+            return (
+                f"{problem}. If there is none, repair the disk, or run `gpsl coordinator override-recovery "
+                f"--replica {self.raft.replica_id}`, which discards its entry and can lose committed entries"
+            )
         return ""
 
     def _deliver_entries(self) -> None:
@@ -332,15 +344,19 @@ class Replica:
                 )
 
     def _serve_repair(self, peer_id: int, request: RepairRequest) -> None:
-        is_current_leader = self.raft.leader is not None and self.raft.term >= request.later_terms[-1]
-        if is_current_leader and not self.log.has_later_entry(request.first_index, request.later_terms):
-            self._network.send_control(peer_id, RepairReply(request, "obsolete", [], 0))
+        leader_term = None if self.raft.leader is None else self.raft.term
+        is_current_leader = leader_term is not None and leader_term >= request.later_terms[-1][0]
+        terms = self.log.list_terms(request.first_index, self.log.last_index)
+        if is_current_leader and set(terms).isdisjoint(request.later_terms):
+            self._network.send_control(peer_id, RepairReply(request, "obsolete", [], 0, None, leader_term))
         else:
-            self._repair_server.handle_request(peer_id, request, self.committed_replicas)
+            self._repair_server.handle_request(peer_id, request, self.committed_replicas, leader_term)
 
     def _run_maintenance(self) -> None:
         log, leader = self.log, self.raft.leader
         self._disk.retry_failed_jobs()
+        log.retry_failed_read()
+        log.blobs.retry_failed_reads()
         is_writing = log.durable_index < log.last_index
         self._write_stall.update_counter((log.durable_index, is_writing), is_writing * MAINTENANCE_INTERVAL)
         retention_index = log.last_index if leader is None else leader.get_retention_index()
@@ -356,9 +372,9 @@ class Replica:
         corruption = self.log.corruption
         self._is_repair_requested = corruption is not None
         if corruption is not None:
-            term, _ = self.log.get_position(corruption.index)
+            terms = self.log.list_terms(corruption.index, corruption.index + corruption.byte_count)
+            request = RepairRequest(corruption.index, self.log.stable_index, terms, corruption.byte_count)
             for peer_id in self._outboxes:
-                request = RepairRequest(corruption.index, self.log.stable_index, [term])
                 self._network.send_control(peer_id, request)
 
     def _discard_incomplete_entries(self) -> None:
@@ -371,6 +387,7 @@ class Replica:
                 self.raft.start_recovery()
             elif any(
                 blob not in self.log.blobs
+                and (recovery.is_overridden or not self.log.blobs.describe_read_error(blob))
                 and self._receiver.lacking_peers.get(blob, set()) >= recovery.get_required_ids()
                 for blob in entry.added_blobs
             ):

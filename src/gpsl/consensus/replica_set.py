@@ -144,11 +144,12 @@ def select_latest_set(first: ReplicaSet, *others: ReplicaSet | None) -> ReplicaS
 
 
 def _check_growth(earlier_voter_ids: Sequence[tuple[int, ...]], target_ids: tuple[int, ...]) -> None:
-    """A minority may come back with old disks. It must not then form a complete earlier set."""
+    """One replica, or a minority, may come back with old disks. It must not be a complete earlier set."""
     for ids in earlier_voter_ids:
-        if set(ids) <= set(target_ids) and 2 * len(ids) < len(target_ids):
+        max_count = 1 if len(ids) == 1 else 2 * len(ids)
+        if set(ids) <= set(target_ids) and len(target_ids) > max_count:
             raise ConfigurationError(
-                f"the cluster has consisted of only replica {', '.join(map(str, ids))}. As a minority of "
+                f"the cluster has consisted of only replica {', '.join(map(str, ids))}. As a part of "
                 f"{len(target_ids)} replicas, that set could form a second cluster from old disks. List at "
-                f"most {2 * len(ids)} replicas, or give replica {ids[-1]} another host or other ports"
+                f"most {max_count}, or give replica {ids[-1]} another host or other ports"
             )

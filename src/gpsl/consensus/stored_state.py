@@ -1,24 +1,30 @@
-"""Reads and verifies a replica's directory at start, in time independent of the log's length."""
+"""Reads and verifies a replica's directory at start.
 
+With peers, which can repair old records later, the time is independent of the log's length.
+"""
+
+import errno
 import logging
 from collections import deque
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from itertools import chain
 
-from gpsl.consensus.interface import Entry
+from gpsl.consensus.interface import Entry, TermId
 from gpsl.consensus.log_segments import (
+    MAX_INDEX,
     CorruptLogError,
     LogWriter,
     find_segment,
     list_segments,
-    locate_corruption,
-    scan_intact_records,
     scan_log,
+    scan_records,
 )
 from gpsl.consensus.metadata import LogSummary, Vote, load_metadata
 from gpsl.consensus.replica_set import ReplicaSet, select_latest_set
-from gpsl.storage.blobs import BLOB_DIRECTORY, BlobError, find_blob, get_blob_path, list_blobs
+from gpsl.storage.blobs import BLOB_DIRECTORY, BlobError, UnreadableBlobError, list_blobs, verify_blob
 from gpsl.storage.files import FileSystem, StorageError
-from gpsl.storage.packs import get_pack_path, list_packs
+from gpsl.storage.packs import list_packs
 from gpsl.storage.staged_blob import delete_staged_blobs
 
 logger = logging.getLogger(__name__)
@@ -39,6 +45,8 @@ class StoredState:
     """The referenced blobs that passed verification."""
     blob_locations: dict[bytes, int]
     """The pack number of each of those blobs that has no valid file of its own."""
+    blob_errors: dict[bytes, BlobError]
+    """The referenced blobs that failed verification."""
     blob_files: list[bytes]
     pack_numbers: list[int]
     log_writer: LogWriter
@@ -48,19 +56,25 @@ class StoredState:
 
 @dataclass
 class LogGap:
-    """Invalid records after the checkpoint, with intact ones behind them: corruption, or a torn write."""
+    """Invalid records after the checkpoint, with intact ones behind them: corruption, or a torn write.
+
+    Unreadable records at the end of the log are a gap too.
+    """
 
     error: CorruptLogError
     """Its index is below `first_index` if the invalid records begin before the checkpoint."""
     first_index: int
     last_index: int
-    later_terms: list[int]
-    """The terms of the intact records behind the gap, in order."""
+    later_terms: list[TermId]
+    """The terms of the intact records behind the gap, in order. Without any, the last term before it."""
     commit_index: int
     """The highest one in those records."""
     committed_replicas: ReplicaSet
     replicas: ReplicaSet
     """The last set in any intact record."""
+    is_at_end: bool = True
+    unreadable_term: int | None = None
+    """Set if a read from `first_index` on has failed: the highest stored term."""
 
 
 def apply_references(reference_counts: dict[bytes, int], entry: Entry) -> None:
@@ -83,17 +97,28 @@ def load_stored_state(
     file_system.sync("")
     committed = load_metadata(file_system, LogSummary)
     checkpoint_index = committed.index
-    corruption = _verify_checkpoint_segment(file_system, checkpoint_index)
-    entries = _replay_log(file_system, committed)
+    records = scan_records(file_system, checkpoint_index + 1)  # One pass: a second read may differ.
+    entries, first_error = _replay_log(records, committed)
     committed_replicas = select_latest_set(bundle_replicas, committed.replicas)
     next_index = committed.index + len(entries) + 1
     replicas = select_latest_set(committed_replicas, *(entry.replicas for entry in entries))
-    gap = _find_gap(file_system, next_index, committed_replicas, replicas)
+    vote = load_metadata(file_system, Vote)
+    last_term = committed.term_starts[-1][1]
+    term_id = entries[-1].term_id if entries else (last_term, committed.term_nonces.get(last_term, 0))
+    gap = None
+    if first_error is not None:
+        # Without a later term, the unreadable end of the log has the same entries as a peer's copy of it.
+        last_index = MAX_INDEX if vote.term <= term_id[0] else next_index - 1
+        gap = LogGap(first_error, next_index, last_index, [term_id], 0, committed_replicas, replicas)
+        gap = _find_gap(gap, records, vote)
     has_peers = (gap.replicas if gap else replicas).addresses.keys() != {replica_id}
+    corruption = _verify_old_records(file_system, checkpoint_index, replicas.voter_ids != (replica_id,))
     if corruption is not None and not has_peers:
+        if corruption.read_error:
+            raise OSError(errno.EIO, str(corruption))
         raise StorageError(f"{corruption}; {_BACKUP_ADVICE}")
     if gap is not None:
-        if has_peers:
+        if has_peers or gap.unreadable_term is not None:
             return gap
         if gap.commit_index >= next_index:
             raise StorageError(f"{gap.error}; {_BACKUP_ADVICE}")
@@ -105,18 +130,22 @@ def load_stored_state(
 
     sizes: dict[bytes, int] = {}
     locations: dict[bytes, int] = {}
-    for digest in committed.reference_counts:
-        if (error := _verify_blob(file_system, digest, sizes, locations)) is not None:
-            if not has_peers:
-                raise BlobError(f"{error}; {_BACKUP_ADVICE}")
-            logger.error("%s; it will be fetched from the other replicas", error)
+    blob_errors: dict[bytes, BlobError] = {}
+    added_blobs = (digest for entry in entries for digest in entry.added_blobs)
+    for digest in dict.fromkeys([*committed.reference_counts, *added_blobs]):
+        try:
+            pack_number, sizes[digest] = verify_blob(file_system, digest)
+            if pack_number is not None:
+                locations[digest] = pack_number
+        except BlobError as blob_error:
+            blob_errors[digest] = blob_error
+    for error in filter(None, map(blob_errors.get, committed.reference_counts)):
+        if not has_peers and not isinstance(error, UnreadableBlobError):
+            raise BlobError(f"{error}; {_BACKUP_ADVICE}")
+        logger.error("%s; it will be fetched from the other replicas", error)
     for position, entry in enumerate(entries):
-        errors = [
-            error
-            for blob in entry.added_blobs
-            if (error := _verify_blob(file_system, blob, sizes, locations))
-        ]
-        if errors and has_peers:
+        errors = list(filter(None, map(blob_errors.get, entry.added_blobs)))
+        if errors and (has_peers or all(isinstance(error, UnreadableBlobError) for error in errors)):
             logger.warning("%s; it will be requested from the other replicas", errors[0])
         elif errors:
             logger.warning("discarding the log from index %d on: %s", entry.index, errors[0])
@@ -126,7 +155,6 @@ def load_stored_state(
     delete_staged_blobs(file_system)
     file_system.sync(BLOB_DIRECTORY)
 
-    vote = load_metadata(file_system, Vote)
     blob_files, pack_numbers = list_blobs(file_system), list_packs(file_system)
     return StoredState(
         vote,
@@ -136,6 +164,7 @@ def load_stored_state(
         entries,
         sizes,
         locations,
+        blob_errors,
         blob_files,
         pack_numbers,
         log_writer,
@@ -143,57 +172,50 @@ def load_stored_state(
     )
 
 
-def _verify_checkpoint_segment(file_system: FileSystem, checkpoint_index: int) -> CorruptLogError | None:
-    segment = find_segment(list_segments(file_system), checkpoint_index)
+def _verify_old_records(
+    file_system: FileSystem, checkpoint_index: int, has_copies: bool
+) -> CorruptLogError | None:
+    first_index = find_segment(list_segments(file_system), checkpoint_index) if has_copies else 1
     try:
-        deque(scan_log(file_system, segment, checkpoint_index), maxlen=0)
+        deque(scan_log(file_system, first_index, checkpoint_index), maxlen=0)
     except CorruptLogError as error:
         return error
     return None
 
 
 def _find_gap(
-    file_system: FileSystem, first_index: int, committed_replicas: ReplicaSet, replicas: ReplicaSet
+    gap: LogGap, records: Iterable[tuple[Entry, int] | CorruptLogError], vote: Vote
 ) -> LogGap | None:
-    gap = None
-    for entry, commit_index in scan_intact_records(file_system, first_index):
-        if gap is None:
-            error = locate_corruption(file_system, first_index)
-            gap = LogGap(
-                error, first_index, entry.index - 1, [entry.term], commit_index, committed_replicas, replicas
-            )
+    """Complete `gap` from the `records` behind it. Return None if it is only a torn end of the log."""
+    for record in chain([gap.error], records):
+        if isinstance(record, CorruptLogError):
+            if record.read_error:
+                gap.unreadable_term = max(vote.term, gap.later_terms[-1][0])
+            continue
+        entry, commit_index = record
+        if gap.is_at_end:
+            gap.is_at_end, gap.last_index, gap.later_terms = False, entry.index - 1, [entry.term_id]
         gap.replicas = select_latest_set(gap.replicas, entry.replicas)
         gap.commit_index = max(gap.commit_index, commit_index)
-        if entry.term != gap.later_terms[-1]:
-            gap.later_terms.append(entry.term)
-    return gap
+        if entry.term_id != gap.later_terms[-1]:
+            gap.later_terms.append(entry.term_id)
+    return None if gap.is_at_end and gap.unreadable_term is None else gap
 
 
-def _replay_log(file_system: FileSystem, committed: LogSummary) -> list[Entry]:
-    """Advance `committed` over the entries known to be committed, and return the others."""
+def _replay_log(
+    records: Iterator[tuple[Entry, int] | CorruptLogError], committed: LogSummary
+) -> tuple[list[Entry], CorruptLogError | None]:
+    """Advance `committed` over the entries known to be committed. Return the rest, up to an error."""
     entries: deque[Entry] = deque()
-    for scanned_entry, commit_index in scan_log(file_system, committed.index + 1, None):
-        entries.append(scanned_entry)
-        while committed.index < commit_index:
+    for record in records:
+        if isinstance(record, CorruptLogError):
+            return list(entries), record
+        entries.append(record[0])
+        while committed.index < record[1]:
             entry = entries.popleft()
             committed.index, committed.replicas = entry.index, entry.replicas or committed.replicas
             apply_references(committed.reference_counts, entry)
             if entry.term != committed.term_starts[-1][1]:
                 committed.term_starts.append((entry.index, entry.term))
-    return list(entries)
-
-
-def _verify_blob(
-    file_system: FileSystem, digest: bytes, sizes: dict[bytes, int], locations: dict[bytes, int]
-) -> BlobError | None:
-    if digest not in sizes:
-        try:
-            pack_number, content = find_blob(file_system, digest)
-        except BlobError as error:
-            return error
-        sizes[digest] = len(content)
-        if pack_number is not None:
-            locations[digest] = pack_number
-        # A killed process can leave content that is only in the page cache.
-        file_system.sync(get_blob_path(digest) if pack_number is None else get_pack_path(pack_number))
-    return None
+                committed.term_nonces[entry.term] = entry.term_nonce
+    return list(entries), None

@@ -71,7 +71,9 @@ class Outbox:
     def handle_blob_request(self, request: BlobRequest) -> None:
         if request.digest not in self._log.blobs:
             commit_position = self._log.get_position(self._log.commit_index)
-            self._network.send_control(self._peer_id, BlobUnavailable(request.digest, commit_position))
+            is_unreadable = bool(self._log.blobs.describe_read_error(request.digest))
+            reply = BlobUnavailable(request.digest, commit_position, is_unreadable)
+            self._network.send_control(self._peer_id, reply)
         elif not any(
             isinstance(item, _OutgoingBlob) and item.digest == request.digest for item in self.items
         ):
@@ -176,7 +178,11 @@ class BlobReceiver:
         if self._log.has_position(message.commit_position):
             self._log.commit_through(message.commit_position[1])
         if message.digest in self._log.blobs.missing:
-            self.lacking_peers.setdefault(message.digest, set()).add(peer_id)
+            lacking_ids = self.lacking_peers.setdefault(message.digest, set())
+            if message.is_unreadable:
+                lacking_ids.discard(peer_id)
+            else:
+                lacking_ids.add(peer_id)
             if peer_id == self._sources[0]:
                 self._source_deadline = self._clock.now
 

@@ -6,10 +6,9 @@ A small, recent blob is in a pack instead (see `packs`).
 import hashlib
 import re
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import suppress
 from pathlib import Path
 
-from gpsl.storage.files import Buffer, FileSystem, LocalFileSystem, StorageError
+from gpsl.storage.files import Buffer, FileSystem, LocalFileSystem, StorageError, read_if_present
 from gpsl.storage.packs import BLOB_DIRECTORY as BLOB_DIRECTORY
 from gpsl.storage.packs import get_pack_path, list_packs, read_packed_blob, write_pack
 
@@ -21,7 +20,11 @@ class BlobError(StorageError):
 
 
 class MissingBlobError(BlobError):
-    """No content could be read."""
+    """The disk works, and does not have the blob."""
+
+
+class UnreadableBlobError(BlobError):
+    """A read has failed, so the disk may still have an intact copy."""
 
 
 def get_blob_path(digest: bytes) -> str:
@@ -39,14 +42,14 @@ def load_blob_from(file_system: FileSystem, digest: bytes, pack_number: int | No
     name = f"blob {get_blob_path(digest)}"
     try:
         if pack_number is None:
-            content: bytes | None = file_system.read(get_blob_path(digest))
+            content = read_if_present(file_system, get_blob_path(digest))
         else:
             name += f" in {get_pack_path(pack_number)}"
             content = read_packed_blob(file_system, pack_number, digest)
     except OSError as error:
-        raise MissingBlobError(f"{name} is missing or unreadable: {error}") from error
+        raise UnreadableBlobError(f"{name} is unreadable ({error.strerror})") from error
     if content is None:
-        raise MissingBlobError(f"{name} is missing, or the pack's header is corrupt")
+        raise MissingBlobError(f"{name} is missing")
     if hashlib.sha256(content).digest() != digest:
         raise BlobError(f"{name} is corrupt: its content does not match its SHA-256 digest")
     return content
@@ -60,14 +63,27 @@ def find_blob(file_system: FileSystem, digest: bytes) -> tuple[int | None, bytes
             return pack_number, load_blob_from(file_system, digest, pack_number)
         except BlobError as error:
             errors.append(error)
-    raise next((error for error in errors if not isinstance(error, MissingBlobError)), errors[0])
+    raise min(errors, key=lambda e: (not isinstance(e, UnreadableBlobError), isinstance(e, MissingBlobError)))
 
 
 def _iterate_locations(file_system: FileSystem) -> Iterator[int | None]:
     yield None
-    with suppress(OSError):
+    try:
         yield from list_packs(file_system)
+    except OSError as error:
+        raise UnreadableBlobError(f"directory {BLOB_DIRECTORY} is unreadable ({error.strerror})") from error
     yield None  # A running replica may have moved the blob from its pack since the first attempt.
+
+
+def verify_blob(file_system: FileSystem, digest: bytes) -> tuple[int | None, int]:
+    """Return the location of a valid copy, as `find_blob` does, and its size. Make that copy durable."""
+    pack_number, content = find_blob(file_system, digest)
+    path = get_blob_path(digest) if pack_number is None else get_pack_path(pack_number)
+    try:
+        file_system.sync(path)  # A killed process can leave content that is only in the page cache.
+    except OSError as error:
+        raise UnreadableBlobError(f"cannot sync {path} ({error.strerror})") from error
+    return pack_number, len(content)
 
 
 def load_blob(file_system: FileSystem, digest: bytes) -> bytes:

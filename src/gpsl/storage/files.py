@@ -1,5 +1,6 @@
 """The file operations that storage uses, behind an interface that a simulation can replace."""
 
+import errno
 import fcntl
 import os
 import shutil
@@ -7,7 +8,7 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from gpsl.errors import GpslError
 
@@ -25,7 +26,13 @@ class StorageError(GpslError):
 class FileSystem(Protocol):
     """Files under one root directory. No change is durable before the corresponding `sync`."""
 
+    sector_bytes: int
+
     def read(self, path: str, max_bytes: int | None = None) -> bytes: ...
+
+    def read_sector(self, path: str, offset: int) -> bytes: ...
+
+    def get_size(self, path: str) -> int: ...
 
     def list_directory(self, path: str) -> list[str]: ...
 
@@ -49,12 +56,22 @@ class FileSystem(Protocol):
 
 
 class LocalFileSystem:
+    sector_bytes = 4096
+
     def __init__(self, root: Path) -> None:
         self._prefix = f"{root}/"
 
     def read(self, path: str, max_bytes: int | None = None) -> bytes:
         with open(self._prefix + path, "rb") as file:
             return file.read(max_bytes)
+
+    def read_sector(self, path: str, offset: int) -> bytes:
+        with open(self._prefix + path, "rb", buffering=self.sector_bytes) as file:
+            file.seek(offset)
+            return file.read(self.sector_bytes)
+
+    def get_size(self, path: str) -> int:
+        return os.path.getsize(self._prefix + path)
 
     def list_directory(self, path: str) -> list[str]:
         return os.listdir(self._prefix + path)
@@ -103,14 +120,52 @@ class LocalFileSystem:
             os.close(descriptor)
 
 
-def replace_file(file_system: FileSystem, name: str, data: Buffer) -> None:
-    """Durably replace a file of the root directory. A crash leaves the old or the new content."""
-    temporary_name = f".{name}.tmp"
-    file_system.delete(temporary_name)
-    file_system.write(temporary_name, 0, [data])
-    file_system.sync(temporary_name)
-    file_system.rename(temporary_name, name)
-    file_system.sync("")
+class FileContent(NamedTuple):
+    data: bytes
+    """Has zeros in each unreadable sector."""
+    unreadable_ranges: Sequence[range] = ()
+    """Their content is unknown: a later read may return intact data."""
+    read_error: str = ""
+
+
+def read_if_present(file_system: FileSystem, path: str, max_bytes: int | None = None) -> bytes | None:
+    """Return None only if the directory confirms the absence: an unmounted disk also reports ENOENT."""
+    try:
+        return file_system.read(path, max_bytes)
+    except FileNotFoundError:
+        directory, _, name = path.rpartition("/")
+        if name not in file_system.list_directory(directory):
+            return None
+    return file_system.read(path, max_bytes)
+
+
+def read_around_bad_sectors(file_system: FileSystem, path: str) -> FileContent:
+    """Return the readable part of a file. An absent file is empty."""
+    try:
+        return FileContent(read_if_present(file_system, path) or b"")
+    except OSError as error:
+        if error.errno not in (errno.EIO, errno.EBADMSG, errno.ENODATA, errno.EUCLEAN):
+            raise
+    data, unreadable_ranges, read_error = bytearray(file_system.get_size(path)), [], ""
+    for offset in range(0, len(data), file_system.sector_bytes):
+        try:
+            sector = file_system.read_sector(path, offset)
+            data[offset : offset + len(sector)] = sector
+        except OSError as error:
+            unreadable_ranges.append(range(offset, min(offset + file_system.sector_bytes, len(data))))
+            read_error = str(error.strerror)
+    return FileContent(bytes(data), unreadable_ranges, read_error)
+
+
+def replace_file(file_system: FileSystem, path: str, data: Buffer) -> None:
+    """Durably replace a file. A crash leaves the old or the new content."""
+    directory, separator, name = path.rpartition("/")
+    temporary_path = f"{directory}{separator}.{name}.tmp"
+    file_system.delete(temporary_path)
+    file_system.write(temporary_path, 0, [data])
+    file_system.sync(temporary_path)
+    file_system.rename(temporary_path, path)
+    file_system.sync(directory)
 
 
 def write_file_atomically(path: Path, data: Buffer) -> None:

@@ -11,7 +11,7 @@ from collections.abc import Mapping, Sequence
 
 import msgspec
 
-from gpsl.storage.files import Buffer, FileSystem, StorageError
+from gpsl.storage.files import Buffer, FileSystem, StorageError, read_if_present
 from gpsl.storage.records import RECORD_HEADER, encode_record, iterate_records
 
 BLOB_DIRECTORY = "blobs"
@@ -45,9 +45,9 @@ def write_pack(
             path, 0, [header, *(chunk for chunks in blobs.values() for chunk in chunks)]
         )
     except OSError:
-        if is_new:
-            # On a full disk, the checkpoint that frees other blobs needs this space.
-            file_system.delete(path)
+        # No blob in it is needed. On a full disk, the checkpoint that frees other blobs needs this space,
+        # and a bad sector would fail every retry.
+        file_system.delete(path)
         raise
     if is_new:
         file_system.sync(BLOB_DIRECTORY)
@@ -56,7 +56,7 @@ def write_pack(
 def read_packed_blob(file_system: FileSystem, pack_number: int, digest: bytes) -> bytes | None:
     """Return the unverified content, or None if the pack has no valid header that lists `digest`."""
     path = get_pack_path(pack_number)
-    payload = next(iterate_records(file_system.read(path, MAX_HEADER_BYTES)), None)
+    payload = next(iterate_records(read_if_present(file_system, path, MAX_HEADER_BYTES) or b""), None)
     if not payload:
         return None
     if payload[0] != PACK_VERSION:

@@ -1,0 +1,116 @@
+"""A replica with another history never joins or leads. Times are in election timeouts."""
+
+import pytest
+
+from gpsl.consensus import replica_set
+from gpsl.consensus.interface import OverrideRecovery
+from gpsl.consensus.log import ReplicatedLog
+from tests.consensus.test_replica_changes import ChangingScenario
+from tests.deterministic.histories import back_up_cluster, expect_exclusion, restore_cluster, run_history_seed
+from tests.deterministic.scenario import Scenario
+
+
+def commit_payloads(cluster, name, count):
+    payloads = [b"%s %d" % (name, number) for number in range(count)]
+    for payload in payloads:
+        cluster.commit(payload, [payload])
+    cluster.run_for(3)
+    return payloads
+
+
+def discard_history(discarded_count):
+    """Return the cluster, in which the stopped replica 2 has the discarded history, and the payloads."""
+    cluster = Scenario(3)
+    backup = back_up_cluster(cluster)
+    restore_cluster(cluster, backup)
+    commit_payloads(cluster, b"discarded", discarded_count)
+    snapshot, term = cluster.nodes[2].file_system.take_snapshot(), cluster.get_status(2).term
+    restore_cluster(cluster, backup)
+    payloads = commit_payloads(cluster, b"kept", 5)
+    assert cluster.get_status(2).term == term
+    cluster.nodes[2].replace_disk(snapshot)
+    expect_exclusion(cluster, cluster.nodes[2:])
+    return cluster, payloads
+
+
+def test_random_faults_admit_no_other_history():
+    for seed in range(10):
+        run_history_seed(seed)
+
+
+@pytest.mark.parametrize("discarded_count", [1, 5, 20])
+def test_a_discarded_history_of_the_same_term_stays_out_and_blocks_no_restart(discarded_count):
+    cluster, payloads = discard_history(discarded_count)
+    for replica_ids in ([2], [0], [1], [0, 1, 2]):
+        for replica_id in replica_ids:
+            cluster.restart(replica_id)
+        cluster.run_for(5)
+        assert "move its directory" in cluster.get_status(2).problem
+        assert cluster.get_payloads(cluster.get_leader().replica_id) == payloads
+    assert len(cluster.get_payloads(2)) == discarded_count
+
+
+def test_an_empty_replica_does_not_copy_an_excluded_history():
+    cluster, payloads = discard_history(20)
+    cluster.start()
+    cluster.run_for(5)
+    cluster.wipe_and_restart(1)
+    cluster.run_for(10)
+    assert cluster.get_payloads(1) == payloads
+
+
+def test_a_gap_in_another_history_discards_none_of_its_committed_records(monkeypatch):
+    monkeypatch.setattr(ReplicatedLog, "write_checkpoint", lambda self: None)
+    cluster, _ = discard_history(10)
+    node = cluster.nodes[2]
+    node.corrupt_record(4)
+    entries = node.list_intact_entries()
+    cluster.start()
+    cluster.run_for(10)
+    assert cluster.get_status(2).has_diverged
+    assert node.list_intact_entries() == entries
+
+
+@pytest.mark.parametrize("was_leader", [False, True])
+@pytest.mark.parametrize("election_count", [1, 2])
+def test_a_replica_that_was_paused_during_an_override_stays_out(was_leader, election_count):
+    cluster = Scenario(3)
+    entry_count = len(cluster.checker.committed_entries)
+    cluster.nodes[0].kill()
+    for _ in range(election_count):
+        cluster.network.partition()
+        cluster.run_for(3)
+        cluster.network.blocked_links.clear()
+        cluster.elect_leader(2 if was_leader else 1)
+    commit_payloads(cluster, b"lost", 10)
+    cluster.nodes[2].process.pause()
+    cluster.network.partition({0, 1})
+    cluster.nodes[1].replace_disk()
+    cluster.run_for(1)
+    del cluster.checker.committed_entries[entry_count:]
+    cluster.checker.check_election = lambda process, term: None
+    cluster.start()
+    for node in cluster.nodes[:2]:
+        node.process.send_message(OverrideRecovery())
+    payloads = commit_payloads(cluster, b"kept", 5)
+    cluster.network.heal()
+    cluster.nodes[2].process.resume()
+    cluster.propose(2, b"stale")
+    cluster.run_for(15)
+    assert cluster.get_status(2).has_diverged
+    assert b"stale" not in cluster.get_payloads(2)
+    cluster.wipe_and_restart(2)
+    cluster.wait_for_payloads(payloads)
+
+
+def test_a_former_single_replica_on_an_empty_disk_recovers_from_the_added_one(monkeypatch):
+    """Release 0.3.0 accepted this change."""
+    monkeypatch.setattr(replica_set, "_check_growth", lambda *_: None)
+    cluster = ChangingScenario(1)
+    cluster.begin_change(0, 1)
+    cluster.finish_change()
+    payloads = commit_payloads(cluster, b"entry", 30)
+    for _ in range(5):
+        cluster.nodes[0].replace_disk()
+        cluster.run_for(3)
+        cluster.wait_for_payloads(payloads)
