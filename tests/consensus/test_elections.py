@@ -77,6 +77,17 @@ def test_an_fsync_of_several_timeouts_neither_causes_nor_prevents_an_election():
     cluster.commit(b"second")
 
 
+@pytest.mark.parametrize("delays", [[0.7] * 5, [1.3] * 5, [5] * 5, [0, 0.3, 0.3, 3, 4], [0, 3, 3, 0.2, 5]])
+def test_slow_disks_do_not_livelock_an_election(delays):
+    cluster = Scenario(5)
+    for node, delay in zip(cluster.nodes, delays, strict=True):
+        node.draw_disk_delay = lambda delay=delay: delay
+    term = cluster.get_status(0).term
+    cluster.nodes[0].kill(resets_connections=True)
+    cluster.wait_until(cluster.get_leader)
+    assert cluster.get_leader().process.status.term <= term + (1 if len(set(delays)) == 1 else 6)
+
+
 @pytest.mark.parametrize("replica_count", [3, 5])
 @pytest.mark.parametrize(("resets_connections", "max_duration"), [(False, 1.3), (True, 0.3)])
 def test_failover_takes_one_term_and_bounded_simulated_time(replica_count, resets_connections, max_duration):

@@ -74,6 +74,18 @@ def test_leader_with_a_problem_waits_for_a_ready_follower():
     assert len(cluster.checker.leader_names) == 2
 
 
+@pytest.mark.parametrize("slow_id", [0, 1], ids=["leader", "successor"])
+def test_only_ready_replica_leads_although_its_disk_is_slow(slow_id):
+    cluster = Scenario(3)
+    for replica_id in {0, 1, 2} - {slow_id}:
+        raft = cluster.get_replica(replica_id).raft
+        raft.is_application_ready, raft.application_problem = False, "it has another build"
+    cluster.nodes[slow_id].draw_disk_delay = lambda: 3
+    commit_continuously(cluster, 2 * TAKEOVER_TIMEOUT)
+    assert cluster.get_leader() is cluster.nodes[slow_id]
+    assert len(cluster.checker.leader_names) == 1 + slow_id
+
+
 def test_transfer_waits_for_the_log_of_the_successor():
     cluster = Scenario(3)
     cluster.drop_messages(lambda _, receiver_id, message: receiver_id == 2 and isinstance(message, Append))

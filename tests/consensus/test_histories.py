@@ -92,9 +92,11 @@ def test_a_replica_that_was_paused_during_an_override_stays_out(was_leader, elec
     cluster.start()
     for node in cluster.nodes[:2]:
         node.process.send_message(OverrideRecovery())
+    paused_process, cluster.nodes[2].get_role = cluster.nodes[2].process, lambda: None
     payloads = commit_payloads(cluster, b"kept", 5)
+    del cluster.nodes[2].get_role
     cluster.network.heal()
-    cluster.nodes[2].process.resume()
+    paused_process.resume()
     cluster.propose(2, b"stale")
     cluster.run_for(15)
     assert cluster.get_status(2).has_diverged

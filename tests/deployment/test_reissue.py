@@ -31,6 +31,7 @@ def test_reissued_bundles_keep_the_state_and_the_clients(tmp_path):
         run_operator("clients", "revoke", "South")
         run_operator("run", "start", deployment.cluster_file, "--no-check", "--pause-at", 0)
         run_operator("clients", "drop", "East")
+        wait_until(lambda: deployment.get_status()["run"]["build"])
         expected_clients, expected_run = deployment.get_clients(), deployment.get_status()["run"]
 
         # The leader and a state directory give the same roster. The latter needs no valid certificate.

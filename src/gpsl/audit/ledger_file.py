@@ -1,7 +1,8 @@
 """A copy of the ledger in one file.
 
 Format 1 is `MAGIC`, one checksummed record (`gpsl.storage.records`) for each MessagePack `Entry`, and an
-empty record. The empty record distinguishes a complete copy from a truncated one.
+empty record. The empty record distinguishes a complete copy from a truncated one. The entries lack their
+last field, the term nonce.
 """
 
 from collections.abc import Iterable, Iterator
@@ -20,7 +21,7 @@ MAGIC = b"gpsl-ledger-1\n"
 def write_ledger(path: Path, entries: Iterable[Entry]) -> None:
     content = bytearray(MAGIC)
     for entry in entries:
-        content += encode_record(msgspec.msgpack.encode(entry))
+        content += encode_record(msgspec.msgpack.encode(msgspec.structs.astuple(entry)[:-1]))
     content += encode_record(b"")
     try:
         write_file_atomically(path, memoryview(content))

@@ -229,10 +229,10 @@ class Leader:
         """Call this on every tick."""
         if not self._log.replicas.is_quorum([self._replica_id, *self._list_responsive_followers()]):
             return "no majority has replied within the check-quorum timeout"
-        if self._disk_monitor.poll_slowness():
-            self.begin_transfer(self._choose_successor(), "its disk is much slower than the followers' disks")
-        elif application_problem and (successor_id := self._choose_successor()) is not None:
-            self.begin_transfer(successor_id, application_problem)
+        is_slow = self._disk_monitor.poll_slowness()
+        problem = "its disk is much slower than the followers' disks" if is_slow else application_problem
+        if problem and (successor_id := self._choose_successor()) is not None:
+            self.begin_transfer(successor_id, problem)
         if self.transfer is None:
             return None
         successor_id, reason, deadline = self.transfer

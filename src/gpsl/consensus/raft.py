@@ -3,6 +3,8 @@
 - A vote, and a candidate's request for votes, leaves only after the vote is durable.
 - A replica starts an election only after a majority grants its pre-vote. A replica that has recently heard
   from a leader refuses pre-votes (leader stickiness).
+- A replica that has voted waits for the others to store their votes: as long as its own write took, and
+  longer after each election without a winner.
 - A leader steps down when it has not heard from a majority (check-quorum), cannot write to its disk or has
   lost a blob. It transfers its leadership when its disk is slow or its application has a problem.
 - A follower acknowledges only durable entries. The leader counts the acknowledgement only if the follower
@@ -46,6 +48,8 @@ CAMPAIGN_STAGGER = 0.1
 CAMPAIGN_RETRY_RANGE = (0.25, 0.6)
 UNREADY_CAMPAIGN_DELAY = 1.0
 SUCCESSOR_HEAD_START = 1.0
+MAX_VOTE_TIMEOUT = 16.0
+"""The longest wait for other replicas to store their votes."""
 
 
 class Raft:
@@ -87,6 +91,8 @@ class Raft:
         self._pre_votes: set[int] = set()
         self._leader_contact_time = 0.0
         self._campaign_deadline = 0.0
+        self._vote_backoff = 0.0
+        self._successor_id: int | None = None
         self._match_index = 0
         self._stream_id = 0
         self._read_id = 0
@@ -152,6 +158,7 @@ class Raft:
                 if self._log.has_position(message.commit_position):
                     self._count_vote(peer_id, message.is_pre_vote)
             case Resignation() if message.term == self.term:
+                self._successor_id = message.successor_id
                 self.suspect_leader(peer_id, message.successor_id)
             case RecoveryRequest():
                 self._handle_recovery_request(peer_id, message)
@@ -196,7 +203,7 @@ class Raft:
         self._votes = set()
         self._pre_votes = set()
         self._match_index = self._stream_id = self._read_id = 0
-        self._term_leader_id = self._conflict_time = None
+        self._term_leader_id = self._conflict_time = self._successor_id = None
 
     def _is_vote_durable(self) -> bool:
         return self._durable_vote == Vote(self.term, self._voted_id)
@@ -204,14 +211,18 @@ class Raft:
     def _write_vote(self) -> None:
         if self._is_vote_write_pending:
             return
-        vote = Vote(self.term, self._voted_id)
+        vote, start_time = Vote(self.term, self._voted_id), self._clock.now
 
         def finish_write(_: None) -> None:
             self._is_vote_write_pending = False
             self._durable_vote = vote
             if self.recovery is None:
                 # An election's timeout starts after the fsync, however slow that is.
-                self._campaign_deadline = max(self._campaign_deadline, self._get_retry_deadline())
+                deadline = self._get_retry_deadline()
+                if vote.candidate_id is not None and self.leader_id is None:
+                    deadline += min(self._clock.now - start_time + self._vote_backoff, MAX_VOTE_TIMEOUT)
+                    self._vote_backoff = min(2 * self._vote_backoff + CAMPAIGN_STAGGER, MAX_VOTE_TIMEOUT)
+                self._campaign_deadline = max(self._campaign_deadline, deadline)
                 if vote == Vote(self.term, self.replica_id):
                     self._count_vote(self.replica_id, is_pre_vote=False)
 
@@ -275,6 +286,8 @@ class Raft:
             is_granted &= self.leader is None and not (self.leader_id is not None and is_recent)
             if is_granted and (request.last_position, -peer_id) > (last_position, -self.replica_id):
                 self._pre_votes = set()
+            if is_granted and peer_id == self._successor_id:  # It is silent until its own vote is durable.
+                self._campaign_deadline, self._successor_id = self._clock.now + MAX_VOTE_TIMEOUT, None
         else:
             is_granted &= self._voted_id in (None, peer_id)
             if is_granted:
@@ -301,6 +314,7 @@ class Raft:
             logger.info("replica %d leads term %d", self.replica_id, self.term)
             self._votes, self._pre_votes = set(), set()
             self.leader_id = self._term_leader_id = self.replica_id
+            self._vote_backoff = 0.0
             self.leader = Leader(
                 self.replica_id,
                 (self.term, self._nonce),
@@ -317,10 +331,9 @@ class Raft:
         self._stop_leading()
         if transfer:
             self._campaign_deadline += 2 * SUCCESSOR_HEAD_START
+            self._successor_id = transfer.successor_id
         for peer_id in self._outboxes:
-            self._network.send_control(
-                peer_id, Resignation(self.term, transfer.successor_id if transfer else None)
-            )
+            self._network.send_control(peer_id, Resignation(self.term, self._successor_id))
 
     def _stop_leading(self) -> None:
         if self.leader is not None:
@@ -333,6 +346,7 @@ class Raft:
 
     def _follow_leader(self, leader_id: int) -> None:
         self.leader_id = self._term_leader_id = leader_id
+        self._vote_backoff = 0.0
         self._votes, self._pre_votes = set(), set()
         self._leader_contact_time = self._clock.now
         self._campaign_deadline = self._clock.now + 1 + self._get_stagger(leader_id)

@@ -100,7 +100,7 @@ class Startup:
         if isinstance(message, TermMessage):
             self._loaded_ids.add(peer_id)
             self._has_leader |= isinstance(message, Heartbeat)
-        elif isinstance(message, RepairRequest):
+        elif isinstance(message, RepairRequest) and gap:  # Before the load, `peer_id` may have been removed.
             self._server.handle_request(peer_id, message, self._committed_replicas)
         elif isinstance(message, RepairReply) and gap and message.request == _build_request(gap):
             self._replies[peer_id] = message

@@ -17,6 +17,7 @@ from gpsl.consensus.log_segments import (
     LogWriter,
     find_segment,
     list_segments,
+    locate_corruption,
     scan_log,
     scan_records,
 )
@@ -170,6 +171,24 @@ def load_stored_state(
         log_writer,
         corruption,
     )
+
+
+def read_recoverable_entries(file_system: FileSystem) -> Iterator[Entry]:
+    """Yield the entries that are committed, or that a restart of all replicas commits. Change no file.
+
+    Raise `StorageError` if one of them is damaged, or if a later term may have replaced one.
+    """
+    commit_index = read_metadata(file_system, LogSummary)[0].index
+    last_entry = Entry(0, 0, b"")
+    for record in scan_records(file_system, 1):
+        if isinstance(record, CorruptLogError):
+            raise record
+        last_entry, commit_index = record[0], max(commit_index, record[1])
+        yield last_entry
+    if last_entry.index < commit_index:
+        raise locate_corruption(file_system, last_entry.index + 1)
+    if last_entry.index > commit_index and read_metadata(file_system, Vote)[0].term > last_entry.term:
+        raise StorageError(f"a later leader may have replaced the log entries from {commit_index + 1} on")
 
 
 def _verify_old_records(

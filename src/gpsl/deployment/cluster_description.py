@@ -10,7 +10,6 @@ from gpsl.deployment.bundle import BundleFile, read_bundle_file
 from gpsl.deployment.roster import (
     Roster,
     check_state_directory,
-    read_committed_replicas,
     read_log,
     replay_roster,
 )
@@ -31,8 +30,9 @@ def export_description(bundle_directory: Path, state_directory: Path, output_dir
     template = read_bundle_file(bundle_directory)
     if template.clients:
         check_state_directory(state_directory, template.clients)
-    roster = replay_roster(read_log(state_directory))
-    replicas = select_latest_set(template.get_replicas(), read_committed_replicas(state_directory))
+    entries = read_log(state_directory)
+    roster = replay_roster(entries)
+    replicas = select_latest_set(template.get_replicas(), *(entry.replicas for entry in entries))
     description = ClusterDescription(msgspec.structs.replace(template, replicas=replicas), roster)
     path = output_directory / DESCRIPTION_FILE_NAME
     try:

@@ -1,0 +1,75 @@
+"""The roster and the replicas that `gpsl reissue` reads from a state directory."""
+
+import pytest
+
+from gpsl.consensus.interface import Entry
+from gpsl.consensus.log_segments import LogWriter
+from gpsl.consensus.metadata import LogSummary, Vote, store_metadata
+from gpsl.deployment.bundle import ClientRegistration, read_bundle_file
+from gpsl.deployment.cluster_description import export_description, read_description
+from gpsl.deployment.roster import check_state_directory
+from gpsl.errors import GpslError
+from gpsl.ledger import commands
+from gpsl.storage.files import LocalFileSystem
+from tests.cli.harness import Deployment
+from tests.consensus.replica_sets import complete_change
+from tests.deterministic.cluster import locate_record
+
+
+class StateDirectory:
+    """No record states the commit of its last entry, which replaces the replica."""
+
+    def __init__(self, path):
+        with Deployment(path, 1, ["North"]) as deployment:
+            self.bundle_path = deployment.bundles / "replicas" / "0"
+        bundle = read_bundle_file(self.bundle_path)
+        self.path, self.clients = path / "state", bundle.clients
+        (self.path / "consensus" / "log").mkdir(parents=True)
+        self.file_system = LocalFileSystem(self.path / "consensus")
+        logged_commands = [
+            commands.RegisterClients([("North", bundle.clients[0].serial)]),
+            commands.RegisterClients([("North", 7)]),
+            commands.RevokeCertificates(0, [7]),
+        ]
+        payloads = [b"", *(commands.encode_record(command, 0.0, "") for command in logged_commands)]
+        entries = [Entry(1, index, payload) for index, payload in enumerate(payloads, 1)]
+        entries.append(Entry(1, 5, b"", replicas=complete_change(bundle.get_replicas(), "x")))
+        LogWriter(self.file_system).append(entries, 4)
+
+    def corrupt_record(self, index):
+        name, _, end = locate_record(self.file_system, index)
+        self.file_system.write(name, end - 1, [b"\xff"])
+
+    def export_description(self):
+        return read_description(export_description(self.bundle_path, self.path, self.path / "output"))
+
+
+def test_the_description_has_the_last_replicas_and_no_revoked_serial(tmp_path):
+    directory = StateDirectory(tmp_path)
+    description = directory.export_description()
+    assert description.roster.current_clients == directory.clients
+    assert list(description.template.get_replicas().addresses) == [1]
+
+
+@pytest.mark.parametrize("index", range(1, 6))
+def test_a_corrupt_record_is_named(tmp_path, index):
+    directory = StateDirectory(tmp_path)
+    store_metadata(directory.file_system, LogSummary(5))
+    directory.corrupt_record(index)
+    with pytest.raises(GpslError, match=f"log record {index} .* another replica"):
+        directory.export_description()
+
+
+def test_an_entry_that_a_later_term_may_have_replaced_is_refused(tmp_path):
+    directory = StateDirectory(tmp_path)
+    store_metadata(directory.file_system, Vote(2))
+    with pytest.raises(GpslError, match="may have replaced the log entries from 5 on"):
+        directory.export_description()
+
+
+def test_another_cluster_is_refused_although_its_first_record_is_corrupt(tmp_path):
+    directory = StateDirectory(tmp_path)
+    directory.corrupt_record(1)
+    check_state_directory(directory.path, directory.clients)
+    with pytest.raises(GpslError, match="belongs to another cluster"):
+        check_state_directory(directory.path, [ClientRegistration("North", 1)])
