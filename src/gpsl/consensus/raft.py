@@ -3,8 +3,8 @@
 - A vote, and a candidate's request for votes, leaves only after the vote is durable.
 - A replica starts an election only after a majority grants its pre-vote. A replica that has recently heard
   from a leader refuses pre-votes (leader stickiness).
-- A replica that has voted waits for the others to store their votes: as long as its own write took, and
-  longer after each election without a winner.
+- A replica that has voted waits for the others to store their votes: twice as long as its own write took,
+  and longer after each election without a winner.
 - A leader steps down when it has not heard from a majority (check-quorum), cannot write to its disk or has
   lost a blob. It transfers its leadership when its disk is slow or its application has a problem.
 - A follower acknowledges only durable entries. The leader counts the acknowledgement only if the follower
@@ -220,7 +220,8 @@ class Raft:
                 # An election's timeout starts after the fsync, however slow that is.
                 deadline = self._get_retry_deadline()
                 if vote.candidate_id is not None and self.leader_id is None:
-                    deadline += min(self._clock.now - start_time + self._vote_backoff, MAX_VOTE_TIMEOUT)
+                    write_time = 2 * (self._clock.now - start_time)  # A voter may store the term first.
+                    deadline += min(write_time + self._vote_backoff, MAX_VOTE_TIMEOUT)
                     self._vote_backoff = min(2 * self._vote_backoff + CAMPAIGN_STAGGER, MAX_VOTE_TIMEOUT)
                 self._campaign_deadline = max(self._campaign_deadline, deadline)
                 if vote == Vote(self.term, self.replica_id):

@@ -21,7 +21,7 @@ from gpsl.consensus.log_segments import (
     scan_log,
     scan_records,
 )
-from gpsl.consensus.metadata import LogSummary, Vote, load_metadata
+from gpsl.consensus.metadata import LogSummary, Vote, load_metadata, read_metadata
 from gpsl.consensus.replica_set import ReplicaSet, select_latest_set
 from gpsl.storage.blobs import BLOB_DIRECTORY, BlobError, UnreadableBlobError, list_blobs, verify_blob
 from gpsl.storage.files import FileSystem, StorageError

@@ -1,0 +1,14 @@
+# A former single replica replaced the cluster with an empty one
+
+**Case:** `wiped_replica_leads_alone`, found by an independent test of the consensus, after a change from 1 replica to 2.
+
+**Cause.** The first bundle names only replica 0. On an empty directory, that replica polled nobody and elected itself.
+
+**Fix.** No replica can tell this from a first start while the other is unreachable, so a change that keeps a single replica in a larger set is
+refused; it must get another address, and so another id. For clusters that 0.3.0 changed, a replica without known peers waits 2 election
+timeouts, and recovers from any replica that connects. If none does, it still leads alone, but the other [keeps its log](override-reuses-term.md).
+Installing the bundle that the change wrote removes that risk.
+
+**Tests.** `test_an_earlier_set_must_not_become_a_minority`, `test_a_former_single_replica_on_an_empty_disk_recovers_from_the_added_one`.
+
+**Cost.** A single replica leads 0.8 s later.
