@@ -65,6 +65,7 @@ class Evaluation:
         self._burst_start_times: dict[int, float] = {}
         self._unreadable_counts: Counter[int] = Counter()
         self._emptied_clients: set[int] = set()
+        self._omitted_clients: set[int] = set()
         self._total_rows: dict[int, int] = {}
         self._clients_at_trainer: set[int] = set()
         self._weights: memoryview | None = None
@@ -151,6 +152,11 @@ class Evaluation:
             case trainer.RowsEvaluated():
                 self._clients_at_trainer.discard(reply.client)
                 self._continue_client(reply.client)
+            case trainer.EvaluationFinished() if self.is_required and (
+                failed_clients := sorted(set(reply.result.missing_clients) - self._omitted_clients)
+            ):
+                error = "the metrics raise for the clients that `gpsl run metrics` lists as missing"
+                return RecordEvaluation(self.checkpoint.step, 0, {}, [], failed_clients, error)
             case trainer.EvaluationFinished():
                 return msgspec.structs.replace(
                     reply.result,
@@ -186,6 +192,7 @@ class Evaluation:
             missing_clients = sorted(
                 {*self._get_departed_clients(), *self._next_rows, *self._emptied_clients}
             )
+            self._omitted_clients = set(missing_clients)
             self._next_rows.clear()
             self._environment.send_to_trainer(
                 trainer.FinishEvaluation(self.evaluation_id, self.checkpoint.step, missing_clients)

@@ -1,11 +1,13 @@
 """Computes validation metrics on a committed state, apart from the model that is being trained."""
 
+import contextlib
 import functools
 import logging
 import math
+import statistics
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
-from typing import Any
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any, NamedTuple
 
 import torch
 from torch.utils._pytree import tree_map
@@ -39,8 +41,13 @@ from gpsl.trainer.task_state import TaskState, create_local_objects
 
 logger = logging.getLogger(__name__)
 
-_Rows = tuple[Any, torch.Tensor]
-"""Outputs, as a tensor or a container of tensors, and labels."""
+
+class _Batch(NamedTuple):
+    outputs: Any
+    """A tensor or a container of tensors."""
+    labels: torch.Tensor
+    loss: float
+    """Directly after the forward pass, or NaN if `compute_loss` raised."""
 
 
 def has_validation(task: Task) -> bool:
@@ -59,7 +66,9 @@ class Evaluator:
         self._variables_tree: dict[str, Any] = {}
         self._halves: list[torch.nn.Module] = []
         self._device = device
-        self._rows: defaultdict[int, list[_Rows]] = defaultdict(list)
+        self._rows: defaultdict[int, list[_Batch]] = defaultdict(list)
+        self._shared_modules: list[torch.nn.Module] = []
+        """The layers without tensors that the trained model has too."""
         self._model: torch.nn.Module
         self._layout: Layout
 
@@ -104,7 +113,8 @@ class Evaluator:
     def load_state(self, state: bytes | memoryview, layout: Layout) -> tuple[memoryview, int | None]:
         """Begin an evaluation. Return its client-side weights, and their version unless it is the newest."""
         self._rows.clear()
-        self._layout = layout
+        self._layout, thread_count = layout, torch.get_num_threads()
+        modes = {module: module.training for module in self._trained_model.modules()}
         trees = decode_state(state)
         if self._halves:
             self._task_attributes.reset_attributes()
@@ -126,6 +136,9 @@ class Evaluator:
         TaskState(self._task, self._variables, self._task_attributes).load_state(trees)
         self._variables_tree = trees.get("task", {})
         self._model.eval()
+        self._shared_modules = [module for module in self._model.modules() if module in modes]
+        _set_modes(modes)
+        set_trainer_threads(thread_count, self._device)  # The Task's constructor may set another count.
         weights = WeightsCodec(client_model).encode_weights(trees["client"].get("average"))
         return memoryview(weights), paired_client.get("version")
 
@@ -133,13 +146,40 @@ class Evaluator:
     def add_rows(self, client: int, activations: memoryview, labels: memoryview) -> None:
         self._load_variables()
         dtype = get_torch_dtype(self._layout.compute_dtype)
-        batches = decode_rows(activations, self._layout.activation).split(self._training.batch_size)
-        parts = []
-        for batch in batches:
-            with select_precision(self._training, self._device):
-                outputs = self._model(batch.to(self._device, dtype))
-            parts.append(tree_map(functools.partial(_convert_output, len(batch)), outputs))
-        self._rows[client].append((_concatenate_rows(parts), decode_rows(labels, self._layout.label)))
+        batch_size = self._training.batch_size
+        for batch, batch_labels in zip(
+            decode_rows(activations, self._layout.activation).split(batch_size),
+            decode_rows(labels, self._layout.label).split(batch_size),
+            strict=True,
+        ):
+            copy_count = 2 if len(batch) == 1 < batch_size else 1  # `squeeze()` would remove a single row.
+            inputs = torch.cat([batch] * copy_count).to(self._device, dtype)
+            with self._evaluate_shared_modules(), select_precision(self._training, self._device):
+                outputs = tree_map(functools.partial(_convert_output, len(inputs)), self._model(inputs))
+            loss = self._compute_batch_loss(outputs, torch.cat([batch_labels] * copy_count))
+            outputs = tree_map(functools.partial(_select_first_copy, copy_count), outputs)
+            self._rows[client].append(_Batch(outputs, batch_labels, loss))
+
+    @contextlib.contextmanager
+    def _evaluate_shared_modules(self) -> Iterator[None]:
+        modes = {module: module.training for module in self._shared_modules}
+        _set_modes(dict.fromkeys(modes, False))
+        try:
+            yield
+        finally:
+            _set_modes(modes)
+
+    def _compute_batch_loss(self, outputs: Any, labels: torch.Tensor) -> float:
+        try:
+            return float(self._task.compute_loss(*_concatenate_rows([(outputs, labels)])))
+        except Exception:  # The loss may be undefined for few rows. An error of all rows recurs when pooling.
+            return math.nan
+
+    def _has_auxiliary_loss(self) -> bool:
+        """Return whether `compute_loss` reads something that the last forward pass has stored."""
+        batches = (batch for batches in self._rows.values() for batch in batches if len(batch.labels) > 1)
+        first = next((batch for batch in batches if not math.isnan(batch.loss)), None)
+        return first is not None and self._compute_batch_loss(first.outputs, first.labels) != first.loss
 
     def _load_variables(self) -> None:
         """Between two requests, the global variables have the values of the speculative steps."""
@@ -150,7 +190,13 @@ class Evaluator:
 
     def _finish_evaluation(self, request: messages.FinishEvaluation) -> messages.EvaluationFinished:
         clients = sorted(self._rows.keys() - request.missing_clients)
-        sample_count, values = self._compute_values(clients)
+        try:
+            sample_count, values = self._compute_values(clients)
+        except Exception:
+            if not (clients := self._select_valid_clients(clients)):
+                raise
+            sample_count, values = self._compute_values(clients)
+        missing_clients = sorted({*request.missing_clients, *self._rows.keys() - clients})
         per_client = list(map(self._compute_client_metrics, clients))
         self._rows.clear()
         result = RecordEvaluation(
@@ -158,10 +204,27 @@ class Evaluator:
             sample_count,
             _select_finite(values),
             per_client,
-            request.missing_clients,
+            missing_clients,
             non_finite_metrics=[name for name, value in values.items() if not math.isfinite(value)],
         )
         return messages.EvaluationFinished(request.evaluation_id, result)
+
+    def _select_valid_clients(self, clients: list[int]) -> list[int]:
+        """A client whose own metrics raise may only lack a class, so it is tried together with the others."""
+
+        def has_metrics(group: list[int]) -> bool:
+            with contextlib.suppress(Exception):
+                return bool(self._compute_values(group))
+            return False
+
+        valid_clients = [client for client in clients if has_metrics([client])]
+        groups = [sorted(set(clients) - set(valid_clients))]
+        while valid_clients and groups:
+            if has_metrics(valid_clients + (group := groups.pop())):
+                valid_clients += group
+            elif len(group) > 1:
+                groups += [group[: len(group) // 2], group[len(group) // 2 :]]
+        return sorted(valid_clients)
 
     def _compute_client_metrics(self, client: int) -> ClientMetrics:
         """A metric may be undefined for one client, such as an AUROC without a positive sample."""
@@ -169,7 +232,7 @@ class Evaluator:
             return ClientMetrics(client, *self.compute_metrics([client]))
         except Exception as error:
             logger.warning("the client with index %d has no metrics: %s", client, describe_exception(error))
-            return ClientMetrics(client, sum(len(labels) for _, labels in self._rows[client]), {})
+            return ClientMetrics(client, sum(len(batch.labels) for batch in self._rows[client]), {})
 
     @torch.no_grad()
     def compute_metrics(self, clients: Iterable[int]) -> tuple[int, dict[str, float]]:
@@ -178,18 +241,34 @@ class Evaluator:
         return sample_count, _select_finite(values)
 
     def _compute_values(self, clients: Iterable[int]) -> tuple[int, dict[str, float]]:
-        if not (parts := [rows for client in clients for rows in self._rows[client]]):
+        if not (batches := [batch for client in clients for batch in self._rows[client]]):
             return 0, {}
         self._load_variables()
+        parts = [(batch.outputs, batch.labels) for batch in batches]
+        loss: float | torch.Tensor
+        if self._has_auxiliary_loss():
+            row_counts = [len(batch.labels) for batch in batches]
+            loss = statistics.fmean([batch.loss for batch in batches], row_counts)
+        else:
+            loss = self._task.compute_loss(*_concatenate_rows(parts))  # It may change this copy in place.
         outputs, labels = _concatenate_rows(parts)
         metrics: dict[str, float | torch.Tensor] = {
-            "loss": self._task.compute_loss(outputs, labels),
+            "loss": loss,
             **self._task.compute_metrics(outputs, labels),
         }
         with convert_task_errors("converting the results of compute_metrics to numbers"):
             return len(labels), {
                 escape_surrogates(str(name)): float(value) for name, value in metrics.items()
             }
+
+
+def _set_modes(modes: dict[torch.nn.Module, bool]) -> None:
+    for module, is_training in modes.items():
+        module.training = is_training
+
+
+def _select_first_copy(copy_count: int, output: torch.Tensor | None) -> torch.Tensor | None:
+    return None if output is None else output.chunk(copy_count)[0]
 
 
 def _select_finite(values: dict[str, float]) -> dict[str, float]:

@@ -1,0 +1,89 @@
+"""The metrics are those of a plain validation loop, and validation leaves the trainer unchanged."""
+
+import pytest
+import torch
+
+import gpsl
+from gpsl.client.engine import ClientEngine
+from gpsl.model.tensors import encode_tensor
+from gpsl.protocol import trainer_messages as messages
+from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings
+from gpsl.trainer.engine import TrainingEngine
+from gpsl.trainer.evaluator import Evaluator
+from tests.training.test_trainer import CPU
+
+DROPOUT = torch.nn.Dropout()
+
+
+class Server(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.scale, self.dropout = torch.nn.Parameter(torch.ones(())), DROPOUT
+
+    def forward(self, inputs):
+        self.penalty = inputs.mean()
+        return (self.scale * self.dropout(inputs)).squeeze()
+
+
+class RegressionTask(gpsl.Task):
+    def __init__(self):
+        torch.set_num_threads(self.config.get("threads", 1))
+
+    def build_client_model(self):
+        return torch.nn.Linear(1, 1)
+
+    def build_server_model(self):
+        self.server = Server()
+        return self.server
+
+    def build_optimizer(self, parameters):
+        return torch.optim.SGD(parameters, 0.1)
+
+    def compute_loss(self, outputs, labels):
+        return (outputs - labels.clamp_(min=0)).abs().mean() + self.server.penalty
+
+    def compute_metrics(self, outputs, labels):
+        if labels.max() > 1 or not labels.any():
+            raise ValueError
+        return {"label_sum": labels.sum(), "caf\udce9": 0}
+
+    def load_dataset(self, client):
+        return []
+
+
+def run_evaluation(client_rows, **config):
+    """`client_rows` has each client's activations and labels."""
+    settings = RunSettings(TrainingSettings(2, task=f"{__name__}:RegressionTask"), task=config)
+    layout = ClientEngine(settings, CPU).measure_layout(torch.zeros(2, 1), torch.zeros(2))
+    engine = TrainingEngine(settings, CPU)
+    engine.initialize_state(PipelineSettings(), 1, None)
+    evaluator, state = Evaluator(settings, engine.model, CPU), engine.encode_state()
+    requests = [messages.BeginEvaluation(1, layout, b"", 1)]
+    for client, rows in enumerate(client_rows):
+        requests.append(messages.EvaluateRows(1, client, *map(encode_tensor, torch.tensor(rows).float())))
+    replies = [
+        evaluator.handle_request(r, lambda _: state) for r in (*requests, messages.FinishEvaluation(1, 0, []))
+    ]
+    assert [reply for reply in replies if isinstance(reply, messages.EvaluationFailed)] == []
+    return replies[-1].result
+
+
+def test_each_batch_has_its_own_auxiliary_loss_and_may_have_one_row():
+    result = run_evaluation([([1, 3, 5], [1, 1, 1]), ([11], [1])])
+    assert result.metrics["loss"] == pytest.approx(4 + 5)
+    assert [client.metrics["loss"] for client in result.clients] == pytest.approx([2 + 3, 10 + 11])
+
+
+def test_metrics_get_the_original_labels_and_valid_names():
+    metrics = run_evaluation([([0, 0], [-1, -1])]).metrics
+    assert metrics == {"loss": 0, "label_sum": -2, r"caf\udce9": 0}
+
+
+def test_only_the_client_with_an_invalid_label_is_left_out():
+    result = run_evaluation([([0, 0], [1, 0]), ([0, 0], [1, 2]), ([0, 0], [0, 0])])
+    assert (result.missing_clients, result.sample_count, result.metrics["label_sum"]) == ([1], 4, 1)
+
+
+def test_shared_layer_and_thread_count_are_unchanged():
+    run_evaluation([([0, 0], [1, 0])], threads=2)
+    assert DROPOUT.training and torch.get_num_threads() == 1
