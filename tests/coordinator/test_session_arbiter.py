@@ -47,3 +47,24 @@ def test_process_with_other_data_gives_way_to_the_refused_one(leader):
     assert leader.arbiter.exclude_process(CLIENT)
     assert not leader.arbiter.admit_session(CLIENT, 0, FIRST_PROCESS)
     assert leader.arbiter.admit_session(CLIENT, 1, SECOND_PROCESS)
+
+
+def test_sample_is_unreadable_only_if_both_processes_have_failed_to_read_it(leader):
+    assert leader.arbiter.confirm_unreadable_samples(CLIENT, ["a"])
+    leader.arbiter.admit_session(CLIENT, 1, SECOND_PROCESS)
+    assert not leader.arbiter.confirm_unreadable_samples(CLIENT, ["b"])
+    assert leader.arbiter.admit_session(CLIENT, 1, SECOND_PROCESS)
+    assert not leader.arbiter.admit_session(CLIENT, 0, FIRST_PROCESS)
+    assert not leader.arbiter.confirm_unreadable_samples(CLIENT, ["b", "c"])
+    assert leader.arbiter.admit_session(CLIENT, 0, FIRST_PROCESS)
+    assert leader.arbiter.confirm_unreadable_samples(CLIENT, ["b"])
+
+
+def test_second_process_drops_no_sample_until_the_first_has_been_gone_for_the_timeout(leader):
+    leader.arbiter.admit_session(CLIENT, 1, SECOND_PROCESS)
+    leader.sessions.close_session(CLIENT, 0)
+    leader.arbiter.admit_session(CLIENT, 1, SECOND_PROCESS)
+    leader.now = 299
+    assert not leader.arbiter.confirm_unreadable_samples(CLIENT, ["a"])
+    leader.now = 301
+    assert leader.arbiter.confirm_unreadable_samples(CLIENT, ["a"])

@@ -3,9 +3,10 @@
 A session belongs to its process until it closes or is silent, and another process is refused meanwhile. A
 gateway enforces that among its own connections, and the leader across gateways. After a failover either
 process can be first, so one whose data differs from the committed sample list gives way to the other.
+So does one that cannot read a sample, until both have failed to.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 from gpsl.coordinator.sessions import Sessions
 from gpsl.protocol import client_messages as wire
@@ -23,6 +24,10 @@ class SessionArbiter:
         self._conflict_ends: dict[int, float] = {}
         self._exclusion_ends: dict[tuple[int, int], float] = {}
         """By client and process."""
+        self._takeover_ends: dict[int, float] = {}
+        """Until then, the process that a refused one has replaced may only be disconnected."""
+        self._unreadable_reports: dict[tuple[int, object], set[int]] = {}
+        """The processes that have failed to read it, by client and sample."""
 
     @property
     def _conflict_duration_s(self) -> float:
@@ -43,8 +48,8 @@ class SessionArbiter:
             self.record_conflict(client)
             self._sessions.send_request(client, wire.Heartbeat())  # Its gateway closes a silent session.
         elif self._get_time() >= self._exclusion_ends.get((client, process_id), 0):
-            if is_new_process:
-                self._conflict_ends.pop(client, None)
+            if is_new_process and self._get_time() < self._conflict_ends.pop(client, 0):
+                self._takeover_ends[client] = self._get_time() + self._get_timeout_s()
             self._process_ids[client] = process_id
             self._sessions.open_session(client, gateway)
             return True
@@ -54,11 +59,23 @@ class SessionArbiter:
     def record_conflict(self, client: int) -> None:
         self._conflict_ends[client] = self._get_time() + self._conflict_duration_s
 
+    def confirm_unreadable_samples(self, client: int, samples: Collection[object]) -> bool:
+        """Return whether no other process of `client` may have `samples`. Otherwise let that one try."""
+        if self._get_time() >= max(self._conflict_ends.get(client, 0), self._takeover_ends.get(client, 0)):
+            return True
+        for sample in samples:
+            self._unreadable_reports.setdefault((client, sample), set()).add(self._process_ids[client])
+        if all(len(self._unreadable_reports[client, sample]) > 1 for sample in samples):
+            return True
+        self.exclude_process(client)
+        return False
+
     def exclude_process(self, client: int) -> bool:
         """Close the client's session in favour of its other process. Return whether it has one."""
         gateway = self._sessions.get_gateway(client)
         if gateway is None or client not in self.get_conflicting_clients():
             return False
+        self._exclusion_ends = {key: end for key, end in self._exclusion_ends.items() if key[0] != client}
         self._exclusion_ends[client, self._process_ids[client]] = self._get_time() + self._conflict_duration_s
         self._sessions.refuse_session(client, gateway)
         return True

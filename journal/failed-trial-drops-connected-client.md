@@ -1,0 +1,24 @@
+# A connected client lost a whole epoch
+
+Case: `failed_trial_drops_connected_client`. Found by an independent test of the sampling.
+
+**Symptom.** A client that had left and was back needed 3 s longer than the others to join the run after a failed trial.
+That run used none of its 30,000 samples.
+
+**Cause.** An inventory round awaited a departed client only while it had a session. A new run, a failover and a
+reconnection all end sessions.
+
+**Fix.** A round awaits every departed client until it answers or times out, unless this leader knows that it is
+offline: it has announced its departure, has been silent for a whole timeout, or its absence was accepted, and it has
+had no session since. Silence counts only while the run may train, and the off hours erase that knowledge. The round
+after the last epoch, which only lends samples, does not wait. The special wait after `gpsl run continue` is gone. A
+client that misses the opening anyway [enters later](no-return-after-boundary.md).
+
+**Rejected.** A full timeout in every round: a clinic that has left for good would cost 300 s in each epoch.
+
+**Cost.** If a departed client stays away, an epoch that ends within `departure_timeout_s` of a failover, a continuation
+or the start of the training hours waits for the rest of that time, and so does the run after a failed trial. `gpsl
+clients drop` avoids it.
+
+**Tests.** `test_new_leader_awaits_a_departed_client_that_is_back` and `test_client_that_has_left_delays_no_epoch` in
+tests/cluster_simulation/test_epoch_membership.py.
