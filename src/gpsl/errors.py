@@ -1,5 +1,7 @@
 """Errors that the command line reports as one message, without a traceback."""
 
+PASS_MISMATCH = "two passes over the same samples"
+NON_FINITE_GRADIENT = "its weight gradients contain NaN or infinity (if training diverges, lower the rate)"
 SAMPLE_LIST_CHANGED = "the dataset differs from the sample list that was committed for this epoch"
 """The client logs it, and the leader shows it as that client's problem."""
 

@@ -31,7 +31,6 @@ class Client:
     def __init__(self, leader_link_count=5):
         self.sent_messages, self.jobs, self.failures = [], [], []
         self.worker = Mock(fingerprint=bytes(32), chain=build_chain(SEEN_LINK_COUNT))
-        self.worker.gradient_windows.window_count = 2
         self.protocol = ClientProtocol("0", self, Mock(own_key=MASKING_KEY))
         self.receive_message(wire.Announcement(1, RUN_ID, RunSettings(), 0, leader_link_count))
 
@@ -81,9 +80,7 @@ def test_leader_that_extends_the_chain_is_served(first_index, build_request):
     client.receive_message(build_request(4, get_weights(4)))
     chain_hash = read_link(client.worker.chain, SEEN_LINK_COUNT - 1).chain_hash
     assert client.sent_messages == [
-        wire.Join(
-            1, RUN_ID, bytes(32), SEEN_LINK_COUNT, chain_hash, MASKING_KEY, 0, wire.GradientHistory(5, 2)
-        )
+        wire.Join(1, RUN_ID, bytes(32), SEEN_LINK_COUNT, chain_hash, MASKING_KEY, 0)
     ]
     assert client.worker.chain.content == build_chain(5).content
     assert len(client.jobs) == 1 and not client.failures
@@ -167,11 +164,3 @@ def test_run_of_another_task_is_refused_before_the_task_is_imported(monkeypatch,
     assert "'other:Task'" in str(failure) and "'clinic:Task'" in str(failure)
     send.assert_called_once_with(LEADER, wire.Problem(str(failure)))
     resources.get_engine.assert_not_called()
-
-
-def test_gradient_of_an_unpaced_window_does_not_overtake_a_paced_one():
-    client = Client()
-    for window, is_paced in enumerate([True, False]):
-        reply = wire.BackwardReply(wire.RequestKey(1, window, bytes(32), EMPTY), memoryview(bytes(2**16)))
-        client.protocol._send_reply(reply, is_paced, 0)
-    assert list(map(type, client.sent_messages)) == [wire.Join, wire.UploadOffer, wire.UploadOffer]

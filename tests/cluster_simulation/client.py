@@ -20,13 +20,6 @@ HANG_POLL_INTERVAL = 0.2
 REDIAL_DELAY = 0.1
 
 
-class GradientWindows:
-    window_count = 0
-
-    def add_window(self, window):
-        self.window_count = max(self.window_count, window + 1)
-
-
 class Client:
     """A client's machine: its dataset, its disk, and the process that runs on it, if any."""
 
@@ -39,7 +32,6 @@ class Client:
         self.unreadable_indices = set()
         self.saved_sample_counts = set()
         self.chains = defaultdict(lambda: MemoryChain(self.check_writable))
-        self.gradient_windows = defaultdict(GradientWindows)
         self.is_disk_full = False
         self.disk_number = 0
         self.has_outage = self.has_had_outage = False

@@ -22,12 +22,8 @@ class ClientReplies:
         self._gradient_parts = defaultdict(bytes)
         self._backward_requests = {}
         self._partial_sums = defaultdict(dict)
-        self._complete_sums = {}
-        """By window, the leader's term and what each client contributed."""
-        self._recorded_window_counts = defaultdict(int)
-        """By client, what its disk should hold about the gradients that it has sent."""
-        self._unrecorded_windows = set()
-        """A client has lost the record of its gradient in their complete sum."""
+        self._readable_sums = {}
+        """For each sample of a sum that a replica could read, what each client contributed to that sum."""
 
     def record_request(self, client, request):
         if isinstance(request, wire.ForwardRequest):
@@ -66,35 +62,33 @@ class ClientReplies:
             case wire.BackwardReply():
                 window = reply.request_key.window
                 self._gradient_senders[reply.request_key.attempt, window].add(client)
-                self._recorded_window_counts[client] = max(self._recorded_window_counts[client], window + 1)
 
     def check_received_gradient(self, client, key):
-        """A sum is complete when the neighbors of all its clients are in it."""
         request, gradients = self._backward_requests[client, key.attempt, key.window, key.revision]
+        forward_request = self._revisions[client, key.attempt, key.window, key.revision]
         terms = self._partial_sums[request.training_pass, key.window]
-        terms[client] = request.neighbors, bytes(key.positions), gradients
-        if all(neighbor in terms for neighbors, *_ in terms.values() for neighbor in neighbors):
-            self.summed_windows.add(key.window)
-            self._check_complete_sum(key.window, key.attempt >> 32, terms)
+        terms[client] = request, _list_rows(forward_request), gradients
+        if not any(request.holds_sum_key for request, *_ in terms.values()):
+            self.check_unmasked_sum(request.training_pass, key.window)
 
-    def _check_complete_sum(self, window, leader_term, terms):
-        previous_leader_term, previous_terms = self._complete_sums.get(window, (leader_term, terms))
-        is_excluded = window in self._unrecorded_windows and leader_term != previous_leader_term
-        require(
-            is_excluded or terms == previous_terms,
-            f"the replicas have received two different complete sums of window {window}",
-        )
-        self._complete_sums[window] = leader_term, terms
-        is_recorded = all(window < self._recorded_window_counts[client] for client in terms)
-        (self._unrecorded_windows.discard if is_recorded else self._unrecorded_windows.add)(window)
-
-    def handle_wiped_disk(self, client):
-        """The client can no longer tell a new leader of its gradients, which the threat model excludes."""
-        self._recorded_window_counts[client] = 0
-        self._unrecorded_windows |= {w for w, (_, terms) in self._complete_sums.items() if client in terms}
-
-    def has_complete_sum(self, window):
-        return window in self._complete_sums
+    def check_unmasked_sum(self, training_pass, window):
+        """Two complete sums are equal, or share no sample but those that a boundary step borrows."""
+        terms = self._partial_sums[training_pass, window]
+        if not all(neighbor in terms for request, *_ in terms.values() for neighbor in request.neighbors):
+            return
+        self.summed_windows.add(window)
+        gradients = {
+            (epoch, client, position): gradient
+            for client, (_, rows, data) in terms.items()
+            for (_, epoch, position), gradient in zip(rows, model.decode_values(data), strict=True)
+            if gradient
+        }
+        for sample in gradients:
+            require(
+                sample[0] > min(gradients)[0]
+                or self._readable_sums.setdefault(sample, gradients) == gradients,
+                f"the replicas have received two different complete sums with {sample}, in window {window}",
+            )
 
     def get_window_samples(self, attempt, window, trains_client, withdrawn_clients):
         """Return the samples of a committed window in slot order."""

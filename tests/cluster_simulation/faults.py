@@ -11,7 +11,7 @@ from tests.deterministic.faults import FaultInjector
 
 DEFECTS = ["hang", "exception", "wrong shape", "NaN gradient"]
 TRANSIENT_DEFECTS = [*DEFECTS, "wrong layout"]
-_FREQUENT_COMMANDS = (commands.CommitWindow, commands.DrawBlock)
+_FREQUENT_COMMANDS = (commands.SealWindow, commands.CommitWindow, commands.DrawBlock)
 
 
 class ClusterFaultInjector(FaultInjector):
@@ -141,9 +141,6 @@ class ClusterFaultInjector(FaultInjector):
         client.kill(resets_connections=self._random.random() < 0.5)
         if (sample := self._random.random()) < 0.3:
             client.chains.clear()
-            client.gradient_windows.clear()
-            for replies in self._simulation.history.replies.values():
-                replies.handle_wiped_disk(client.index)
             client.disk_number += 1
             client.saved_sample_counts.clear()
         elif sample < 0.6:

@@ -102,6 +102,8 @@ class History:
         def receive_client_message(message):
             if isinstance(message, wire.BackwardReply):
                 self.replies[receiving_run_ids[-1]].check_received_gradient(client, message.request_key)
+            elif isinstance(message, wire.SumKey):
+                self.replies[receiving_run_ids[-1]].check_unmasked_sum(message.training_pass, message.window)
             elif isinstance(message, wire.Join):
                 receiving_run_ids.append(message.run_id)
             elif isinstance(message, wire.Leave) and receiving_run_ids:
@@ -200,6 +202,11 @@ class History:
                 self._check_timeout(departure, record.time)
         if isinstance(command, commands.DepartClients):
             self._record_added_timeout(command.departures[0])  # The timeouts of one entry ran concurrently.
+        if isinstance(command, commands.DiscardSealedWindows):
+            require(
+                record.operator or not all(self.roster.values()),
+                f"P2: neither an operator nor a revocation has ordered {command}",
+            )
         for index in command.clients if isinstance(command, commands.DeferClients) else ():
             self._check_deferral(index, record.time)
 

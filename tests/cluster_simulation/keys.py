@@ -23,3 +23,6 @@ class HashKeyAgreement:
     def derive_key(self, neighbor_key):
         secret = hashlib.sha256(b"".join(sorted([self._public_key, neighbor_key.public_key]))).digest()
         return PairwiseKey(secret, self._public_key < neighbor_key.public_key)
+
+    def derive_own_secret(self, context):
+        return hashlib.sha256(self._public_key + context).digest()

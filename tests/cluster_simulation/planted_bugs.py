@@ -1,19 +1,18 @@
 """Deliberate coordinator defects that the simulation must detect. Each takes pytest's `monkeypatch`."""
 
-from gpsl.coordinator import epoch_opener, membership, readmission, sample_reports
+from gpsl.coordinator import epoch_opener, membership, operations, readmission, sample_reports, seals
 from gpsl.coordinator.environment import broadcast_command
 from gpsl.coordinator.pipeline import Pipeline
 from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.row_changes import RowChanges
 from gpsl.coordinator.run_leader import RunLeader
-from gpsl.coordinator.sum_history import SumHistory
+from gpsl.coordinator.seals import Seals
 from gpsl.coordinator.window import Phase, Window
-from gpsl.coordinator.window_requests import WindowRequests
 from gpsl.gateway.windows import GatewayWindow
-from gpsl.ledger.commands import CommitWindow
+from gpsl.ledger.commands import CommitWindow, UnsealWindows
 from gpsl.ledger.run_state import RunState
+from gpsl.protocol import masking
 from gpsl.protocol.gateway_messages import ChainExtended
-from gpsl.protocol.masking import GradientMasker
 from gpsl.sampling import deferral
 from gpsl.sampling.schedule import EpochSchedule
 
@@ -45,7 +44,7 @@ def release_weights_before_commit(monkeypatch):
 
 def _remove_masks(monkeypatch):
     """A sum with a missing or obsolete gradient then passes its checksum, and reaches the checker."""
-    monkeypatch.setattr(GradientMasker, "add_masks", lambda *_: None)
+    monkeypatch.setattr(masking, "_apply_streams", lambda *_: None)
 
 
 def apply_obsolete_gradient(monkeypatch):
@@ -164,24 +163,33 @@ def fill_holes_with_moved_samples(monkeypatch):
     monkeypatch.setattr(GatewayWindow, "set_holes", lambda *_: None)
 
 
-def change_rows_during_a_backward_phase(monkeypatch):
-    def wait_for_updates_only(self, pipeline):
-        pipeline.requests.is_held = True
-        return not pipeline.is_updating
+def unseal_windows_after_their_key(monkeypatch):
+    add_key = Seals.add_key
 
-    monkeypatch.setattr(RowChanges, "_hold_sums", wait_for_updates_only)
+    def add_key_without_exposure(self, *arguments):
+        first_window, is_awaited = self._first_unexposed_window, add_key(self, *arguments)
+        self._first_unexposed_window = first_window
+        return is_awaited
+
+    monkeypatch.setattr(Seals, "add_key", add_key_without_exposure)
 
 
-def complete_sums_in_any_order(monkeypatch):
-    monkeypatch.setattr(
-        WindowRequests,
-        "request_gradients",
-        lambda self, window: self._send_backward(window, window.missing_clients),
-    )
+def keep_samples_of_discarded_windows(monkeypatch):
+    def plan_unsealing(run):
+        return UnsealWindows(run.window_count)
+
+    monkeypatch.setattr(seals, "plan_discard", plan_unsealing)
+    monkeypatch.setattr(operations, "plan_discard", plan_unsealing)
 
 
 def ignore_sums_of_earlier_leaders(monkeypatch):
-    monkeypatch.setattr(SumHistory, "_has_inherited_sum", lambda *_: False)
+    initialize = Seals.__init__
+
+    def initialize_without_exposure(self, *arguments):
+        initialize(self, *arguments)
+        self._first_unexposed_window = 0
+
+    monkeypatch.setattr(Seals, "__init__", initialize_without_exposure)
 
 
 def ignore_deferral_limits(monkeypatch):

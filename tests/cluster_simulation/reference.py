@@ -264,10 +264,6 @@ class ReferenceModel:
             )
         return steps
 
-    def skip_backward(self, window):
-        schedule, version = self._plan[window]
-        self._plan[window] = WindowSchedule(schedule.window_steps, schedule.pipeline_depth, False), version
-
     def train_window(self, samples, chunks):
         window, batch_size = len(self.states) - 1, self._training.batch_size
         _, version = self._plan[window]

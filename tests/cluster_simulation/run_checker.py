@@ -68,6 +68,7 @@ class RunChecker:
         self._first_sample_counts = None
         self._has_membership_events = False
         self._withdrawals = []
+        self._discarded_samples = set()
 
     @property
     def _has_ended_early(self):
@@ -99,11 +100,11 @@ class RunChecker:
         return self._training.epochs, self._training.max_steps
 
     def _has_pool(self):
-        counts = Counter(self.epoch.sample_counts) - self._count_unreadable_samples()
+        counts = Counter(self.epoch.sample_counts) - Counter(s.client for s in self.epoch.unreadable_samples)
         return sum(n for c, n in counts.items() if c not in self.departures) >= self._training.batch_size
 
     def _count_unreadable_samples(self):
-        return Counter(sample.client for sample in self.epoch.unreadable_samples)
+        return Counter(s.client for s in self.epoch.unreadable_samples if s not in self._discarded_samples)
 
     def check_command(self, command, entry):
         if isinstance(
@@ -138,12 +139,10 @@ class RunChecker:
             case commands.DeferClients():
                 self._check_deferral(command)
             case commands.SkipBackward():
-                for window in command.windows:
-                    self._coverage["backward phases skipped after a complete sum"] += (
-                        self._replies.has_complete_sum(window)
-                    )
-                    self._coverage["backward phases skipped"] += 1
-                    self.reference.skip_backward(window)
+                require(False, f"P1: windows {command.windows} lose their backward phase")
+            case commands.DiscardSealedWindows():
+                self.opening, self._has_membership_events = None, True
+                self._discard_samples(command.positions)
             case commands.ReadmitClient():
                 self._check_return(command)
             case commands.DropSamples():
@@ -453,6 +452,17 @@ class RunChecker:
             )
             epoch.drop_sample(sample)
             self._recorded_drops[client] += is_remaining
+
+    def _discard_samples(self, positions):
+        epoch = self.epoch
+        for client, position in ((c, p) for c in positions for p in positions[c]):
+            sample = Sample(epoch.index, client, epoch.orders[client][position])
+            require(
+                sample in epoch.get_remaining_samples(client), f"P4: {sample} is discarded but not unused"
+            )
+            epoch.drop_sample(sample)
+            self._discarded_samples.add(sample)
+            self._recorded_drops[client] += 1
 
     def _remove_client(self, client, withdrawal):
         if not self.epoch.is_absent(client):

@@ -106,6 +106,9 @@ class Simulation:
                 self._start_next_run()
         elif status.run.phase == "paused":
             self.operator.submit_request(api.ResumeRun())
+        elif leader.guarded_loss and (attempt := leader.guarded_loss.sealed_attempt):
+            self.coverage["status replies with a sealed window"] += 1
+            self.operator.submit_request(api.AcceptLoss(api.GuardedLoss(sealed_attempt=attempt)))
         elif leader.timed_out_clients:
             self.coverage["status replies with the drop guard"] += 1
             changed_names = [name for name, text in leader.client_problems.items() if "sample list" in text]

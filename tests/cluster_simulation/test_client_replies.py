@@ -1,36 +1,41 @@
-"""Which second sums of a window the checker exempts."""
+"""The checker refuses every second sum that shares a sample with the first, and differs from it."""
 
 from contextlib import nullcontext
 
 import pytest
 
+from gpsl.ledger.commands import Allocation
 from gpsl.protocol import client_messages as wire
+from tests.cluster_simulation import model
 from tests.cluster_simulation.client_replies import ClientReplies
 from tests.deterministic.checker import SafetyViolation
 
 
-def send_gradient(replies, term, attempt_index):
-    """Client 0 is the only one in window 0, and its activation gradients differ between attempts."""
-    attempt, empty = (term << 32) + attempt_index, memoryview(b"")
-    request = wire.ForwardRequest(wire.WindowSpec(attempt, 0, 0, 0, b""), empty, None, None, empty, empty)
+def receive_sum(replies, attempt, window, position, activation_gradient):
+    """Client 0 is the only one in the window, and has one row."""
+    positions, gradients = (
+        memoryview(position.to_bytes(4, "little")),
+        model.encode_values(activation_gradient),
+    )
+    spec = wire.WindowSpec(attempt, window, 0, 0, b"")
+    request = wire.ForwardRequest(spec, memoryview(b""), Allocation(0, 9, b""), None, positions, bytes(4))
     replies.record_request(0, request)
-    replies.record_request(0, wire.BackwardRequest(attempt, 0, bytes([attempt_index]), None, [], {}, attempt))
-    replies.record_reply(0, wire.BackwardReply(request.request_key, empty))
-    return request.request_key
+    replies.record_request(0, wire.BackwardRequest(attempt, window, gradients, None, [], {}, attempt, True))
+    replies.check_received_gradient(0, request.request_key)
+    replies.check_unmasked_sum(attempt, window)
 
 
-@pytest.mark.parametrize("second_term", [1, 2])
-@pytest.mark.parametrize("disk_loss", ["before_sending", "in_transit", "after_receipt"])
-def test_second_sum_needs_a_lost_record_and_a_failover(disk_loss, second_term):
+@pytest.mark.parametrize("attempt", [2, 2 << 32], ids=["same leader", "next leader"])
+@pytest.mark.parametrize(
+    ("window", "position", "activation_gradient", "is_violation"),
+    [(0, 5, 1.0, False), (0, 5, 2.0, True), (1, 5, 2.0, True), (0, 6, 2.0, False)],
+)
+def test_second_sum_is_equal_or_has_other_samples(
+    attempt, window, position, activation_gradient, is_violation
+):
     replies = ClientReplies()
-    if disk_loss == "before_sending":
-        replies.handle_wiped_disk(0)
-    request_key = send_gradient(replies, 1, 0)
-    if disk_loss == "in_transit":
-        replies.handle_wiped_disk(0)
-    replies.check_received_gradient(0, request_key)
-    if disk_loss == "after_receipt":
-        replies.handle_wiped_disk(0)
-    is_exempt = disk_loss != "before_sending" and second_term == 2
-    with nullcontext() if is_exempt else pytest.raises(SafetyViolation, match="two different complete sums"):
-        replies.check_received_gradient(0, send_gradient(replies, second_term, 1))
+    receive_sum(replies, 1, 0, 5, 1.0)
+    with (
+        pytest.raises(SafetyViolation, match="two different complete sums") if is_violation else nullcontext()
+    ):
+        receive_sum(replies, attempt, window, position, activation_gradient)

@@ -17,7 +17,7 @@ from tests.cluster_simulation.test_liveness import disable_logging  # noqa: F401
 from tests.deterministic.checker import SafetyViolation
 
 EXPECTED_EVENTS = ["windows without a deferred client", "returns that keep the planned windows"]
-SKIPPED_BACKWARD_EVENT = "backward phases skipped after a complete sum"
+SEAL_EVENTS = ["entries: UnsealWindows", "entries: DiscardSealedWindows"]
 BATCH_SIZE, STEP_COUNT, PIPELINE_DEPTH = 8, 30, 6
 
 
@@ -25,7 +25,7 @@ BATCH_SIZE, STEP_COUNT, PIPELINE_DEPTH = 8, 30, 6
     ("seed_count", "events"),
     [
         (4, EXPECTED_EVENTS),
-        pytest.param(200, [*EXPECTED_EVENTS, SKIPPED_BACKWARD_EVENT], marks=pytest.mark.slow),
+        pytest.param(200, [*EXPECTED_EVENTS, *SEAL_EVENTS], marks=pytest.mark.slow),
     ],
 )
 def test_outages_break_no_promise(seed_count, events):
@@ -40,8 +40,8 @@ def test_outages_break_no_promise(seed_count, events):
 @pytest.mark.parametrize(
     ("plant_bug", "message"),
     [
-        (planted_bugs.change_rows_during_a_backward_phase, "two different complete sums"),
-        (planted_bugs.complete_sums_in_any_order, "two different complete sums"),
+        (planted_bugs.unseal_windows_after_their_key, "two different complete sums"),
+        (planted_bugs.keep_samples_of_discarded_windows, "two different complete sums"),
         (planted_bugs.ignore_sums_of_earlier_leaders, "two different complete sums"),
         (planted_bugs.ignore_deferral_limits, "limits of the deferral"),
         (planted_bugs.ignore_total_of_deferrals, "limits of the deferral"),
@@ -83,6 +83,12 @@ def run_with_event(inject_event, max_steps=STEP_COUNT, **scenario_fields):
     return run_scenario(1, scenario, SingleEventInjector)
 
 
+@pytest.fixture
+def use_one_gradient_magnitude(monkeypatch):
+    """Gradients of one magnitude need new units, and so a new attempt, in the first window at most."""
+    monkeypatch.setattr(model, "compute_gradient", lambda _, __, gradients: float(sum(map(bool, gradients))))
+
+
 def count_uploaded_rows(simulation):
     return sum(replies.uploaded_row_count for replies in simulation.history.replies.values())
 
@@ -96,18 +102,20 @@ def count_uploaded_rows(simulation):
     ],
     ids=["unreadable", "return", "deferral"],
 )
+@pytest.mark.usefixtures("use_one_gradient_magnitude")
 def test_event_wastes_only_the_rows_of_its_client(inject_event, entry, monkeypatch):
-    """Gradients of one magnitude need new units, and so a new attempt, in the first window at most."""
-    monkeypatch.setattr(model, "compute_gradient", lambda _, __, gradients: float(sum(map(bool, gradients))))
     undisturbed_count = count_uploaded_rows(run_with_event(lambda *_: None))
     simulation = run_with_event(inject_event)
-    assert simulation.coverage[f"entries: {entry}"] and not simulation.coverage["entries: SkipBackward"]
+    assert (
+        simulation.coverage[f"entries: {entry}"] and not simulation.coverage["entries: DiscardSealedWindows"]
+    )
     max_row_count = undisturbed_count + BATCH_SIZE * PIPELINE_DEPTH / 4
     assert count_uploaded_rows(simulation) <= max_row_count
     planted_bugs.discard_attempt_at_each_change(monkeypatch)
     assert count_uploaded_rows(run_with_event(inject_event)) > max_row_count
 
 
+@pytest.mark.usefixtures("use_one_gradient_magnitude")
 def test_training_waits_at_the_limit_of_a_deferral_and_drops_nothing():
     simulation = run_with_event(
         lambda faults, client: faults._pause_client(client, 2.6), max_deferral_fraction=0.01
@@ -127,7 +135,11 @@ def test_restarted_client_is_not_deferred_while_its_previous_session_is_open(gat
         run_leader = replica.coordinator._run_leader
         gateway = replica.gateways[run_leader.sessions.get_gateway(client.index) - gateway_offset]
         open_connection, replica.open_connection = replica.open_connection, open_connection_to_gateway
-        run_leader.arbiter.record_conflict = refused_clients.append
+        record_conflict = run_leader.arbiter.record_conflict
+        run_leader.arbiter.record_conflict = lambda index: (
+            refused_clients.append(index),
+            record_conflict(index),
+        )
         client.mark_disturbed()
         client.kill(resets_connections=False)
         client.start()

@@ -2,10 +2,13 @@
 
 from collections import deque
 
+import numpy as np
+
 from gpsl.errors import GpslError
 from gpsl.ledger.commands import ClientMetrics, RecordEvaluation
 from gpsl.protocol import trainer_messages as messages
 from gpsl.protocol.fixed_point import GradientRangeError, add_partial_sums, decode_mean_gradient
+from gpsl.protocol.masking import remove_sum_mask
 from gpsl.protocol.window_buffer import WindowBuffer
 from gpsl.schedule.memory import TensorSizes
 from gpsl.settings import WindowSchedule
@@ -103,6 +106,7 @@ class HashTrainer:
 
     def _train_window(self, request):
         buffer = WindowBuffer(self._arena, request.span)
+        input_checksum = buffer.compute_input_checksum()
         activations, labels = (
             model.decode_values(rows.tobytes()) for rows in (buffer.activations, buffer.labels)
         )
@@ -117,7 +121,8 @@ class HashTrainer:
         self._trained_windows.append((request, self._server_weight, len(starts)))
         if request.trains_client:
             buffer.activation_gradients.view("<f4")[:, 0] = gradients
-        self._send(messages.WindowTrained(request.attempt, request.window))
+        checksums = input_checksum, buffer.compute_gradient_checksum(batch_size)
+        self._send(messages.WindowTrained(request.attempt, request.window, *checksums))
 
     def _finish_window(self, request):
         trained, server_weight, step_count = self._trained_windows.popleft()
@@ -126,6 +131,7 @@ class HashTrainer:
         if trained.trains_client:
             sums = WindowBuffer(self._arena, trained.span).gradient_sums[request.sum_indices]
             words = add_partial_sums(sums, request.gradient_format)
+            remove_sum_mask(np.frombuffer(words, request.gradient_format.word_dtype), request.sum_key)
             (gradient,) = decode_mean_gradient(words, request.gradient_format).tolist()
             self._client_weight = model.step_client(
                 self._client_weight, gradient, step_count, trained.weights_version

@@ -21,7 +21,6 @@ class HashWorker:
 
     def __init__(self, client, announcement):
         self.chain = client.chains[announcement.run_id]
-        self.gradient_windows = client.gradient_windows[announcement.run_id]
         self._client = client
         self._index = announcement.client_index
         self._seed = announcement.settings.training.get_order_seed()

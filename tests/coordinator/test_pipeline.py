@@ -12,16 +12,19 @@ from gpsl.coordinator.pipeline import (
     Pipeline,
 )
 from gpsl.coordinator.row_changes import RowChanges
+from gpsl.coordinator.seals import Seals
 from gpsl.coordinator.sessions import Sessions
 from gpsl.coordinator.spans import Spans
 from gpsl.coordinator.window import Phase
 from gpsl.ledger import commands
 from gpsl.ledger.commands import Allocation
 from gpsl.ledger.run_state import RunState
+from gpsl.protocol import client_messages as wire
 from gpsl.protocol import trainer_messages as trainer
 from gpsl.sampling.draws import SLOT_DTYPE
 from gpsl.schedule.memory import TensorSizes
 from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings, WindowSchedule
+from gpsl.transport.key_agreement import MaskingKey
 from gpsl.transport.shared_buffer import Blob
 from tests.cluster_simulation.model import FINGERPRINT, LAYOUT
 
@@ -83,6 +86,7 @@ class Leader:
         self.pipeline.handle_window_trained(trainer.WindowTrained(1, window))
         for client in CLIENTS:
             self.pipeline.windows[window].add_gradient(client, 0)
+        self.pipeline.windows[window].sum_key = DIGEST
         self.pipeline.send_ready_requests()
         reply = trainer.WindowFinished(
             1, window, 0.0, Blob(DIGEST, self.weights), Blob(DIGEST, b""), schedule
@@ -247,19 +251,36 @@ def test_trained_window_keeps_its_activations_if_the_arena_has_room(max_in_fligh
     assert len(CLIENTS) - window.get_request(1, needs_rows=True).first_row == row_count
 
 
-def test_no_sum_can_complete_before_that_of_an_earlier_window():
+def test_no_sum_is_readable_before_its_seal_commits_or_before_that_of_an_earlier_window():
     leader = Leader(depth=3, slots=[2, 3, 1, 2, 0, 1])
     pipeline = leader.pipeline
     for window in leader.advance_pipeline():
         leader.answer_forward(window, range(4))
         leader.advance_pipeline()
         pipeline.handle_window_trained(trainer.WindowTrained(1, window))
-    leader.advance_pipeline()
-    assert pipeline.requests.withheld_clients == {1: {1}, 2: {1}}
-    assert pipeline.get_awaited_clients() == {0, 2, 3}
-    pipeline.windows[0].add_gradient(3, 0)
-    leader.advance_pipeline()
-    assert pipeline.requests.withheld_clients == {2: {1}}
+    callbacks, requests = [], []
+    proposer = Mock(
+        propose=lambda seal: leader.run.apply_command(seal, b""), call_when_committed=callbacks.append
+    )
+    seals = Seals(leader.run, proposer, leader.sessions)
+    leader.sessions.send_request = lambda client, request: requests.append((client, request.window))
+    for client in range(4):
+        leader.sessions.open_session(client, 0)
+        leader.sessions.record_masking_key(client, MaskingKey(DIGEST, b""))
+    for client in range(4):
+        assert not leader.run.sealed_windows
+        for window in pipeline.windows.values():
+            window.add_gradient(client, 0)
+        seals.advance_windows(pipeline, may_seal=True)
+    assert len(leader.run.sealed_windows) == 3 and not requests
+    for callback in callbacks:
+        callback()
+    for window, key_holder in enumerate([2, 1, 0]):
+        leader.advance_pipeline()
+        seals.advance_windows(pipeline, may_seal=True)
+        assert requests[window:] == [(key_holder, window)] and pipeline.get_awaited_clients() == {key_holder}
+        assert list(map(type, leader.trainer_requests)).count(trainer.ApplyGradient) == window
+        assert seals.add_key(key_holder, wire.SumKey(1, window, DIGEST), pipeline)
 
 
 def test_departed_client_is_not_awaited_for_an_empty_request():

@@ -3,6 +3,7 @@
 import msgspec
 import numpy as np
 import pytest
+import scipy.stats
 
 from gpsl.errors import GpslError
 from gpsl.protocol.fixed_point import (
@@ -83,3 +84,20 @@ def test_changed_word_is_detected():
     total[7] ^= 1
     with pytest.raises(GpslError, match="do not add up"):
         decode_mean_gradient(total.data, gradient_format)
+
+
+@pytest.mark.parametrize("word_bytes", [4, 8])
+@pytest.mark.parametrize("small_magnitude", [2.0**-10, 2.0**-40])
+def test_no_word_of_the_sum_shows_how_the_clients_share_its_bound(word_bytes, small_magnitude):
+    def draw_bound_words(magnitudes):
+        gradients = random.uniform(-1, 1, (3, 8)).astype(np.float32)
+        gradients[:, 0] = 1
+        total = add_gradients(
+            gradients * np.float32(magnitudes)[:, None], GradientFormat((8,), word_bytes, (0,))
+        )
+        return total[8:-3].view(f"<i{word_bytes}")
+
+    random, rest = np.random.default_rng(0), 0.5 - small_magnitude
+    shares = (0.5, 0.25, 0.25), (0.5, rest, small_magnitude)
+    words = [np.array([draw_bound_words(magnitudes) for _ in range(200)]) for magnitudes in shares]
+    assert scipy.stats.ks_2samp(*words, method="asymp").pvalue.min() > 1e-4

@@ -52,6 +52,8 @@ class _RunReplay:
         if isinstance(command, commands.CommitWindow):
             self._add_window(logged, command)
             return
+        if isinstance(command, commands.SealWindow | commands.UnsealWindows):
+            return
         self._replay_pending_windows()
         match command:
             case commands.InitializeRun():
@@ -89,6 +91,11 @@ class _RunReplay:
                     command.client, command.positions, command.is_substituted
                 )
                 self._add_drop("unreadable", command.client, sample_count, detail=command.detail)
+            case commands.DiscardSealedWindows():
+                for client, positions in command.positions.items():
+                    self._begin_change(client, command.step)
+                    sample_count = self._get_epoch().drop_positions(client, positions, True)
+                    self._add_drop("discard", client, sample_count, "sealed window")
             case commands.AcceptLoss():
                 for client in sorted(command.shortfalls | command.unreadable_counts):
                     self._add_drop("acceptance", client, 0, "loss of samples")

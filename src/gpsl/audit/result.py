@@ -14,7 +14,7 @@ MAX_DETAILS = 20
 Promise = Literal["P1", "P2", "P3", "P4", "P5"]
 Status = Literal["passed", "failed", "unverified"]
 Family = Literal["client", "decile", "class"]
-DropKind = Literal["departure", "deferral", "return", "unreadable", "acceptance"]
+DropKind = Literal["departure", "deferral", "return", "unreadable", "discard", "acceptance"]
 
 STATEMENTS: dict[Promise, str] = {
     "P1": "Every committed step used exactly B distinct samples",

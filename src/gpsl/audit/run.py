@@ -70,11 +70,11 @@ def audit_entries(
             f"in {samples.changed_list_count} cases a client's sample list changed at a boundary step; "
             "its head was checked against the exclusions that the client itself reported",
         )
-    if history.skipped_backward_windows:
-        findings.add_note(
-            "P4",
-            f"{len(history.skipped_backward_windows):,} windows did not train the client layers, "
-            "because their rows changed after their gradients may have been summed",
+    if partial_windows := sorted(w for w in history.skipped_backward_windows if w < len(history.commits)):
+        findings.add_violation(
+            "P1",
+            f"{len(partial_windows):,} windows, first window {partial_windows[0]}, are partial steps: "
+            "gpsl 0.3.0 committed them without their client-side update",
         )
     statistics, threshold = check_sampling(history, samples.get_used_clients(), samples.labels, findings)
 

@@ -12,7 +12,6 @@ from collections.abc import Iterable
 from typing import Any
 
 import torch
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from torch.utils._pytree import tree_map_only
 
 from gpsl.client.backward_check import check_backward_independence
@@ -26,7 +25,7 @@ from gpsl.client.model_check import (
 )
 from gpsl.client.pass_cache import ChunkKey, PassCache, RetainedGraph, count_input_bytes
 from gpsl.client.split_check import check_split_model
-from gpsl.errors import DataError, TaskError
+from gpsl.errors import PASS_MISMATCH, DataError, TaskError
 from gpsl.ledger.layout import Layout, RowType
 from gpsl.model.client_definition import compute_definition_digest
 from gpsl.model.gradients import compute_gradient
@@ -41,22 +40,15 @@ from gpsl.model.tensors import (
     encode_rows,
     get_row_type,
 )
+from gpsl.protocol.checksum import CHECKSUM_SLICE_BYTES, compute_checksum, split_bytes
 from gpsl.settings import RunSettings
 
 MIN_RETAINED_PASS_S = 0.005
 """A forward pass of less CPU time is not worth the memory of its graph."""
-CHECKSUM_SLICE_BYTES = 2**20
-"""A backward pass encodes its outputs only for their checksum, in slices that stay in the CPU's cache."""
-_GMAC = AESGCM(bytes(16))
 
 
 class PassMismatchError(TaskError, DataError):
     """Two passes over one chunk differ, so a gradient would belong to other activations."""
-
-
-def _compute_checksum(slices: Iterable[memoryview]) -> bytes:
-    """GMAC with a public key is a checksum like CRC-32, and several times as fast as zlib's."""
-    return b"".join(_GMAC.encrypt(bytes(12), b"", data) for data in slices)
 
 
 def _count_slice_rows(outputs: torch.Tensor) -> int:
@@ -74,13 +66,17 @@ class _PassChecksums:
         """Record the chunk's first pass, and compare each later one with it."""
         if attempt > self._attempt:
             self._attempt, self._checksums = attempt, {}
-        checksum = _compute_checksum(slices)
+        checksum = compute_checksum(slices)
         if self._checksums.setdefault((attempt, key), checksum) != checksum:
             raise PassMismatchError(
-                f"two passes over the same samples of window {key[0]} gave different activations: a sample "
+                f"{PASS_MISMATCH} of window {key[0]} gave different activations: a sample "
                 "changed between them, or the dataset or the client model keeps state or creates an "
                 "unseeded generator"
             )
+
+    def combine_checksums(self, keys: list[ChunkKey]) -> bytes:
+        checksums = b"".join(self._checksums.get((self._attempt, key), b"") for key in keys)
+        return checksums if len(keys) <= 1 else compute_checksum([memoryview(checksums)])
 
     def discard_checksum(self, key: ChunkKey) -> None:
         self._checksums.pop((self._attempt, key), None)
@@ -158,6 +154,10 @@ class ClientEngine:
         for key in keys:
             self._checksums.discard_checksum(key)
 
+    def combine_checksums(self, keys: list[ChunkKey]) -> bytes:
+        """Return one checksum of the chunks' activations in the latest attempt; empty without a chunk."""
+        return self._checksums.combine_checksums(keys)
+
     def run_forward(
         self, weights: memoryview, inputs: Any, key: ChunkKey, attempt: int | None = None
     ) -> memoryview:
@@ -171,8 +171,7 @@ class ClientEngine:
         self._check_weights(weights)
         if attempt is not None:
             slice_bytes = _count_slice_rows(outputs) * len(activations) // len(outputs)
-            slices = (activations[start:][:slice_bytes] for start in range(0, len(activations), slice_bytes))
-            self._checksums.verify_activations(attempt, key, slices)
+            self._checksums.verify_activations(attempt, key, split_bytes(activations, slice_bytes))
             if time.thread_time() - started_at >= MIN_RETAINED_PASS_S and (
                 graph_bytes := round(self._graph_bytes_per_input_byte * count_input_bytes(inputs))
             ):

@@ -5,7 +5,7 @@ Rules:
 - It accepts only links that extend its own chain, and only weights whose digest is in that chain.
 - Work belongs to an attempt. A request of a later attempt cancels all earlier work.
 - A weight gradient leaves the client only as fixed-point words, under the masks of its attempt and window.
-- It sends weight gradients in window order, so a window's sum is never complete before an earlier one's.
+- After announcing its departure it serves only sealed windows, which cannot commit without it.
 - It answers every request anew, so a lost reply or a restart costs nothing but time.
 - After a failure it tells the leader why, and joins again at the next heartbeat.
 """
@@ -28,7 +28,7 @@ from gpsl.ledger.chain import LINK_BYTES, ChainError, ChainStore, count_valid_li
 from gpsl.ledger.commands import Allocation, Withdrawal
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.fixed_point import InvalidGradientError, encode_gradient
-from gpsl.protocol.masking import GradientMasker
+from gpsl.protocol.masking import GradientMasker, add_sum_mask
 from gpsl.transport.key_agreement import MaskingKey
 
 logger = logging.getLogger(__name__)
@@ -65,12 +65,6 @@ class WindowJob:
         return self.request.request_key
 
 
-class GradientWindows(Protocol):
-    window_count: int
-
-    def add_window(self, window: int) -> None: ...
-
-
 class Worker(Protocol):
     """The data and the computations of one run. Generators yield between chunks."""
 
@@ -78,8 +72,6 @@ class Worker(Protocol):
     def fingerprint(self) -> bytes: ...
     @property
     def chain(self) -> ChainStore: ...
-    @property
-    def gradient_windows(self) -> GradientWindows: ...
     def take_inventory(self, request: wire.InventoryRequest) -> wire.Inventory: ...
     def check_allocation(self, allocation: Allocation) -> None: ...
     def record_withdrawal(self, withdrawal: Withdrawal) -> None: ...
@@ -129,9 +121,6 @@ class ClientProtocol:
         """The last ones that the session was sent. The gateway does not repeat them."""
         self._window_weights: dict[int, tuple[memoryview, bytes]] = {}
         """Nor those of each uncommitted window."""
-        self._first_link_count = 0
-        self._failed_window = math.inf
-        """Until the leader repeats this window, whose backward pass failed, no later gradient is sent."""
         self._is_leaving = False
         self._has_failed = False
 
@@ -196,8 +185,6 @@ class ClientProtocol:
         self.leader, self._attempt = replica, 0
         self._weights, self._weights_digest = _EMPTY_WEIGHTS
         self._window_weights = {}
-        if self.announcement is None or self.announcement.run_id != announcement.run_id:
-            self._first_link_count = announcement.link_count
         if self.announcement is None or self.announcement.task_key != announcement.task_key:
             self._worker = None
         self.announcement = announcement
@@ -224,7 +211,6 @@ class ClientProtocol:
                 self._chain_hash,
                 self._masker.own_key,
                 self._process_id,
-                wire.GradientHistory(self._first_link_count, worker.gradient_windows.window_count),
             )
         )
         if self._is_leaving:
@@ -239,8 +225,6 @@ class ClientProtocol:
                 self.has_left = self._is_leaving
             case wire.RowsWithdrawn():
                 worker.record_withdrawal(message.withdrawal)
-            case _ if self._is_leaving:
-                pass
             case wire.ForwardRequest():
                 self._begin_forward(worker, message)
             case wire.GradientRows():
@@ -249,10 +233,14 @@ class ClientProtocol:
                     job.gradient_parts.append(message.activation_gradients)
             case wire.BackwardRequest():
                 self._begin_backward(worker, message)
+            case wire.SumKeyRequest() if message.public_key == self._masker.own_key.public_key:
+                key = self._masker.derive_sum_key(message.training_pass, message.window)
+                self._send(wire.SumKey(message.training_pass, message.window, key))
+            case _ if self._is_leaving:
+                pass
             case wire.InventoryRequest():
                 self._schedule(_CONTROL_PRIORITY, _defer_call(worker.take_inventory, message), lambda: True)
             case wire.ReturnOffer():
-                self._failed_window = math.inf
                 self._schedule(
                     _CONTROL_PRIORITY, _defer_call(self._accept_return, worker, message), lambda: True
                 )
@@ -309,11 +297,9 @@ class ClientProtocol:
         if spec.attempt != self._attempt:
             self._attempt = spec.attempt
             self._discard_work(keeps_validation=True)
+        if self._is_leaving and not spec.sealed_attempt:
+            return
         previous = self._work.get(spec.window)
-        if (previous and previous.is_backward) or spec.window == self._failed_window:
-            # The leader repeats the later backward requests too.
-            self._failed_window = math.inf
-            self._work = {w: job for w, job in self._work.items() if w < spec.window or not job.is_backward}
         is_recorded = bool(previous and previous.is_recorded and request.first_row)
         self._work[spec.window] = job = WindowJob(request, self._link_count, is_recorded)
         has_backward = spec.trains_client and request.row_count
@@ -336,11 +322,7 @@ class ClientProtocol:
         self._schedule(
             Priority(request.window, False),
             self._finish_job(job, self._run_masked_backward(worker, job, request, keys)),
-            lambda: (
-                self._work.get(request.window) is job
-                and request.window < self._failed_window
-                and not self._has_failed
-            ),
+            lambda: self._work.get(request.window) is job and not self._has_failed,
             job.request.is_paced,
         )
 
@@ -355,9 +337,10 @@ class ClientProtocol:
             context = msgspec.msgpack.encode(
                 (self.announcement.run_id, job.request.spec, request.gradient_format, request.training_pass)
             )
+            if request.holds_sum_key:
+                add_sum_mask(words, self._masker.derive_sum_key(request.training_pass, request.window))
             self._masker.add_masks(words, keys, context)
             reply.gradient = words.data.cast("B")
-            worker.gradient_windows.add_window(request.window)
         return reply
 
     def _finish_job(
@@ -365,8 +348,6 @@ class ClientProtocol:
     ) -> Generator[None, None, wire.ClientMessage]:
         reply = yield from computation
         del self._work[job.request.spec.window]
-        if job.is_backward and not isinstance(reply, wire.BackwardReply):
-            self._failed_window = job.request.spec.window
         return reply
 
     def _run_validation(
@@ -435,7 +416,6 @@ class ClientProtocol:
 
     def _discard_work(self, keeps_validation: bool = False) -> None:
         self._work.clear()
-        self._failed_window = math.inf
         for message in self.uploads.cancel_uploads(keeps_validation):
             self._send(message)
 
@@ -443,7 +423,6 @@ class ClientProtocol:
         messages: Sequence[wire.ClientMessage] = (
             wire.split_forward_reply(reply, omitted_rows) if isinstance(reply, wire.ForwardReply) else [reply]
         )
-        is_paced = is_paced or (isinstance(reply, wire.BackwardReply) and self.uploads.has_gradient())
         for message in self.uploads.add_reply(messages) if is_paced else messages:
             self._send(message)
 

@@ -4,7 +4,6 @@ A records directory has one subdirectory for each run, named by the run id in he
 - `chain`: the commits that the client saw (`gpsl.ledger.chain`).
 - `samples-NNNNNN`: one file for each start of the client, with a `RecordsHeader` and then `SampleRecord`s,
   framed by `gpsl.storage.records`. Format 1 lacks the last three fields of a record.
-- `gradient-windows`: one more than the last window whose gradient the client has sent, as a uint32.
 - `withdrawal-STEP-PLANNED_STEPS-ATTEMPT`: an empty file for each `Withdrawal` that the client was told of.
 
 A record is on disk before its reply is sent. It counts only if the chain's link `window + 1` has the same
@@ -15,7 +14,6 @@ import itertools
 import logging
 import os
 import re
-import weakref
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import BinaryIO
@@ -101,19 +99,6 @@ class RecordWriter:
             for name in ("", "..") if is_new_file else ():
                 LocalFileSystem(self._run_directory).sync(name)
         self._file = file
-
-
-class GradientWindowsFile:
-    """It is not synced, so it can only show that a gradient was sent, and never that none was."""
-
-    def __init__(self, run_directory: Path) -> None:
-        self._descriptor = os.open(run_directory / "gradient-windows", os.O_RDWR | os.O_CREAT, 0o600)
-        weakref.finalize(self, os.close, self._descriptor)
-        self.window_count = int.from_bytes(os.pread(self._descriptor, 4, 0), "little")
-
-    def add_window(self, window: int) -> None:
-        self.window_count = max(self.window_count, window + 1)
-        os.pwrite(self._descriptor, self.window_count.to_bytes(4, "little"), 0)
 
 
 def restore_run_directory(run_directory: Path, chain: ChainFile, is_synced: bool) -> ChainFile:

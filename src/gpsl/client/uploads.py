@@ -17,9 +17,6 @@ class UploadQueue:
         self._uploads: dict[int, tuple[int, int, deque[wire.ClientMessage]]] = {}
         """Each one's window, bytes per part, and remaining parts."""
 
-    def has_gradient(self) -> bool:
-        return any(isinstance(parts[0], wire.BackwardReply) for _, _, parts in self._uploads.values())
-
     def add_reply(self, parts: Sequence[wire.ClientMessage]) -> Sequence[wire.ClientMessage]:
         """Return the messages to send now."""
         byte_count = sum(map(wire.count_payload_bytes, parts))

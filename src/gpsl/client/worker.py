@@ -25,7 +25,6 @@ from gpsl.client.read_ahead import ReadAhead
 from gpsl.client.records import (
     CHAIN_FILE_NAME,
     MAX_RECORDED_LABEL_BYTES,
-    GradientWindowsFile,
     RecordWriter,
     SampleRecord,
     restore_run_directory,
@@ -46,6 +45,7 @@ from gpsl.client.sample_loader import (
     describe_sample_error,
     raise_if_host_error,
 )
+from gpsl.client.sealed_labels import SealedLabels
 from gpsl.client.validation_split import CheckedDatasets
 from gpsl.errors import DataError, TaskError
 from gpsl.ledger.chain import ChainFile
@@ -141,7 +141,7 @@ class ClientWorker:
         self.fingerprint = engine.fingerprint
         self.chain = ChainFile(run_directory / CHAIN_FILE_NAME, is_writable=True, is_synced=syncs_records)
         self.chain.truncate_invalid_suffix(announcement.run_id)
-        self.gradient_windows = GradientWindowsFile(run_directory)
+        self._sealed_labels = SealedLabels(run_directory)
         self._engine = engine
         self._client_index = announcement.client_index
         self._source = DatasetSource(engine, context, announcement.client_index)
@@ -263,7 +263,7 @@ class ClientWorker:
             return error.build_report(request.spec)
         except _UnreadableChunkError as error:
             return self._report_unreadable(job, chunks[len(activation_parts) :], error)
-        label_bytes = _join_parts(label_parts)
+        label_bytes = self._sealed_labels.restore_labels(request, _join_parts(label_parts))
         if request.head_allocation:
             self._save_borrowed_samples(request.head_allocation)
         self._record_samples(job, chunks, label_bytes, request.first_row)
@@ -271,7 +271,13 @@ class ClientWorker:
         if len(layouts) > 1:
             raise DataError(f"the samples of its two epochs differ: {' or '.join(sorted(map(str, layouts)))}")
         layout = layouts.pop() if layouts else None
-        return wire.ForwardReply(job.request_key, _join_parts(activation_parts), label_bytes, layout=layout)
+        return wire.ForwardReply(
+            job.request_key,
+            _join_parts(activation_parts),
+            label_bytes,
+            layout=layout,
+            checksums=self._get_checksums(request, chunks),
+        )
 
     def run_backward(
         self, job: WindowJob, gradient_parts: deque[memoryview]
@@ -300,7 +306,7 @@ class ClientWorker:
         if not job.is_recorded:
             self._record_samples(job, chunks, _join_parts(label_parts))
         assert total is not None
-        return wire.BackwardReply(job.request_key, encode_tensor(total))
+        return wire.BackwardReply(job.request_key, encode_tensor(total), self._get_checksums(request, chunks))
 
     def run_validation(self, request: wire.ValidationRequest) -> Generator[None, None, wire.ValidationReply]:
         if request.first_row == 0:
@@ -450,6 +456,11 @@ class ClientWorker:
                     chunks.append(_Chunk(data, key, row, indices))
         return [chunk for chunk in chunks if chunk.first_row >= first_row]
 
+    def _get_checksums(self, request: wire.ForwardRequest, chunks: list[_Chunk]) -> wire.PassChecksums:
+        keys = [chunk.key for chunk in chunks]
+        own_count = sum(chunk.first_row < request.row_count - request.substitute_count for chunk in chunks)
+        return wire.PassChecksums(*map(self._engine.combine_checksums, (keys[:own_count], keys[own_count:])))
+
     def _run_chunk_backward(
         self, request: wire.ForwardRequest, chunk: _Chunk, inputs: Any, gradient_parts: deque[memoryview]
     ) -> torch.Tensor:
@@ -566,6 +577,7 @@ class ClientWorker:
         )
         self._restore_records()
         self._records.append_record(record)
+        self._sealed_labels.add_record(record)
 
 
 @contextlib.contextmanager

@@ -5,6 +5,8 @@ import functools
 from gpsl.coordinator.drop_guard import check_departures
 from gpsl.coordinator.pipeline import Pipeline
 from gpsl.coordinator.row_changes import RowChanges
+from gpsl.coordinator.session_arbiter import SessionArbiter
+from gpsl.coordinator.sessions import Sessions
 from gpsl.coordinator.timeouts import ClientTimers
 from gpsl.coordinator.window import Phase
 from gpsl.ledger.commands import DeferClients
@@ -21,10 +23,14 @@ FIRST_SESSION_HEARTBEATS = SILENT_HEARTBEAT_LIMIT + 3
 
 
 class Deferrals:
-    def __init__(self, run: RunState, changes: RowChanges) -> None:
+    def __init__(
+        self, run: RunState, changes: RowChanges, sessions: Sessions, arbiter: SessionArbiter
+    ) -> None:
         """`run` is the proposed state."""
         self._run = run
         self._changes = changes
+        self._sessions = sessions
+        self._arbiter = arbiter
         self._last_deferrals: dict[int, tuple[int, int]] = {}
         """Each client's progress then. Without more it times out, and does not leave and return for ever."""
 
@@ -40,10 +46,8 @@ class Deferrals:
             window.phase is Phase.BACKWARD and not window.missing_clients.isdisjoint(suspects)
             for window in pipeline.windows.values()
         )
-        if self._changes.is_idle and (due_clients := self._find_due_clients(suspects, timers)):
-            self._changes.submit_change(
-                due_clients, functools.partial(self._propose_deferral, suspects, timers)
-            )
+        if self._changes.is_idle and self._find_due_clients(suspects, timers):
+            self._changes.submit_change(functools.partial(self._propose_deferral, suspects, timers))
 
     def _propose_deferral(self, suspects: list[int], timers: ClientTimers) -> None:
         if clients := self._find_due_clients(suspects, timers):
@@ -59,7 +63,9 @@ class Deferrals:
     def _is_due(self, client: int, timers: ClientTimers) -> bool:
         run, cluster = self._run, self._run.settings.cluster
         assert run.epoch
-        has_joined = self._changes.sum_history.has_client(client)
+        if client in self._arbiter.get_conflicting_clients():
+            return False  # It is silent only between two refused attempts to join.
+        has_joined = self._sessions.has_joined(client)
         heartbeat_count = MIN_TIMEOUT_HEARTBEATS if has_joined else FIRST_SESSION_HEARTBEATS
         min_timeout_s = heartbeat_count * get_heartbeat_interval_s(cluster.departure_timeout_s)
         if not timers.find_silent_clients([client], max(cluster.silence_timeout_s, min_timeout_s)):

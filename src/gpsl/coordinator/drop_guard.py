@@ -32,6 +32,8 @@ class GuardedLoss(NamedTuple):
     shortfalls: Mapping[int, int] = {}
     unreadable_clients: Collection[int] = ()
     """The clients whose further unreadable samples may not be dropped."""
+    sealed_attempt: int = 0
+    """If not 0, the loss is that of the sealed windows, and this attempt has sealed the first."""
 
 
 def check_departures(run: RunState, clients: Collection[int]) -> GuardedLoss | None:

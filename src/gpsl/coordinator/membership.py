@@ -117,7 +117,9 @@ class Membership:
     def handle_leave(self, client: int, leave: wire.Leave) -> None:
         def needs_departure() -> bool:
             if self._run.is_present(client) and not self._run.is_finished:
-                if leave.reason not in commands.GUARDED_REASONS or not check_departures(self._run, [client]):
+                if leave.reason not in commands.GUARDED_REASONS or not (
+                    self._changes.repeats_sealed_windows or check_departures(self._run, [client])
+                ):
                     return True
                 # It tries again, and unless its data is restored it times out.
                 self.report_problem(client, SAMPLE_LIST_CHANGED, is_outage=True)
@@ -133,10 +135,9 @@ class Membership:
 
         self._returning_clients.discard(client)
         if leave.reason == "announced":
-            self._changes.leaving_clients.add(client)
             self.offline_clients.add(client)
         if needs_departure():
-            self._changes.submit_change([client], depart_client)
+            self._changes.submit_change(depart_client)
 
     def offer_return(self, client: int) -> None:
         """A client that the pending epoch counts on gets no offer, whose failure would discard its work."""
@@ -149,7 +150,6 @@ class Membership:
         self._returning_clients.add(client)
 
     def process_returns(self, on_return: Callable[[int], None]) -> None:
-        """A departed client that would change a window with a complete sum waits for that window's commit."""
         run, changes = self._run, self._changes
         for client in sorted(self._returning_clients):
             if client not in self._sessions or self._get_returnable_allocation(client) is None:
@@ -159,9 +159,9 @@ class Membership:
             elif command := plan_keeping_return(run, client, self._propose_block):
                 self._returning_clients.remove(client)
                 self._propose_return(command, True, on_return)
-            elif client in run.deferrals or not changes.sum_history.find_summed_windows():
+            else:
                 self._returning_clients.remove(client)
-                changes.submit_change((), functools.partial(self._readmit_client, client, on_return))
+                changes.submit_change(functools.partial(self._readmit_client, client, on_return))
 
     def check_timeouts(self, now: float, awaited_clients: set[int] | None) -> list[int]:
         """Depart the clients that timed out, if the guard allows. Return those that had departed before."""
@@ -191,7 +191,7 @@ class Membership:
             absent_clients=set(loss.absent_clients) - suspects | expired
         )
         if expired and not loss and self._changes.is_idle:
-            self._changes.submit_change(expired, functools.partial(self._depart_expired, expired, limit_s))
+            self._changes.submit_change(functools.partial(self._depart_expired, expired, limit_s))
         return departed_before
 
     def _depart_expired(self, clients: set[int], limit_s: float) -> None:

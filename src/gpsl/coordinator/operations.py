@@ -10,9 +10,9 @@ from gpsl.coordinator.continuation import plan_continuation
 from gpsl.coordinator.membership import build_departure, is_excluded_by_operator
 from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.registration import check_registration
-from gpsl.coordinator.row_changes import build_withdrawal, prevent_second_sums
+from gpsl.coordinator.row_changes import build_withdrawal
 from gpsl.coordinator.run_leader import RunLeader
-from gpsl.coordinator.sum_history import SumHistory
+from gpsl.coordinator.seals import changes_sealed_rows, plan_discard
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
 from gpsl.ledger.metric_goal import MetricGoal
@@ -41,24 +41,30 @@ def propose_change(
         else:
             on_proposed(None)
 
-    if run_leader and (names := _list_removed_clients(request)) is not None:
-        run_leader.changes.submit_change(_find_clients(proposer, names), propose_commands)
+    if run_leader and _may_change_windows(request):
+        run_leader.changes.submit_change(propose_commands, is_from_operator=True)
     else:
         propose_commands()
 
 
-def _list_removed_clients(request: api.ChangeRequest) -> list[str] | None:
-    """Return None if `request` leaves the trained windows valid."""
-    match request:
-        case api.DropClients():
-            return request.names
-        case api.RevokeClient():
-            return [request.name]
-        case api.AcceptLoss():
-            return request.loss.absent_clients or None
-        case api.PauseRun(step=None):
-            return []
-    return None
+def _may_change_windows(request: api.ChangeRequest) -> bool:
+    if isinstance(request, api.AcceptLoss):
+        return bool(request.loss.absent_clients or request.loss.sealed_attempt)
+    return isinstance(request, api.DropClients | api.RevokeClient | api.PauseRun)
+
+
+def _discard_sealed_windows(
+    clients: list[int], operator: str, proposer: Proposer, run_leader: RunLeader | None
+) -> None:
+    """Drop the samples of the sealed windows, if the departure of `clients` would change their rows."""
+    run = proposer.proposed.run
+    assert run
+    departures = [build_departure(run, client, "operator", False) for client in clients]
+    if clients and changes_sealed_rows(run, commands.DepartClients(departures, build_withdrawal(run))):
+        if run_leader:
+            run_leader.changes.discard_sealed_windows(run.sealed_windows[0].attempt, operator)
+        else:
+            proposer.propose(plan_discard(run), operator=operator)
 
 
 def _exclude_clients(
@@ -71,6 +77,7 @@ def _exclude_clients(
     run = proposer.proposed.run
     assert run
     clients = [client for client in clients if not is_excluded_by_operator(run.departures.get(client))]
+    _discard_sealed_windows(clients, operator, proposer, run_leader)
     if run_leader:
         run_leader.membership.record_holdings()
     if departures := [build_departure(run, c, reason, False) for c in clients]:
@@ -83,8 +90,7 @@ def _propose_row_change(
 ) -> None:
     if run_leader:
         run_leader.changes.propose_change(command, operator)
-    elif run := proposer.proposed.run:
-        prevent_second_sums(proposer, SumHistory(run), command)
+    else:
         proposer.propose(command, operator=operator)
 
 
@@ -187,6 +193,8 @@ def _accept_loss(loss: api.GuardedLoss, operator: str, proposer: Proposer, run_l
     run, inventory = proposer.proposed.run, run_leader.opener.inventory
     assert run
     absent_clients = _find_clients(proposer, loss.absent_clients)
+    run_leader.changes.discard_sealed_windows(loss.sealed_attempt, operator)
+    _discard_sealed_windows(absent_clients, operator, proposer, run_leader)
     shortfalls = {_find_clients(proposer, [name])[0]: count for name, count in loss.shortfalls.items()}
     # How many more samples the held clients cannot read is known only at the end of the epoch.
     held_counts = {c: run.holdings.get(c, 0) for c in _find_clients(proposer, loss.unreadable_clients)}

@@ -3,7 +3,8 @@
 Rules:
 - A window opens when the committed state has planned it and holds its slots.
 - Windows train in order, once all their activations are in, and update in order, once all their weight
-  gradients are in. Who answers first never matters. A window without a backward phase needs no gradients.
+  gradients and the key of their sum are in (`gpsl.coordinator.seals`). Who answers first never matters.
+  A window without a backward phase needs no gradients.
 - A window waits for its span of the arena, if the spans of earlier ones leave no room.
 - A window beyond the limits of a deferral does not train.
 - A reply counts only for the attempt that requested it.
@@ -15,7 +16,7 @@ Rules:
 
 import mmap
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 
 from gpsl.coordinator.environment import Environment, broadcast_command
 from gpsl.coordinator.sessions import Sessions
@@ -61,6 +62,8 @@ class Pipeline:
         """The epoch's usable samples after `cursor`, which is the end of the last opened window."""
         self.is_boundary = run.opening is not None
         self.needs_slots = self.awaits_silent_client = False
+        self.is_held = False
+        """While a change of rows waits, no further window trains."""
         self.has_stale_cursor = False
         """A row change has committed since `cursor` was computed. No window opens until `revise_windows`."""
         self.requests = WindowRequests(self.windows, self.attempt, environment, sessions, spans)
@@ -70,6 +73,7 @@ class Pipeline:
         self._settings = run.initialization.pipeline
         self._environment = environment
         self._spans = spans
+        self._sessions = sessions
         self._layout = run.initialization.layout
         self._snapshot_bytes = prepared.sizes.state_bytes + prepared.sizes.client_weight_bytes
         self._opened_steps = self._first_step = run.step_count
@@ -100,29 +104,35 @@ class Pipeline:
 
     @property
     def is_updating(self) -> bool:
-        return self._next_to_update - 1 in self.windows
+        window = self.windows.get(self._next_to_update)
+        return self._next_to_update - 1 in self.windows or bool(window and window.sum_key)
 
-    def list_summable_windows(self) -> list[Window]:
-        """Return the windows whose gradient sum is complete, or needs no further request."""
-        return [
-            window
-            for index, window in self.windows.items()
-            if window.spec.trains_client
-            and window.phase in (Phase.BACKWARD, Phase.UPDATING)
-            and index not in self.requests.withheld_clients
-        ]
+    def iterate_masked_windows(self) -> Iterator[Window]:
+        """Yield the oldest windows that lack only the key of their sum."""
+        for index, window in self.windows.items():
+            if not window.sum_key:
+                if not (window.spec.trains_client and self._find_complete_window(index, Phase.BACKWARD)):
+                    return
+                yield window
 
     def get_blocking_window(self) -> Window | None:
-        """Return the oldest window that lacks a reply."""
+        """Return the oldest window that lacks activations or weight gradients."""
         return next((window for window in self.windows.values() if window.missing_clients), None)
 
-    def get_awaited_clients(self) -> set[int]:
-        withheld = self.requests.withheld_clients
-        client_sets = (
-            window.missing_clients - withheld[index] if index in withheld else window.missing_clients
-            for index, window in self.windows.items()
-        )
-        return self.find_overdue_clients().union(*client_sets)
+    def get_keyless_window(self) -> Window | None:
+        """Return the oldest window, if it waits only for its key holder."""
+        window = next(self.iterate_masked_windows(), None)
+        return window if window and self._run.matches_seal(window.seal) else None
+
+    def get_awaited_clients(self, window_indices: Collection[int] = ()) -> set[int]:
+        """Consider only `window_indices`, unless it is empty."""
+        indices = self.windows.keys() & window_indices if window_indices else self.windows.keys()
+        clients = self.find_overdue_clients() if self._next_to_train in indices else set()
+        if (window := self.get_keyless_window()) and (
+            self._run.get_seal(window.spec.window) or window.key_holder not in self._sessions
+        ):
+            clients.add(window.key_holder)
+        return clients.union(*(self.windows[index].missing_clients for index in indices))
 
     def find_overdue_clients(self, window: Window | None = None) -> set[int]:
         """Return the deferred clients without which `window`, or the next one to train, may not commit."""
@@ -137,7 +147,7 @@ class Pipeline:
     def add_rows(self, result: local.ForwardResult) -> Window | None:
         """Return the window, if it was waiting for `result`."""
         window = self.get_window(result.attempt, result.window)
-        if window is None or not window.add_rows(result.client, result.revision):
+        if window is None or not window.add_rows(result.client, result.revision, result.checksums):
             return None
         if window.revised_clients:
             self.requests.queue_revisions(window)
@@ -165,7 +175,7 @@ class Pipeline:
                 self._close_window(window)
             elif (clients := window.revise_rows(*selections[index], self._schedule.is_active)) is not None:
                 self.requests.cancel_requests(window, clients)
-        if trained_windows and self.requests.is_held and self.find_overdue_clients(trained_windows[-1]):
+        if trained_windows and self.is_held and self.find_overdue_clients(trained_windows[-1]):
             self.repeat_training()
         self.remaining_samples = int(self._schedule.get_remaining_counts(self.cursor).sum())
         self._first_suspended_window = sys.maxsize
@@ -196,7 +206,7 @@ class Pipeline:
 
     def handle_window_trained(self, reply: trainer.WindowTrained) -> None:
         window = self.windows[reply.window]
-        window.begin_backward(self._environment.get_time())
+        window.begin_backward(self._environment.get_time(), reply.input_checksum, reply.gradient_checksum)
         if window.spec.trains_client:
             self.requests.request_gradients(window)
 
@@ -225,6 +235,8 @@ class Pipeline:
     def send_ready_requests(self) -> None:
         """Send every request whose inputs are ready."""
         while window := self._find_complete_window(self._next_to_update, Phase.BACKWARD):
+            if window.spec.trains_client and not window.sum_key:
+                break
             window.phase = Phase.UPDATING
             self._environment.send_to_trainer(
                 trainer.ApplyGradient(
@@ -232,6 +244,7 @@ class Pipeline:
                     self._next_to_update,
                     sorted(window.summing_gateways),
                     window.gradient_format,
+                    window.sum_key,
                 )
             )
             self._next_to_update += 1
@@ -270,7 +283,7 @@ class Pipeline:
 
     def _may_train(self, window: Window) -> bool:
         """A large window waits for a silent client, whose deferral would void all its weight gradients."""
-        if self.requests.has_pending_barrier or self.requests.is_held or self.find_overdue_clients(window):
+        if self.requests.has_pending_barrier or self.is_held or self.find_overdue_clients(window):
             return False
         if self._run.is_evaluation_due(window.spec.completed_steps):
             return False
@@ -348,6 +361,7 @@ class Pipeline:
             self.cursor = selection.end
             self.remaining_samples -= len(selection.clients)
         digest = self._run.get_weights_digest(plan.weights_version)
+        seal = self._run.get_seal(self._next_to_open)
         spec = WindowSpec(
             self.attempt,
             self._next_to_open,
@@ -355,6 +369,7 @@ class Pipeline:
             plan.weights_version,
             digest,
             plan.trains_client,
+            seal.attempt if seal else 0,
         )
         window = Window(
             spec,

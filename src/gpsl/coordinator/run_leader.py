@@ -26,7 +26,7 @@ from gpsl.coordinator.sessions import Sessions
 from gpsl.coordinator.spans import Spans
 from gpsl.coordinator.timeouts import ClientTimers
 from gpsl.coordinator.window import Phase, Window
-from gpsl.errors import SAMPLE_LIST_CHANGED
+from gpsl.errors import PASS_MISMATCH, SAMPLE_LIST_CHANGED
 from gpsl.ledger import commands
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import gateway_messages as local
@@ -41,6 +41,7 @@ CLIENTS_PER_EVALUATION_INTERVAL = 2000
 """More clients lengthen the interval: each costs the trainer 0.7 ms, however small its validation set."""
 FIRST_EVALUATION_DELAY_S = 5.0
 """Keeps an evaluation from delaying a new leader's first commit."""
+RESTART_MISMATCH = "a sample changed between its forward and its backward pass; the windows are repeated"
 
 
 class LeaderPhase(enum.Enum):
@@ -83,11 +84,11 @@ class RunLeader:
         self.activity = ActivityRecorder(proposer, environment)
         self.changes = RowChanges(run, proposer, self, environment.get_time)
         self.membership = Membership(run, proposer, self.sessions, self.changes, environment.get_time())
-        self._deferrals = Deferrals(run, self.changes)
         self.reports = SampleReports(run, self.membership, self.changes)
         self.arbiter = SessionArbiter(
             self.sessions, environment.get_time, lambda: run.settings.cluster.departure_timeout_s
         )
+        self._deferrals = Deferrals(run, self.changes, self.sessions, self.arbiter)
         self.opener = EpochOpener(
             proposer, prepared, environment, self.sessions, self.arbiter, self.membership, self.fail_run
         )
@@ -120,6 +121,8 @@ class RunLeader:
         now = self._environment.get_time()
         if evaluation := self._get_blocking_evaluation():
             return evaluation.get_awaited_clients(), now - evaluation.started_at
+        if self.pipeline and (window := self.pipeline.get_keyless_window()):
+            return {window.key_holder}, now - window.phase_started_at
         if self.pipeline and (window := self.pipeline.get_blocking_window()):
             return window.missing_clients, now - window.phase_started_at
         if (inventory := self.opener.inventory) and not self.pipeline:
@@ -129,8 +132,6 @@ class RunLeader:
         return clients, max((timeout.elapsed_s for timeout in timeouts), default=0.0)
 
     def discard_speculation(self) -> None:
-        if self.pipeline:
-            self.changes.handle_discarded_attempt(self.pipeline)
         self.pipeline = None
         self.reports.discard_attempt()
         self.discard_round()
@@ -176,6 +177,9 @@ class RunLeader:
                 if self.pipeline and (window := self.pipeline.add_gradient(event, gateway)):
                     self._record_reply(window, event.client)
                     self.membership.problems.pop(event.client, None)
+                    if event.checksums != window.checksums[event.client]:
+                        self.membership.report_problem(event.client, RESTART_MISMATCH, is_outage=True)
+                        self.discard_speculation()
             case local.NonFiniteGradients() if (
                 self.pipeline and event.training_pass == self.pipeline.training_pass
             ):
@@ -249,10 +253,11 @@ class RunLeader:
 
     def handle_tick(self) -> None:
         now = self._environment.get_time()
-        self.resumes_at = self._hours.find_next_start(self._environment.get_wall_time())
+        if self._hours.find_next_start(self._environment.get_wall_time()) != self.resumes_at:
+            self.changes.submit_change(self._apply_training_hours, is_from_operator=True)
+        self.changes.handle_tick()
+        self.changes.seals.update_guarded_loss(self.pipeline, self.membership.timers)
         if self.resumes_at:
-            self.discard_speculation()
-            self.evaluation = None
             self.membership.offline_clients.clear()  # They may start when the hours begin.
         windows = self.pipeline.windows.values() if self.pipeline else ()
         is_trainer_busy = any(window.phase in (Phase.TRAINING, Phase.UPDATING) for window in windows)
@@ -267,6 +272,8 @@ class RunLeader:
             self.reports.handle_tick(self.pipeline, now)
         operations = (self.pipeline, self.opener.inventory, self._get_blocking_evaluation())
         client_sets = [work.get_awaited_clients() for work in operations if work]
+        if self.pipeline and (indices := self.changes.seals.list_repeated_windows(self.pipeline)):
+            client_sets = [self.pipeline.get_awaited_clients(indices)]  # Others may await a change of rows.
         deferred_clients = self._get_last_deferred_clients()
         is_waiting = (client_sets or deferred_clients) and not self.changes.is_delaying_requests()
         awaited_clients = deferred_clients.union(*client_sets) if is_waiting else None
@@ -278,6 +285,7 @@ class RunLeader:
         """Act on everything that has happened since the last call."""
         if self.pipeline:
             self.pipeline.send_ready_requests()
+            self.changes.advance_seals(self.pipeline)
         if self._proposer.is_idle:  # The answers that arrive during one commit share the next entry.
             self.membership.record_holdings()
         self.changes.process_queue()
@@ -324,6 +332,12 @@ class RunLeader:
         if not self.resumes_at:
             self._advance_evaluation()
 
+    def _apply_training_hours(self) -> None:
+        self.resumes_at = self._hours.find_next_start(self._environment.get_wall_time())
+        if self.resumes_at:
+            self.discard_speculation()
+            self.evaluation = None
+
     def _get_last_deferred_clients(self) -> set[int]:
         return set(self._run.deferrals if self.phase is LeaderPhase.DEFERRAL else ())
 
@@ -367,13 +381,12 @@ class RunLeader:
         has_new_key = self.sessions.record_masking_key(client, event.masking_key)
         if has_new_key and self._has_masks_in_flight(client):
             self.discard_speculation()
-        self.changes.sum_history.record_client(client, event.gradient_history)
-        self.changes.leaving_clients.discard(client)
         self.changes.send_withdrawal(client)
         self.membership.offline_clients.discard(client)
         self.membership.offer_return(client)
         if self.pipeline:
             self.pipeline.requests.repeat_requests(client)
+            self.changes.seals.repeat_requests(client, self.pipeline)
         if self.opener.inventory:
             if is_new_process:
                 self.opener.inventory.discard_inventory(client)
@@ -385,7 +398,9 @@ class RunLeader:
         """Return whether an incomplete gradient sum depends on the masking key of `client`."""
         windows = self.pipeline.windows.values() if self.pipeline else ()
         return any(
-            w.phase is Phase.BACKWARD and w.missing_clients and client in w.assignments for w in windows
+            w.phase is Phase.BACKWARD
+            and (client in w.assignments if w.missing_clients else client == w.key_holder and not w.sum_key)
+            for w in windows
         )
 
     def _handle_client_event(self, client: int, event: wire.ClientEvent) -> None:
@@ -396,6 +411,9 @@ class RunLeader:
                         self.membership.report_sample_count(client, event.sample_count)
                     self.membership.offline_clients.discard(client)
                     self.membership.timers.record_progress(client)
+            case wire.SumKey():
+                if self.changes.seals.add_key(client, event, self.pipeline):
+                    self.membership.timers.record_progress(client)
             case wire.InputOutlier() if self.pipeline:
                 self.reports.handle_input_outlier(self.pipeline, client, event, self._environment.get_time())
             case wire.Leave():
@@ -404,6 +422,8 @@ class RunLeader:
                 inventory = self.opener.inventory
                 if event.reason == "announced" and inventory and client in inventory.inventories:
                     self.discard_round()
+                if event.reason == "announced" and self.pipeline and self.changes.repeats_sealed_windows:
+                    self.pipeline.requests.repeat_requests(client)  # It has discarded them.
                 self.membership.handle_leave(client, event)
             case wire.ReturnRequest():
                 self.membership.request_return(client)
@@ -411,6 +431,8 @@ class RunLeader:
                 self._handle_client_event(client, wire.Leave("sample_list_changed"))
             case wire.Problem():
                 self.membership.report_problem(client, event.detail, event.is_outage)
+                if event.detail.startswith(PASS_MISMATCH) and self.reports.allow_new_attempt(client):
+                    self.discard_speculation()
             case wire.ValidationReply() if self.evaluation and self.evaluation.expects_reply(client, event):
                 if problem := self.evaluation.handle_client_reply(client, event):
                     self.membership.report_problem(client, problem.detail, problem.is_outage)

@@ -3,7 +3,7 @@
 Unreadable samples are dropped as soon as no other change of rows is pending. A report is held instead, so
 that its window waits and its request is repeated:
 - for a burst of unreadable samples, until `departure_timeout_s` has passed, because it may be an outage;
-- while the drop guard refuses the loss;
+- while the drop guard refuses the loss, or the sum of the window may have been read;
 - for inputs above the epoch's limit, until an operator accepts them or drops the client.
 """
 
@@ -22,6 +22,8 @@ from gpsl.protocol import client_messages as wire
 from gpsl.protocol import gateway_messages as local
 
 logger = logging.getLogger(__name__)
+
+MAX_ATTEMPTS_FOR_CHANGED_SAMPLES = 3
 
 MAX_COINCIDENTAL_RANGE = 16
 """Among many scattered corrupt samples, this many may be adjacent by chance."""
@@ -77,6 +79,8 @@ class SampleReports:
         self._held: dict[tuple[int, int], _HeldReport] = {}
         """By client and window."""
         self._retry_times: dict[int, float] = {}
+        self._mismatch_counts: Counter[tuple[int, int]] = Counter()
+        """By client and the count of committed windows."""
         self._persistent_bursts: dict[int, _PersistentBursts] = defaultdict(_PersistentBursts)
 
     @property
@@ -89,6 +93,11 @@ class SampleReports:
 
     def discard_attempt(self) -> None:
         self.errors, self._head_error, self._held, self._retry_times = {}, None, {}, {}
+
+    def allow_new_attempt(self, client: int) -> bool:
+        """Two of its passes differ. A replaced sample needs a new attempt, but a defect must time out."""
+        self._mismatch_counts[client, self._run.window_count] += 1
+        return self._mismatch_counts[client, self._run.window_count] <= MAX_ATTEMPTS_FOR_CHANGED_SAMPLES
 
     def get_guarded_losses(self) -> list[GuardedLoss]:
         return [held.guarded_loss for held in self._held.values() if held.guarded_loss]
@@ -120,6 +129,10 @@ class SampleReports:
             self._report_problem(client, detail, is_outage=True)
             self._hold_report(window, client, now, is_outage=True)
             return
+        if (seals := self._changes.seals).is_exposed(window.spec.window):
+            self._report_problem(client, f"a sealed sample is unreadable ({event.detail})", is_outage=True)
+            self._hold_report(window, client, now).guarded_loss = seals.build_loss("one is now unreadable")
+            return
         head_allocation = run.opening.allocations[client] if run.opening else None
         tail_count = len(positions) - (head_allocation.head_count if head_allocation else 0)
         samples = {(window, client, positions[row]): event.detail for row in event.rows if row < tail_count}
@@ -140,11 +153,14 @@ class SampleReports:
         if not (self.errors or self._head_error) or not self._changes.is_idle:
             return
         if self._head_error:
-            self._changes.submit_change([self._head_error.client], self._drop_samples)
-        elif all(w.phase is Phase.FORWARD and w.uses_sample(*sample) for w, *sample in self.errors):
+            self._changes.submit_change(self._drop_samples)
+        elif all(
+            w.phase is Phase.FORWARD and not self._run.get_seal(w.spec.window) and w.uses_sample(*sample)
+            for w, *sample in self.errors
+        ):
             self._drop_samples(min(window.spec.window for window, _, _ in self.errors))
         else:
-            self._changes.submit_change({client for _, client, _ in self.errors}, self._drop_samples)
+            self._changes.submit_change(self._drop_samples)
 
     def handle_input_outlier(
         self, pipeline: Pipeline, client: int, report: wire.InputOutlier, now: float

@@ -44,6 +44,13 @@ class Sessions:
             self._keys[client] = self._unpublished_keys[client] = key
         return previous is not None and previous.public_key != key.public_key
 
+    def has_joined(self, client: int) -> bool:
+        """Return whether `client` has had a session with this leader."""
+        return client in self._keys
+
+    def get_masking_key(self, client: int) -> MaskingKey:
+        return self._keys[client]
+
     def publish_masking_keys(self) -> None:
         if keys := self._unpublished_keys:
             self._unpublished_keys = {}

@@ -60,6 +60,7 @@ def build_leader_status(state: ClusterState, leader: RunLeader, has_validation: 
     awaited_clients, waiting_s = leader.find_awaited_clients()
     names = [client.name for client in state.clients]
     losses = [
+        leader.changes.seals.guarded_loss,
         leader.membership.guarded_loss,
         leader.opener.guarded_loss,
         *leader.reports.get_guarded_losses(),
@@ -156,10 +157,10 @@ def describe_command(state: ClusterState, command: commands.Command) -> Iterator
             for client in command.clients:
                 name = state.clients[client].name
                 yield f"client {name!r} is deferred after step {command.withdrawal.step}"
-        case commands.SkipBackward():
+        case commands.DiscardSealedWindows():
             yield (
-                f"windows {command.windows[0]} to {command.windows[-1]} do not train the client layers, "
-                "because they have changed after their gradients may have been summed"
+                f"{command.sample_count} samples dropped after step {command.step}, because their gradient "
+                "sum may have been read and their windows cannot be repeated unchanged"
             )
         case commands.ReadmitClient():
             yield f"client {state.clients[command.client].name!r} returned after step {command.step}"
@@ -208,6 +209,7 @@ def _merge_losses(losses: list[GuardedLoss], names: list[str]) -> api.GuardedLos
         [names[client] for client in sorted({c for loss in losses for c in loss.absent_clients})],
         {names[client]: count for loss in losses for client, count in loss.shortfalls.items()},
         [names[client] for client in sorted({c for loss in losses for c in loss.unreadable_clients})],
+        max(loss.sealed_attempt for loss in losses),
     )
 
 

@@ -10,7 +10,8 @@ import enum
 import numpy as np
 from msgspec.structs import replace
 
-from gpsl.protocol.client_messages import WindowSpec, needs_pacing
+from gpsl.ledger.commands import SealWindow
+from gpsl.protocol.client_messages import PassChecksums, WindowSpec, needs_pacing
 from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.protocol.gateway_messages import Assignment
 from gpsl.protocol.window_buffer import WindowSpan
@@ -20,6 +21,7 @@ from gpsl.sampling.schedule import NO_SAMPLE, Cursor, Selection
 from gpsl.sampling.substitution import decode_sample_keys
 
 _NO_ROWS = memoryview(b"")
+_NO_CHECKSUMS = PassChecksums()
 
 
 class Phase(enum.Enum):
@@ -27,7 +29,7 @@ class Phase(enum.Enum):
     """Collecting activations."""
     TRAINING = enum.auto()
     BACKWARD = enum.auto()
-    """Collecting weight gradients."""
+    """Collecting weight gradients, and then the key of their sum."""
     UPDATING = enum.auto()
 
 
@@ -66,6 +68,12 @@ class Window:
         """Their last revision has not been sent."""
         self._postponed_clients: set[int] = set()
         self.summing_gateways: set[int] = set()
+        self.checksums: dict[int, PassChecksums] = {}
+        """Of each client's rows in the span."""
+        self.key_holder = -1
+        self.sum_key = b""
+        self.seal: SealWindow
+        """Describes the last training pass."""
         client_count = len(self.assignments)
         byte_count = span.shape.region_bytes[0] + client_count * max(len(weights), span.shape.sum_bytes)
         self.is_paced = needs_pacing(client_count, byte_count)
@@ -94,12 +102,15 @@ class Window:
         """Unlike `uses_sample`, this holds for an own slot whose sample an earlier window has taken."""
         return client in self.assignments and position in _decode_indices(self.assignments[client].positions)
 
-    def add_rows(self, client: int, revision: int) -> bool:
+    def add_rows(self, client: int, revision: int, checksums: PassChecksums = _NO_CHECKSUMS) -> bool:
         """Return whether the window was waiting for this forward reply."""
         is_awaited = self.phase is Phase.FORWARD and client in self.missing_clients
         if not is_awaited or self._requests[client].revision != revision:
             return False
         self.missing_clients.remove(client)
+        if self._requests[client].first_row:
+            checksums = replace(self.checksums[client], substitutes=checksums.substitutes)
+        self.checksums[client] = checksums
         if client in self._postponed_clients:
             self._revise_request(client, keeps_own_rows=True)
         return True
@@ -112,16 +123,21 @@ class Window:
         self.summing_gateways.add(gateway)
         return True
 
-    def begin_backward(self, now: float) -> None:
+    def begin_backward(self, now: float, input_checksum: bytes, gradient_checksum: bytes) -> None:
         """A window that does not train the client layers passes through this phase without a request."""
         if self.spec.trains_client:
             self.missing_clients = set(self.assignments)
+            # The largest client is likely to hold the next key too, whose request then need not wait.
+            self.key_holder = max(self.assignments.values(), key=_count_rows).client
+            self.seal = SealWindow(
+                self.spec.window, self.spec.attempt, self.step_count, input_checksum, gradient_checksum
+            )
         self.phase, self.phase_started_at = Phase.BACKWARD, now
 
     def restart_training(self, now: float) -> None:
         """Return to the forward phase. Rows are requested again only if gradients have overwritten them."""
         self.phase, self.phase_started_at = Phase.FORWARD, now
-        self.summing_gateways, self.missing_clients = set(), set()
+        self.summing_gateways, self.missing_clients, self.sum_key = set(), set(), b""
         for client in self.assignments if self.spec.trains_client else ():
             self._revise_request(client, keeps_own_rows=self.span.gradient_offset is not None)
         if self.span.gradient_offset is not None:

@@ -1,10 +1,6 @@
 """Sends the requests of an attempt's windows to the gateways.
 
-Rules:
-- Only one gateway at a time may store a row: a request is repeated or revised after a barrier.
-- No window's gradient sum is complete before the previous window's. A client answers in window order, so only
-  a client that the previous window awaits and this one lacks could break that. Until those have answered,
-  one backward request is withheld. A change of rows therefore never affects a window with a complete sum.
+Only one gateway at a time may store a row, so a request is repeated or revised after a barrier.
 """
 
 from collections.abc import Iterable
@@ -26,18 +22,11 @@ class WindowRequests:
         spans: Spans,
     ) -> None:
         self.training_pass = training_pass
-        self.withheld_clients: dict[int, set[int]] = {}
-        """By window, in order. A client's later requests are withheld too, so that it gets them in order."""
-        self.is_held = False
-        """While set, no withheld request is released and none is repeated."""
         self._windows = windows
         self._environment = environment
         self._sessions = sessions
         self._spans = spans
         self._new_sessions: set[int] = set()
-        self._predecessors: dict[int, tuple[Window, set[int]]] = {}
-        """For each withheld request, the previous window and the clients that it alone awaits."""
-        self._last_backward_window: Window | None = None
         self._revised_windows: dict[int, Window] = {}
         self._barrier_count = 0
 
@@ -65,22 +54,12 @@ class WindowRequests:
     def begin_training_pass(self, training_pass: int) -> None:
         self._barrier_count += 1
         self._spans.transfer_spans(self.training_pass, training_pass, self._handle_barrier_passed)
-        self.training_pass, self._last_backward_window = training_pass, None
-        self.withheld_clients, self._predecessors = {}, {}
+        self.training_pass = training_pass
 
     def request_rows(self, window: Window) -> None:
         self._send_forward(window, window.missing_clients, needs_rows=True)
 
     def request_gradients(self, window: Window) -> None:
-        index, previous = window.spec.window, self._last_backward_window or window
-        self._last_backward_window = window
-        other_clients = previous.missing_clients - window.assignments.keys()
-        if other_clients or self.withheld_clients or self.is_held:
-            # The largest is the least likely to be absent from the next window, and to delay that too.
-            largest = max(window.assignments.values(), key=lambda assignment: len(assignment.positions))
-            clients = window.missing_clients & set().union(*self.withheld_clients.values())
-            self.withheld_clients[index] = clients or {largest.client}
-            self._predecessors[index] = previous, other_clients
         self._send_backward(window, window.missing_clients)
 
     def send_due_requests(self) -> None:
@@ -91,18 +70,10 @@ class WindowRequests:
             clients, window.revised_clients = window.revised_clients, set()
             if index in self._windows:
                 self._send_window(window, clients)
-        if self.is_held:
-            return
         if self._new_sessions and (clients := self._new_sessions - self._sessions.moving_clients.keys()):
             self._new_sessions -= clients
             for window in self._windows.values():
                 self._send_window(window, clients)
-        while self._predecessors:
-            index, (previous, other_clients) = next(iter(self._predecessors.items()))
-            if not other_clients.isdisjoint(previous.missing_clients):
-                break
-            del self._predecessors[index]
-            self._send_backward(self._windows[index], self.withheld_clients.pop(index))
 
     def _send_window(self, window: Window, clients: set[int]) -> None:
         """A client may have lost a request whose rows the span holds, and needs it for the backward pass."""
@@ -133,7 +104,7 @@ class WindowRequests:
             self._environment.send_to_gateway(gateway, batch)
 
     def _send_backward(self, window: Window, clients: set[int]) -> None:
-        clients = clients.difference(self._new_sessions, self.withheld_clients.get(window.spec.window, ()))
+        clients = clients - self._new_sessions
         self._sessions.publish_masking_keys()
         for gateway, group in self._sessions.group_by_gateway(clients).items():
             batch = local.BackwardBatch(
@@ -145,6 +116,7 @@ class WindowRequests:
                 list(window.assignments),
                 self.training_pass,
                 window.span,
+                window.key_holder,
             )
             self._environment.send_to_gateway(gateway, batch)
 

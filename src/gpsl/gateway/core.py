@@ -13,6 +13,7 @@ from datetime import datetime
 
 import msgspec
 
+from gpsl.errors import NON_FINITE_GRADIENT
 from gpsl.gateway.chain_feed import ChainFeed
 from gpsl.gateway.pacing import Flow, Pacer, Priority
 from gpsl.gateway.peer import Channel, Peer
@@ -25,6 +26,7 @@ from gpsl.protocol import gateway_messages as local
 from gpsl.protocol import operator_messages
 from gpsl.release import describe_mismatch
 from gpsl.transport.arena import SharedMemory
+from gpsl.transport.key_agreement import MaskingKey
 from gpsl.transport.tls import Identity
 
 logger = logging.getLogger(__name__)
@@ -39,9 +41,11 @@ class Gateway:
         open_chain: Callable[[bytes], ChainStore],
         arena: SharedMemory,
         pacer: Pacer | None = None,
+        is_valid_key: Callable[[MaskingKey, bytes], bool] = lambda *_: True,
     ) -> None:
         self._emit = emit
         self._pacer = pacer
+        self._is_valid_key = is_valid_key
         self._chain = ChainFeed(open_chain)
         self._relay = WindowRelay(emit, arena, self._chain, self._find_responsive_session)
         self._connection_ids = itertools.count()
@@ -124,7 +128,8 @@ class Gateway:
         elif isinstance(message, wire.Join):
             self._open_session(peer, peer.client, message)
         elif isinstance(message, wire.Problem):
-            self._report_problem(peer, message.detail, message.is_outage)
+            if not (message.detail == NON_FINITE_GRADIENT and self._relay.report_non_finite_gradients(peer)):
+                self._report_problem(peer, message.detail, message.is_outage)
         elif self._sessions.get(peer.client) is peer:
             try:
                 if peer.flow:
@@ -281,12 +286,15 @@ class Gateway:
             return
         self._chain.verify_links(max(join.link_count - 1, 0))
         previous = self._sessions.get(client)
+        masking_key = msgspec.structs.replace(join.masking_key, certificate=peer.certificate)
         if join.fingerprint != leadership.fingerprint:
             self._refuse_peer(
                 peer, "the client's Task builds a different client model than the coordinator's"
             )
         elif not self._chain.has_prefix(join.link_count, join.chain_hash):
             self._refuse_peer(peer, "the client saw commits that the leader does not have")
+        elif not self._is_valid_key(masking_key, join.run_id):  # Its neighbors would fail in its place.
+            self._refuse_peer(peer, "the client's masking key is invalid, or not signed by it for this run")
         elif previous and previous.process_id != join.process_id and not previous.is_silent:
             self._refuse_peer(peer, wire.SECOND_PROCESS_DETAIL, is_reported=False)
             self._emit(local.SessionRefused(client))
@@ -303,8 +311,7 @@ class Gateway:
             peer.weights_digest, peer.neighbor_keys = b"", {}
             peer.link_count = max(join.link_count - 1, 0)  # The client compares its last link too.
             peer.channel.send(*self._chain.take_updates(peer))
-            masking_key = msgspec.structs.replace(join.masking_key, certificate=peer.certificate)
-            self._emit(local.SessionOpened(client, masking_key, join.process_id, join.gradient_history))
+            self._emit(local.SessionOpened(client, masking_key, join.process_id))
 
     def _find_responsive_session(self, client: int) -> Peer | None:
         """Abort a silent session. The coordinator repeats its requests in the next one."""

@@ -26,6 +26,7 @@ from gpsl.transport.compression import CpuBudget, FrameCodec
 from gpsl.transport.connection import Connection, attach_local_socket
 from gpsl.transport.framing import MAX_FRAME_BYTES, FrameError
 from gpsl.transport.heartbeat import HeartbeatTimer
+from gpsl.transport.key_agreement import is_valid_masking_key
 from gpsl.transport.listening import LISTEN_BACKLOG
 from gpsl.transport.shared_buffer import BufferChannel
 from gpsl.transport.tls import (
@@ -76,6 +77,7 @@ async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket
         lambda run_id: ChainFile(files.get_chain_path(run_id)),
         Arena(config.arena_descriptor),
         Pacer(time.monotonic, loop.call_later),
+        is_valid_masking_key,
     )
     timer = HeartbeatTimer(gateway.heartbeat_interval_s, gateway.handle_heartbeat_timer)
     coordinator = Connection(

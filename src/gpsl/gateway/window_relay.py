@@ -5,7 +5,7 @@ Rules:
 - A session gets the weights of a window once, and equal ones of consecutive windows once.
 - Only a reply that echoes an outstanding request, with the right sizes and finite values, is stored.
   An obsolete reply is ignored. An invalid one is reported, and ends the connection.
-- Repeating a request does not make its weight gradient obsolete. The leader must know of each one received.
+- Repeating a request does not make its weight gradient obsolete.
 """
 
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -16,7 +16,7 @@ import numpy as np
 from gpsl.gateway.chain_feed import ChainFeed
 from gpsl.gateway.pacing import Priority
 from gpsl.gateway.peer import Peer
-from gpsl.gateway.windows import GatewayWindow, InvalidReplyError, NonFiniteGradientError, OpenRequest
+from gpsl.gateway.windows import GatewayWindow, InvalidReplyError, OpenRequest
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import gateway_messages as local
 from gpsl.protocol.masking import find_neighbors
@@ -140,33 +140,39 @@ class WindowRelay:
     ) -> Iterator[msgspec.Struct]:
         """The rows stay in the arena until the connection can take them."""
         client = outstanding.client
-        try:
-            for gradients, is_last in outstanding.window.read_gradient_parts(outstanding):
-                if peer.outstanding.get(batch.window) is not outstanding:
-                    return
-                if not is_last:
-                    yield wire.GradientRows(batch.attempt, batch.window, gradients)
-                    continue
-                neighbors = find_neighbors(batch.participants, client)
-                keys = {
-                    neighbor: self.masking_keys[neighbor]
-                    for neighbor in neighbors
-                    if peer.neighbor_keys.get(neighbor) != self.masking_keys[neighbor]
-                }
-                peer.neighbor_keys |= keys
-                yield (
-                    wire.BackwardRequest(
-                        batch.attempt,
-                        batch.window,
-                        gradients,
-                        batch.gradient_format,
-                        neighbors,
-                        keys,
-                        batch.training_pass,
-                    )
+        for gradients, is_last in outstanding.window.read_gradient_parts(outstanding):
+            if peer.outstanding.get(batch.window) is not outstanding:
+                return
+            if not is_last:
+                yield wire.GradientRows(batch.attempt, batch.window, gradients)
+                continue
+            neighbors = find_neighbors(batch.participants, client)
+            keys = {
+                neighbor: self.masking_keys[neighbor]
+                for neighbor in neighbors
+                if peer.neighbor_keys.get(neighbor) != self.masking_keys[neighbor]
+            }
+            peer.neighbor_keys |= keys
+            yield (
+                wire.BackwardRequest(
+                    batch.attempt,
+                    batch.window,
+                    gradients,
+                    batch.gradient_format,
+                    neighbors,
+                    keys,
+                    batch.training_pass,
+                    client == batch.key_holder,
                 )
-        except NonFiniteGradientError:
-            self._emit(local.NonFiniteGradients(batch.training_pass, batch.window))
+            )
+
+    def report_non_finite_gradients(self, peer: Peer) -> bool:
+        """Return whether the trainer is the cause of a weight gradient of `peer` that is not finite."""
+        for request in peer.outstanding.values():
+            if (batch := request.backward_batch) and not request.has_finite_gradients:
+                self._emit(local.NonFiniteGradients(batch.training_pass, batch.window))
+                return True
+        return False
 
     def handle_reply(self, peer: Peer, client: int, reply: wire.WindowReply) -> None:
         request_key = reply.request_key
@@ -187,7 +193,9 @@ class WindowRelay:
                 if not (window.shape.sum_count and row_count):
                     del peer.outstanding[request_key.window]
                 self._emit(
-                    local.ForwardResult(client, request_key.attempt, request_key.window, request_key.revision)
+                    local.ForwardResult(
+                        client, request_key.attempt, request_key.window, request_key.revision, reply.checksums
+                    )
                 )
         elif isinstance(reply, wire.UnreadableSamples):
             if not reply.rows or max(reply.rows) >= row_count:
@@ -207,7 +215,9 @@ class WindowRelay:
         elif batch := outstanding.backward_batch:
             del peer.outstanding[request_key.window]
             if window.add_gradient(client, reply.gradient, batch):
-                self._emit(local.BackwardResult(client, batch.training_pass, request_key.window))
+                self._emit(
+                    local.BackwardResult(client, batch.training_pass, request_key.window, reply.checksums)
+                )
 
 
 def _build_forward_messages(

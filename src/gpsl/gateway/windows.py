@@ -26,10 +26,6 @@ class InvalidReplyError(Exception):
     pass
 
 
-class NonFiniteGradientError(Exception):
-    pass
-
-
 @dataclasses.dataclass(slots=True)
 class OpenRequest:
     """One session's part of a window."""
@@ -47,6 +43,8 @@ class OpenRequest:
     """That of this request or of an earlier copy. A weight gradient counts once it is set."""
     is_backward_sent: bool = False
     """For this copy of the request."""
+    has_finite_gradients: bool = True
+    """If not, the client's backward pass may still mask them, as that of ReLU does."""
 
 
 class GatewayWindow:
@@ -110,7 +108,7 @@ class GatewayWindow:
             if self._is_hole is not None:
                 rows[self._find_moved_rows(request, start, len(rows))] = 0
             if not is_finite(part := rows.reshape(-1).data, row_type):
-                raise NonFiniteGradientError
+                request.has_finite_gradients = False
             yield part, start + part_rows >= len(offsets)
 
     def add_gradient(self, client: int, gradient: memoryview, batch: BackwardBatch) -> bool:

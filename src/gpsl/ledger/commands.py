@@ -264,9 +264,39 @@ class DropSamples(_Command, frozen=True, tag="DropSamples"):
 
 
 class SkipBackward(_Command, frozen=True, tag="SkipBackward"):
-    """Removes the backward phase of planned windows, so that a change of their rows gives no second sum."""
+    """Removes the backward phase of planned windows, which makes them partial steps. Only format 4 has it."""
 
     windows: list[int]
+
+
+class SealWindow(_Command, frozen=True, tag="SealWindow"):
+    """Fixes the rows and the inputs of the first unsealed window, before its gradient sum can be read."""
+
+    window_index: int
+    attempt: int
+    step_count: int
+    input_checksum: bytes
+    """Of its activations and labels."""
+    gradient_checksum: bytes
+    """Of its last step's activation gradients, which depend on the learning rates of the steps before."""
+
+
+class UnsealWindows(_Command, frozen=True, tag="UnsealWindows"):
+    """No replica has read the sums of the windows from `first_window` on, and none can any more."""
+
+    first_window: int
+
+
+class DiscardSealedWindows(_Command, frozen=True, tag="DiscardSealedWindows"):
+    """Drops the samples of all sealed windows, so that no later sum of this epoch contains one of them."""
+
+    step: int
+    positions: dict[int, list[int]]
+    """By client. Their slots are holes."""
+
+    @property
+    def sample_count(self) -> int:
+        return sum(map(len, self.positions.values()))
 
 
 class AcceptLoss(_Command, frozen=True, tag="AcceptLoss"):
@@ -427,6 +457,9 @@ Command = (
     | ReadmitClient
     | DropSamples
     | SkipBackward
+    | SealWindow
+    | UnsealWindows
+    | DiscardSealedWindows
     | AcceptLoss
     | AcceptInputs
     | PauseRun

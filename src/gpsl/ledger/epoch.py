@@ -20,6 +20,8 @@ class Epoch(msgspec.Struct):
     unknown_client_count: int
     """The absent clients that had neither."""
     returned_clients: set[int] = set()
+    discarded_counts: dict[int, int] = {}
+    """By client, the samples of discarded sealed windows. `schedule` counts them as unreadable."""
 
     @classmethod
     def from_allocations(
@@ -47,11 +49,20 @@ class Epoch(msgspec.Struct):
     def get_allocation(self, client: int) -> Allocation | None:
         return self.allocations[client] if client < len(self.allocations) else None
 
+    def count_unreadable_samples(self) -> Array:
+        counts: Array = self.schedule.unreadable_counts.copy()
+        for client, count in self.discarded_counts.items():
+            counts[client] -= count
+        return counts
+
     def count_samples(self) -> EpochCounts:
         """Count against the holdings, so the samples that the epoch opened without are dropped too."""
         counts = self.schedule.count_samples()
         return EpochCounts(
-            self.holdings, counts.used, counts.dropped + self.holdings - counts.total, counts.unreadable
+            self.holdings,
+            counts.used,
+            counts.dropped + self.holdings - counts.total,
+            self.count_unreadable_samples(),
         )
 
     def measure_loss(self) -> EpochLoss:

@@ -99,8 +99,14 @@ class RunState(msgspec.Struct):
     """The fixed-point units for the next window. Empty for the default ones."""
     committed_gradient_exponents: tuple[int, ...] = ()
     """Those of the last committed window."""
-    unpaused_step_limit: int = 0
-    """A window that starts before this step may have opened before `pause_step` was last set."""
+    sealed_windows: list[commands.SealWindow] = []
+    """From index `window_count` on."""
+    continued_window_limit: int = 0
+    """The windows below this index were sealed before the last `ContinueRun`."""
+
+    @property
+    def first_unsealed_window(self) -> int:
+        return self.window_count + len(self.sealed_windows)
 
     @property
     def is_finished(self) -> bool:
@@ -184,7 +190,7 @@ class RunState(msgspec.Struct):
 
     def get_unreadable_counts(self) -> dict[int, int]:
         """Return the clients with unreadable samples in the current epoch, and their counts."""
-        counts = self.epoch.schedule.unreadable_counts.tolist() if self.epoch else []
+        counts = self.epoch.count_unreadable_samples().tolist() if self.epoch else []
         return {client: count for client, count in enumerate(counts) if count}
 
     def get_epoch_losses(self) -> list[EpochLoss]:
@@ -229,6 +235,35 @@ class RunState(msgspec.Struct):
         positions = np.concatenate([tail.positions, rank_occurrences(head).astype(INDEX_DTYPE)])
         return Selection(np.concatenate([tail.clients, head]), positions, tail.end)
 
+    def select_sealed_samples(self) -> list[Selection]:
+        """Return the rows of each sealed window, as far as the epoch has them."""
+        if self.opening:
+            return [self.select_boundary_samples() for _ in self.sealed_windows]
+        assert self.epoch
+        schedule, cursor, selections = self.epoch.schedule, None, []
+        for seal in self.sealed_windows:
+            row_count = seal.step_count * self.settings.training.batch_size
+            has_rows = schedule.get_remaining_counts(cursor).sum() >= row_count
+            if not (has_rows and (selection := schedule.select_samples(row_count, cursor))):
+                break
+            selections.append(selection)
+            cursor = selection.end
+        return selections
+
+    def get_seal(self, window: int) -> commands.SealWindow | None:
+        offset = window - self.window_count
+        return self.sealed_windows[offset] if offset < len(self.sealed_windows) else None
+
+    def matches_seal(self, repetition: commands.SealWindow) -> bool:
+        """Only a continuation changes the gradients by more than another replica's rounding."""
+        seal = self.get_seal(repetition.window_index)
+        if seal is None:
+            return True
+        is_continued = seal.window_index < self.continued_window_limit
+        return seal.input_checksum == repetition.input_checksum and (
+            not is_continued or seal.gradient_checksum == repetition.gradient_checksum
+        )
+
     def apply_command(self, command: commands.Command, payload: bytes) -> Effects:
         match command:
             case commands.InitializeRun():
@@ -268,13 +303,18 @@ class RunState(msgspec.Struct):
                 for index in (window - self.window_count for window in command.windows):
                     plan = self.planned_windows[index]
                     self.planned_windows[index] = msgspec.structs.replace(plan, trains_client=False)
+            case commands.SealWindow():
+                assert command.window_index == self.first_unsealed_window
+                self.sealed_windows.append(command)
+            case commands.UnsealWindows():
+                self._unseal_windows(command.first_window)
             case commands.AcceptLoss():
                 self.accepted_shortfalls |= command.shortfalls
                 self.accepted_unreadable_counts |= command.unreadable_counts
             case commands.AcceptInputs():
                 self._accept_inputs(command.clients)
             case commands.PauseRun():
-                self._set_pause_step(command.step, command.error)
+                self.pause_step, self.error = command.step, command.error
             case commands.RecordBuild():
                 self.build = command.build
             case commands.RecordActivity():
@@ -288,7 +328,7 @@ class RunState(msgspec.Struct):
                 self.evaluation = command
                 self.validated_clients.update(result.client for result in command.clients)
                 if self.early_stopping and (error := self.early_stopping.add_evaluation(command)):
-                    self._set_pause_step(self.step_count, error)
+                    self.pause_step, self.error = self.step_count, error
             case commands.ContinueRun():
                 self._continue_run(command)
             case commands.ChangeSettings():
@@ -297,10 +337,9 @@ class RunState(msgspec.Struct):
                 self._change_membership(command)
         return Effects()
 
-    def _set_pause_step(self, step: int | None, error: str) -> None:
-        for start in filter(self.may_open_window, self.list_planned_steps()[:-1]):
-            self.unpaused_step_limit = max(self.unpaused_step_limit, start + 1)
-        self.pause_step, self.error = step, error
+    def _unseal_windows(self, first_window: int) -> None:
+        del self.sealed_windows[first_window - self.window_count :]
+        self.continued_window_limit = min(self.continued_window_limit, first_window)
 
     def _continue_run(self, command: commands.ContinueRun) -> None:
         if self.is_finished and self.latest_checkpoint not in self.checkpoints:
@@ -311,6 +350,7 @@ class RunState(msgspec.Struct):
         self.settings = command.update_settings(self.settings)
         self.total_steps, self.learning_rate_factor = command.total_steps, command.learning_rate_factor
         self.continuation_id = command.request_id
+        self.continued_window_limit = self.first_unsealed_window
         if command.replans_windows:
             del self.planned_windows[1:]
         self.pause_step, self.error, self.last_epoch_counts = None, "", None
@@ -367,6 +407,14 @@ class RunState(msgspec.Struct):
                 self.epoch.schedule.drop_samples(command.client, command.positions, command.is_substituted)
                 if not command.is_substituted:
                     self.gradient_exponents = self.committed_gradient_exponents
+            case commands.DiscardSealedWindows():
+                assert self.epoch
+                counts = self.epoch.discarded_counts
+                for client, positions in command.positions.items():
+                    self.epoch.schedule.drop_samples(client, positions)
+                    counts[client] = counts.get(client, 0) + len(positions)
+                self._unseal_windows(self.window_count)
+                self.gradient_exponents = self.committed_gradient_exponents
             case _:
                 assert isinstance(command, commands.VoidOpening)
 
@@ -416,7 +464,7 @@ class RunState(msgspec.Struct):
         self.committed_gradient_exponents = self.gradient_exponents
         self.state_digest = command.state_digest
         self.weights_digests.append(command.weights_digest)
-        del self.planned_windows[0]
+        del self.planned_windows[0], self.sealed_windows[:1]
         self._plan_windows(command.schedule or self.schedule)
         while len(self.weights_digests) > self.window_count + 1 - self.planned_windows[0].weights_version:
             released.append(self.weights_digests.pop(0))

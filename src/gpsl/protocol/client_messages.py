@@ -47,6 +47,8 @@ class WindowSpec(msgspec.Struct, frozen=True, array_like=True):
     weights_digest: bytes
     trains_client: bool = True
     """If False, the forward reply ends the client's part of the window."""
+    sealed_attempt: int = 0
+    """If not 0, this repeats a window that was sealed in that attempt, and needs the same labels."""
 
 
 class RequestKey(msgspec.Struct, array_like=True):
@@ -59,13 +61,11 @@ class RequestKey(msgspec.Struct, array_like=True):
     revision: int = 0
 
 
-class GradientHistory(msgspec.Struct, frozen=True, array_like=True):
-    """Which weight gradients of a run one process of a client may have sent."""
+class PassChecksums(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Of the activations that a pass has computed. Each is empty if the pass had no such row."""
 
-    first_link_count: Count = 0
-    """The links when the process first joined. No earlier one has had a later weights version."""
-    window_count: Count = 0
-    """It has sent none from this window on."""
+    own_rows: Annotated[bytes, Meta(max_length=16)] = b""
+    substitutes: Annotated[bytes, Meta(max_length=16)] = b""
 
 
 class Heartbeat(Message):
@@ -92,7 +92,6 @@ class Join(Message):
     masking_key: MaskingKey
     process_id: int = 0
     """Random for each start of the client. It tells a reconnection from a second host."""
-    gradient_history: GradientHistory = GradientHistory()
 
 
 class Inventory(Message):
@@ -128,12 +127,22 @@ class ForwardReply(Message):
     first_row: Count = 0
     layout: Layout | None = None
     """That of the rows, if there are any. Their byte count does not show a dtype or a transposed shape."""
+    checksums: PassChecksums = PassChecksums()
 
 
 class BackwardReply(Message):
     request_key: RequestKey
     gradient: memoryview
     """The gradients of the trainable parameters, summed over the window, as masked fixed-point words."""
+    checksums: PassChecksums = PassChecksums()
+
+
+class SumKey(Message):
+    """The answer to `SumKeyRequest`."""
+
+    training_pass: int
+    window: int
+    key: Digest
 
 
 class UploadOffer(Message):
@@ -325,6 +334,17 @@ class BackwardRequest(Message):
     """The neighbors' keys that this session has not been sent yet."""
     training_pass: int = 0
     """Changes when the leader trains the attempt's windows again, and with it the masks."""
+    holds_sum_key: bool = False
+    """Whether the client also adds the mask that only its `SumKey` removes."""
+
+
+class SumKeyRequest(Message):
+    """The window's seal has committed."""
+
+    training_pass: int
+    window: int
+    public_key: bytes
+    """The masking key that the client had in the backward phase. Without it, the client does not answer."""
 
 
 class ValidationRequest(Message):
@@ -352,11 +372,13 @@ class Departed(Message):
     detail: str
 
 
-ClientEvent = Inventory | InputOutlier | ValidationReply | Leave | ReturnRequest | Problem
+ClientEvent = SumKey | Inventory | InputOutlier | ValidationReply | Leave | ReturnRequest | Problem
 WindowReply = ActivationRows | ForwardReply | BackwardReply | UnreadableSamples
 PacedReply = ActivationRows | ForwardReply | BackwardReply | ValidationReply
 ClientMessage = Hello | Heartbeat | Join | Pong | UploadOffer | CancelUploads | WindowReply | ClientEvent
-ControlRequest = Heartbeat | InventoryRequest | ValidationRequest | ReturnOffer | RowsWithdrawn | Departed
+ControlRequest = (
+    Heartbeat | SumKeyRequest | InventoryRequest | ValidationRequest | ReturnOffer | RowsWithdrawn | Departed
+)
 GatewayMessage = (
     Heartbeat
     | Admission

@@ -2,7 +2,7 @@
 
 An encoded gradient has four parts, and so has the sum of a window's gradients:
 - The values. Each tensor has its own unit, a power of two. A value may wrap around: only the sum must fit.
-- Each tensor's largest magnitude, in a form that cannot overflow. Their sum bounds the sum of the values,
+- Each tensor's largest magnitude, once in each of `_BOUND_UNITS`. Their sum bounds the sum of the values,
   so it shows whether that has overflowed or is too coarse, and which unit is right.
   One more word counts the clients whose passes used the tensor.
 - A checksum, which makes the words up to it add up to zero. It shows that the masks have cancelled.
@@ -20,20 +20,25 @@ import msgspec
 import numpy as np
 import numpy.typing as npt
 
-from gpsl.errors import GpslError
+from gpsl.errors import NON_FINITE_GRADIENT, GpslError
 from gpsl.ledger.layout import Layout
+from gpsl.protocol.checksum import compute_checksum, split_bytes
 from gpsl.sampling.draws import Array
 
 UNUSED_MARKER = -0.0
 """The float32 values of a tensor that no pass used; see `gpsl.model.gradients`."""
 
 _MAX_CLIENT_COUNT = 2**16
-_MIN_FLOAT32_EXPONENT = -148
-_MAGNITUDE_BITS = 15
-_BIN_BITS = 8
-_BIN_COUNT = 35
-"""A magnitude is rounded up to a mantissa of 8 to 15 bits, in the word of its exponent. `_MAX_CLIENT_COUNT`
-mantissas fit in any word, and the bins cover the 277 exponents of float32."""
+_BOUND_BITS = 32
+_BOUND_UNITS = 2.0 ** np.arange(-172, 117, 8)
+"""A magnitude has a word in each of these units, and wraps around in the finer ones. Any sum of float32
+magnitudes reaches `_MIN_BOUND_WORD` in some unit, and has not wrapped around in the coarsest of those."""
+_MIN_BOUND_WORD = 2**22
+_NOISE_DEVIATION = 2.0
+"""With this Gaussian noise before each rounding, the rounding errors in a sum say nothing about its terms."""
+_MAX_NOISE = 16
+_DITHER_FRACTION = 2.0**-16
+"""A magnitude grows by a random share of this, so the low bits of a sum do not show its smallest term."""
 
 
 class _Range(NamedTuple):
@@ -70,7 +75,9 @@ class GradientFormat(msgspec.Struct, frozen=True, array_like=True, cache_hash=Tr
 
     @property
     def encoded_bytes(self) -> int:
-        return (sum(self.tensor_sizes) + len(self.tensor_sizes) * (_BIN_COUNT + 1) + 2) * self.word_bytes
+        return (
+            sum(self.tensor_sizes) + len(self.tensor_sizes) * (len(_BOUND_UNITS) + 1) + 2
+        ) * self.word_bytes
 
     @property
     def units(self) -> list[float]:
@@ -106,27 +113,47 @@ def encode_gradient(gradient: memoryview, gradient_format: GradientFormat) -> Ar
     words = np.zeros(gradient_format.encoded_bytes // gradient_format.word_bytes, gradient_format.word_dtype)
     tensors = _get_slices(gradient_format.tensor_sizes)
     magnitudes = np.maximum.reduceat(np.abs(values), [tensor.start for tensor in tensors]).tolist()
-    scaled, bins = values.astype(np.float64), words[len(values) : -2].reshape(-1, _BIN_COUNT + 1)
+    scaled, bound_words = (
+        values.astype(np.float64),
+        words[len(values) : -2].reshape(-1, len(_BOUND_UNITS) + 1),
+    )
     for index, (magnitude, unit) in enumerate(zip(magnitudes, gradient_format.units, strict=True)):
         if not math.isfinite(magnitude):
-            raise InvalidGradientError(
-                "its weight gradients contain NaN or infinity (if training diverges, lower the rate)"
-            )
+            raise InvalidGradientError(NON_FINITE_GRADIENT)
         tensor = scaled[tensors[index]]
         if not magnitude and is_unused_marker(tensor[0]):
             continue
-        bins[index, -1] = 1
+        bound_words[index, -1] = 1
         tensor *= 1 / unit
         if magnitude / unit >= modulus / 4:
             # Clipping would reveal this client's part in the difference from the repeated window's sum.
             tensor[:] = np.fmod(np.rint(tensor), modulus)
             tensor -= modulus * (tensor >= modulus / 2) - modulus * (tensor < -modulus / 2)
-        if magnitude:
-            bin_index = (math.frexp(magnitude)[1] - _MIN_FLOAT32_EXPONENT) // _BIN_BITS
-            bins[index, bin_index] = math.ceil(magnitude / _BIN_UNITS[bin_index])
+    seed = int.from_bytes(compute_checksum(split_bytes(values.data.cast("B"))))
+    bound_words[:, :-1] = _encode_magnitudes(np.array(magnitudes), seed) << 8 * words.itemsize - _BOUND_BITS
     words[: len(values)].view(f"<i{words.itemsize}")[:] = np.rint(scaled, out=scaled)
     words[-2] = -int(words.sum()) % int(modulus)
     return words
+
+
+def _encode_magnitudes(magnitudes: Array, seed: int) -> Array:
+    """`seed` follows from the gradient, so the coordinator lacks it, and a repetition has the same noise."""
+    random, modulus = np.random.default_rng(seed), 2**_BOUND_BITS
+    scaled = (magnitudes * (1 + _DITHER_FRACTION * random.random(len(magnitudes))))[:, None] / _BOUND_UNITS
+    # A word that the dither spans is uniform, but float64 lacks its low bits.
+    scaled = np.where(scaled * _DITHER_FRACTION < modulus, scaled, modulus * random.random(scaled.shape))
+    noise = random.normal(0, _NOISE_DEVIATION, scaled.shape).clip(1 - _MAX_NOISE, _MAX_NOISE - 1)
+    words: Array = np.rint(scaled + noise).astype(np.int64).view(np.uint64) % modulus
+    return words
+
+
+def _decode_bounds(words: Array) -> Array:
+    """Return an upper bound of each tensor's sum of magnitudes, which is 0 only if that sum is."""
+    values = (words >> 8 * words.itemsize - _BOUND_BITS).astype(np.uint32).view(np.int32).astype(np.float64)
+    is_significant = values >= _MIN_BOUND_WORD
+    coarsest = (is_significant * np.arange(len(_BOUND_UNITS))).argmax(axis=1)
+    bounds: Array = is_significant * (values + _MAX_CLIENT_COUNT * _MAX_NOISE) * _BOUND_UNITS
+    return np.take_along_axis(bounds, coarsest[:, None], axis=1)[:, 0]
 
 
 def has_zero_sum(words: Array) -> bool:
@@ -151,8 +178,8 @@ def decode_mean_gradient(total: memoryview, gradient_format: GradientFormat) -> 
         )
     value_count, word_range = sum(gradient_format.tensor_sizes), _RANGES[gradient_format.word_bytes]
     units = gradient_format.units
-    bins = words[value_count:-2].reshape(-1, _BIN_COUNT + 1)
-    bounds = (bins[:, :-1] * _BIN_UNITS).sum(axis=1) / units
+    bound_words = words[value_count:-2].reshape(-1, len(_BOUND_UNITS) + 1)
+    bounds = _decode_bounds(bound_words[:, :-1]) / units
     is_in_range = (bounds >= 2.0**word_range.min_bits) & (bounds < 2.0 ** (word_bits - 1) - _MAX_CLIENT_COUNT)
     if not (is_in_range | (bounds == 0)).all():
         shifts = np.where(bounds == 0, 0, np.frexp(bounds)[1] - word_range.target_bits)
@@ -160,7 +187,7 @@ def decode_mean_gradient(total: memoryview, gradient_format: GradientFormat) -> 
     values = words[:value_count].view(f"<i{words.itemsize}").astype(np.float64)
     for index, tensor in enumerate(_get_slices(gradient_format.tensor_sizes)):
         values[tensor] *= units[index]
-        if not bins[index, -1]:
+        if not bound_words[index, -1]:
             values[tensor] = UNUSED_MARKER
     return (values / gradient_format.step_count).astype(np.float32)
 
@@ -178,9 +205,3 @@ def encode_sum(gradient: memoryview, gradient_format: GradientFormat) -> tuple[m
 @functools.lru_cache(maxsize=1)
 def _get_slices(tensor_sizes: tuple[int, ...]) -> list[slice]:
     return [slice(*pair) for pair in itertools.pairwise(itertools.accumulate(tensor_sizes, initial=0))]
-
-
-_BIN_UNITS = [
-    2.0 ** (_MIN_FLOAT32_EXPONENT + (index + 1) * _BIN_BITS - 1 - _MAGNITUDE_BITS)
-    for index in range(_BIN_COUNT)
-]

@@ -102,6 +102,7 @@ class BackwardBatch(Message):
     """All clients of the window, in order."""
     training_pass: int
     span: WindowSpan
+    key_holder: int | None = None
 
 
 class MaskingKeys(Message):
@@ -150,7 +151,6 @@ class SessionOpened(Message):
     client: int
     masking_key: MaskingKey
     process_id: int = 0
-    gradient_history: wire.GradientHistory = msgspec.field(default_factory=wire.GradientHistory)
 
 
 class SessionRefused(Message):
@@ -179,6 +179,7 @@ class ForwardResult(Message, gc=False):
     attempt: int
     window: int
     revision: int
+    checksums: wire.PassChecksums = msgspec.field(default_factory=wire.PassChecksums)
 
 
 class BackwardResult(Message, gc=False):
@@ -187,10 +188,11 @@ class BackwardResult(Message, gc=False):
     client: int
     training_pass: int
     window: int
+    checksums: wire.PassChecksums = msgspec.field(default_factory=wire.PassChecksums)
 
 
 class NonFiniteGradients(Message):
-    """The trainer's activation gradients hold NaN or infinity, so they were not sent."""
+    """The trainer's activation gradients hold NaN or infinity, and so does a client's weight gradient."""
 
     training_pass: int
     window: int

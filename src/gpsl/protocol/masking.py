@@ -2,7 +2,8 @@
 
 A window's participants form a ring in client order, and each shares a key with its nearest neighbors. One
 of a pair adds the key's stream to its words, and the other subtracts it. Every participant must answer
-before a window commits, so no mask is ever recovered. docs/secure-aggregation.md states the threat model.
+before a window commits, so no pairwise mask is ever recovered. One participant adds a further mask, whose key
+it sends once the window is sealed. docs/secure-aggregation.md states the threat model.
 """
 
 import bisect
@@ -42,21 +43,33 @@ class GradientMasker:
 
     def add_masks(self, words: Array, neighbor_keys: Iterable[MaskingKey], context: bytes) -> None:
         """Mask `words` in place. `context` names the run, the attempt and the window, so no mask repeats."""
-        ciphers = list(map(self._get_cipher, neighbor_keys))
-        chunk_length = _CHUNK_BYTES // words.itemsize
-        for start in range(0, len(words), chunk_length):
-            chunk = words[start : start + chunk_length]
-            nonce = hashlib.sha256(start.to_bytes(8) + context).digest()[:12]
-            for cipher, is_added in ciphers:
-                # This is AES-CTR's key stream and an unused tag, without a new cipher object for each nonce.
-                mask = np.frombuffer(
-                    cipher.encrypt(nonce, _ZEROS[: chunk.nbytes], None), words.dtype, len(chunk)
-                )
-                (np.add if is_added else np.subtract)(chunk, mask, out=chunk)
+        _apply_streams(words, list(map(self._get_cipher, neighbor_keys)), context)
         words[-1:] -= words.sum(dtype=words.dtype)  # It follows from the masked words, so it reveals nothing.
+
+    def derive_sum_key(self, training_pass: int, window: int) -> bytes:
+        return self._agreement.derive_own_secret(b"sum key %d/%d" % (training_pass, window))
 
     def _get_cipher(self, neighbor_key: MaskingKey) -> tuple[AESGCM, bool]:
         if neighbor_key not in self._ciphers:
             key = self._agreement.derive_key(neighbor_key)
             self._ciphers[neighbor_key] = AESGCM(key.secret), key.is_first
         return self._ciphers[neighbor_key]
+
+
+def add_sum_mask(words: Array, sum_key: bytes) -> None:
+    _apply_streams(words, [(AESGCM(sum_key), True)], b"")
+
+
+def remove_sum_mask(words: Array, sum_key: bytes) -> None:
+    _apply_streams(words, [(AESGCM(sum_key), False)], b"")
+
+
+def _apply_streams(words: Array, ciphers: list[tuple[AESGCM, bool]], context: bytes) -> None:
+    chunk_length = _CHUNK_BYTES // words.itemsize
+    for start in range(0, len(words), chunk_length):
+        chunk = words[start : start + chunk_length]
+        nonce = hashlib.sha256(start.to_bytes(8) + context).digest()[:12]
+        for cipher, is_added in ciphers:
+            # This is AES-CTR's key stream and an unused tag, without a new cipher object for each nonce.
+            mask = np.frombuffer(cipher.encrypt(nonce, _ZEROS[: chunk.nbytes], None), words.dtype, len(chunk))
+            (np.add if is_added else np.subtract)(chunk, mask, out=chunk)

@@ -83,6 +83,8 @@ class GuardedLoss(msgspec.Struct):
     shortfalls: dict[str, int] = {}
     """By how many samples each list is shorter than the client's holdings."""
     unreadable_clients: list[str] = []
+    sealed_attempt: int = 0
+    """If not 0, the sealed windows cannot be repeated. The first of them was sealed in this attempt."""
 
 
 class AwaitedClient(msgspec.Struct):

@@ -82,6 +82,8 @@ class ApplyGradient(Message):
     sum_indices: list[int]
     """The gateways that have written a partial sum into the window's span."""
     gradient_format: GradientFormat
+    sum_key: bytes = b""
+    """Removes the key holder's mask from the sum. Empty if the sum has no such mask."""
 
 
 class BeginEvaluation(Message):
@@ -140,6 +142,9 @@ class Initialized(Message):
 class WindowTrained(Message):
     attempt: int
     window: int
+    input_checksum: bytes = b""
+    gradient_checksum: bytes = b""
+    """Both as in `SealWindow`. Empty for a window without a backward phase."""
 
 
 class StatePrefix(Message):

@@ -9,6 +9,7 @@ import mmap
 import msgspec
 
 from gpsl.ledger.layout import Layout
+from gpsl.protocol.checksum import compute_checksum, split_bytes
 from gpsl.sampling.draws import Array
 from gpsl.transport.arena import Bytes, SharedMemory
 
@@ -69,3 +70,14 @@ class WindowBuffer:
         if rows.shape[1] >= FAULT_AROUND_BYTES:
             self.activations[indices, ::FAULT_AROUND_BYTES]
         self.activations[indices] = rows
+
+    def compute_input_checksum(self) -> bytes:
+        """Call it before training, which may overwrite the activations."""
+        return _compute_rows_checksum(self.activations, self.labels)
+
+    def compute_gradient_checksum(self, batch_size: int) -> bytes:
+        return _compute_rows_checksum(self.activation_gradients[-batch_size:])
+
+
+def _compute_rows_checksum(*arrays: Bytes) -> bytes:
+    return compute_checksum(part for rows in arrays for part in split_bytes(rows.reshape(-1).data))

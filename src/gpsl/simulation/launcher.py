@@ -221,6 +221,10 @@ class _Launcher:
                 raise GpslError(run.error)
             if run and leader and run.phase == "finished" and is_done_firing and not leader.is_evaluating:
                 return run
+            if leader and (loss := leader.guarded_loss) and loss.sealed_attempt and not injector.recoveries:
+                logger.warning("dropping the samples of the sealed windows, which no fault's end can restore")
+                request = api.AcceptLoss(api.GuardedLoss(sealed_attempt=loss.sealed_attempt))
+                await cluster.operator.call_leader(request, api.Done)
             cause, grace_s = self._diagnose_blockage(status, injector)
             progress = cause, run and run.committed_steps, leader and leader.awaited_count
             if not cause or injector.recoveries or progress != last_progress:

@@ -69,6 +69,11 @@ def summarize_ledger(
                     "dropped_samples": len(command.positions),
                 }
                 events.append({"event": "unreadable", **fields, "detail": command.detail})
+            case commands.DiscardSealedWindows():
+                events += [
+                    {"event": "discard", "client": client, "step": command.step, "dropped_samples": len(rows)}
+                    for client, rows in command.positions.items()
+                ]
             case commands.RecordEvaluation():
                 evaluation = {"step": command.step, "sample_count": command.sample_count, **command.metrics}
                 if command.error:

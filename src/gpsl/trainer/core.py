@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator
 from contextlib import nullcontext
 from typing import NamedTuple
 
+import numpy as np
 import torch
 
 from gpsl.errors import DivergenceError
@@ -18,6 +19,7 @@ from gpsl.model.loading import describe_exception
 from gpsl.model.state_codec import Snapshot
 from gpsl.protocol import trainer_messages as messages
 from gpsl.protocol.fixed_point import GradientRangeError, add_partial_sums, decode_mean_gradient
+from gpsl.protocol.masking import remove_sum_mask
 from gpsl.protocol.window_buffer import WindowBuffer
 from gpsl.settings import RunSettings
 from gpsl.storage.blobs import BlobError
@@ -184,14 +186,19 @@ class Trainer:
 
     def _train_window(self, request: messages.TrainWindow) -> Iterator[None]:
         buffer = WindowBuffer(self._arena, request.span)
-        reply = messages.WindowTrained(request.attempt, request.window)
         activations, labels = buffer.activations.reshape(-1).data, buffer.labels.reshape(-1).data
         if request.completed_steps == 0 and not self._is_task_checked:
             yield from self._check_task(activations, labels)
+        input_checksum = buffer.compute_input_checksum() if request.trains_client else b""
+
+        def report_gradients(_: object) -> None:
+            checksum = buffer.compute_gradient_checksum(self._settings.training.batch_size)
+            self._send(messages.WindowTrained(request.attempt, request.window, input_checksum, checksum))
+
         batches = self._engine.server_trainer.decode_batches(
             activations,
             labels,
-            (lambda _: self._send(reply)) if request.trains_client else None,
+            report_gradients if request.trains_client else None,
             buffer.activation_gradients.reshape(-1).data,
         )
         window = Window(request.window, request.completed_steps, request.weights_version, request.weights)
@@ -209,12 +216,14 @@ class Trainer:
             trained, state, request.trains_client, buffer.gradient_sums, step_s
         )
         if not request.trains_client:
-            self._send(reply)
+            self._send(messages.WindowTrained(request.attempt, request.window))
 
     def _finish_window(self, request: messages.ApplyGradient) -> None:
         pending, gradients = self._pending.pop(request.window), None
         if pending.trains_client:
             words = add_partial_sums(pending.gradient_sums[request.sum_indices], request.gradient_format)
+            if request.sum_key:
+                remove_sum_mask(np.frombuffer(words, request.gradient_format.word_dtype), request.sum_key)
             gradient = torch.from_numpy(decode_mean_gradient(words, request.gradient_format))
             gradients = split_gradients(gradient, self._engine.model.client.parameters)
         schedule = self._engine.update_client_half(pending.trained, gradients)

@@ -8,6 +8,7 @@ holds a digest of the run id and the client's name, and then the private key. If
 import contextlib
 import functools
 import hashlib
+import hmac
 import os
 from pathlib import Path
 from typing import Annotated, NamedTuple
@@ -27,6 +28,7 @@ from gpsl.transport.tls import Credentials
 KEY_FILE_NAME = "masking-key"
 _DOMAIN = b"gpsl masking key 1"
 _SIGNATURE_ALGORITHM = ec.ECDSA(hashes.SHA256())
+_PROBE_KEY = X25519PrivateKey.from_private_bytes(bytes(32))
 
 
 class MaskingKey(msgspec.Struct, frozen=True, array_like=True, cache_hash=True):
@@ -67,6 +69,10 @@ class KeyAgreement:
         info = _DOMAIN + b"".join(sorted([own_key, other_key]))
         return PairwiseKey(HKDF(hashes.SHA256(), 16, None, info).derive(shared_secret), own_key < other_key)
 
+    def derive_own_secret(self, context: bytes) -> bytes:
+        """Return a secret that no other client can derive, and that reveals nothing about the masking key."""
+        return hmac.digest(self._private_key.private_bytes_raw(), _DOMAIN + context, "sha256")
+
     def _load_private_key(self, run_id: bytes) -> X25519PrivateKey:
         header = hashlib.sha256(_DOMAIN + self._subject.public_bytes() + run_id).digest()
         with contextlib.suppress(OSError, ValueError):
@@ -91,10 +97,26 @@ def _verify_key(key: MaskingKey, run_id: bytes, authority: x509.Certificate) -> 
     roles = [role.value for role in subject.get_attributes_for_oid(NameOID.ORGANIZATIONAL_UNIT_NAME)]
     if roles != ["client"] or not isinstance(verifying_key, ec.EllipticCurvePublicKey):
         raise ConfigurationError(f"a masking neighbor's certificate has the roles {roles}, expected 'client'")
-    try:
-        verifying_key.verify(key.signature, _DOMAIN + key.public_key + run_id, _SIGNATURE_ALGORITHM)
-    except InvalidSignature as error:
+    if not _has_valid_signature(key, run_id, verifying_key):
         raise ConfigurationError(
             f"the masking key of neighbor {subject.rfc4514_string()!r} is not signed by it for this run"
-        ) from error
+        )
     return X25519PublicKey.from_public_bytes(key.public_key)
+
+
+def _has_valid_signature(key: MaskingKey, run_id: bytes, verifying_key: ec.EllipticCurvePublicKey) -> bool:
+    try:
+        verifying_key.verify(key.signature, _DOMAIN + key.public_key + run_id, _SIGNATURE_ALGORITHM)
+    except InvalidSignature:
+        return False
+    return True
+
+
+def is_valid_masking_key(key: MaskingKey, run_id: bytes) -> bool:
+    """Return whether a neighbor can derive a secret from `key`, whose certificate TLS has verified."""
+    try:
+        _PROBE_KEY.exchange(X25519PublicKey.from_public_bytes(key.public_key))
+    except ValueError:  # A point of small order.
+        return False
+    signer = x509.load_der_x509_certificate(key.certificate).public_key()
+    return isinstance(signer, ec.EllipticCurvePublicKey) and _has_valid_signature(key, run_id, signer)

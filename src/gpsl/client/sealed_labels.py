@@ -1,0 +1,51 @@
+"""The labels with which a window was sealed. Its repetition uses them, so that it gives the same sum."""
+
+from pathlib import Path
+
+import numpy as np
+
+from gpsl.client.records import SampleRecord, merge_revisions, read_sample_records
+from gpsl.protocol.client_messages import ForwardRequest
+from gpsl.sampling.permutation import INDEX_DTYPE
+
+
+class SealedLabels:
+    """Without a record of them the current labels stay, and the leader detects a difference."""
+
+    def __init__(self, run_directory: Path) -> None:
+        self._run_directory = run_directory
+        self._records: dict[int, list[SampleRecord]] = {}
+        """Those of the uncommitted windows, by window, oldest first."""
+        self._has_stored_records = False
+
+    def add_record(self, record: SampleRecord) -> None:
+        while self._records and (oldest_window := next(iter(self._records))) < record.link_count - 1:
+            del self._records[oldest_window]
+        self._records.setdefault(record.window, []).append(record)
+
+    def restore_labels(self, request: ForwardRequest, labels: memoryview) -> memoryview:
+        """`labels` and the result cover the rows of `request` from its `first_row` on."""
+        spec = request.spec
+        record = self._find_record(spec.sealed_attempt, spec.window) if spec.sealed_attempt else None
+        if not (record and record.labels and labels):
+            return labels
+        offsets = np.frombuffer(request.offsets, INDEX_DTYPE)[request.first_row :]
+        sealed_offsets = np.frombuffer(record.offsets, INDEX_DTYPE)
+        rows = np.frombuffer(labels, np.uint8).reshape(len(offsets), -1).copy()
+        sealed_rows = np.frombuffer(record.labels, np.uint8).reshape(len(sealed_offsets), -1)
+        if rows.shape[1] == sealed_rows.shape[1]:
+            is_sealed = np.isin(offsets, sealed_offsets)
+            rows[is_sealed] = sealed_rows[np.searchsorted(sealed_offsets, offsets[is_sealed])]
+        return rows.reshape(-1).data
+
+    def _find_record(self, attempt: int, window: int) -> SampleRecord | None:
+        records = [record for record in self._records.get(window, ()) if record.attempt == attempt]
+        if records or self._has_stored_records:
+            # The leader keeps the first reply to each revision.
+            return next(iter(merge_revisions(reversed(records), ())), None)
+        self._records = {}
+        for _, stored_records in read_sample_records(self._run_directory):
+            for record in stored_records:
+                self.add_record(record)
+        self._has_stored_records = True
+        return self._find_record(attempt, window)
