@@ -2,7 +2,8 @@
 
 import pytest
 
-from gpsl.consensus.messages import Append, VoteRequest
+from gpsl.consensus.interface import ReportHealth
+from gpsl.consensus.messages import Append, RepairReply, RepairRequest, VoteRequest
 from gpsl.consensus.replica_set import ReplicaAddress
 from gpsl.errors import ConfigurationError
 from tests.consensus.replica_sets import build_addresses, build_set, complete_change
@@ -88,6 +89,19 @@ def test_replicas_that_never_start_block_neither_commits_nor_a_restart_nor_the_u
     assert list(cluster.replicas.addresses) == [0, 1, 2]
 
 
+def test_an_added_replica_votes_only_once_its_application_is_ready_for_the_current_state():
+    cluster = ChangingScenario(1)
+    cluster.commit(b"entry")
+    cluster.begin_change(1)
+    cluster.start()
+    process = cluster.nodes[1].process
+    process.send_message(ReportHealth(True, applied_index=0))
+    cluster.run_for(2.5)
+    assert (cluster.get_status(1).role, cluster.replicas.phase) == ("follower", "learning")
+    process.send_message(ReportHealth(True, applied_index=process.delivered_index))
+    cluster.finish_change()
+
+
 def test_a_dead_replica_is_replaced_without_an_election():
     cluster = ChangingScenario(3)
     cluster.commit(b"entry", [b"state"])
@@ -133,6 +147,21 @@ def test_a_removed_replica_says_so_and_is_ignored():
     leader.receive_message(0, VoteRequest(status.term + 5, False, (status.term + 4, 1000, 0)))
     cluster.run_for(1)
     assert leader.process.status == status
+
+
+def test_a_starting_replica_serves_no_record_to_a_removed_one():
+    cluster = ChangingScenario(3)
+    cluster.begin_change(1, 2)
+    cluster.finish_change()
+    messages = []
+    cluster.drop_messages(lambda _, receiver_id, message: receiver_id == 0 and messages.append(message))
+    cluster.nodes[1].file_system.fail_reads("checkpoint")
+    cluster.restart(1)
+    cluster.nodes[1].receive_message(
+        0, RepairRequest(1, 9, [cluster.checker.committed_entries[0].term_id], 0)
+    )
+    cluster.run_for(1)
+    assert not any(isinstance(message, RepairReply) for message in messages)
 
 
 def test_a_leaving_replica_with_the_only_complete_log_wins_and_hands_over():

@@ -3,7 +3,7 @@
 import asyncio
 from unittest.mock import Mock
 
-from gpsl.consensus.interface import VerifyBlob, VerifyEntry
+from gpsl.consensus.interface import Committed, ConsensusStatus, Entry, VerifyBlob, VerifyEntry
 from gpsl.consensus.log_segments import CorruptLogError
 from gpsl.coordinator.core import Coordinator
 from gpsl.gateway.blob_transfers import BlobTransfers
@@ -22,6 +22,24 @@ def test_failed_ledger_read_is_reported_to_the_consensus_process():
     coordinator.handle_gateway_events(0, [FromOperator(5, "operator", api.ReadLedger(9))])
     environment.send_to_consensus.assert_called_with(VerifyEntry(7))
     environment.send_to_gateway.assert_called_once_with(0, ReplyToOperator(5, api.Failed(str(error))))
+
+
+def test_replica_with_another_history_serves_no_ledger():
+    environment = Mock(gateway_count=1)
+    coordinator = Coordinator(0, ClusterState(), [], environment)
+    coordinator.handle_consensus_output(ConsensusStatus("recovering", 1, None, has_diverged=True))
+    coordinator.handle_gateway_events(0, [FromOperator(5, "operator", api.ReadLedger(1))])
+    assert "another history" in environment.send_to_gateway.call_args.args[1].reply.detail
+
+
+def test_a_repeated_term_repeats_no_attempt():
+    def get_first_id(term_nonce):
+        coordinator = Coordinator(0, ClusterState(), [], Mock(gateway_count=1))
+        coordinator.handle_consensus_output(Committed([Entry(1, 1, b"", term_nonce=term_nonce)]))
+        coordinator.handle_consensus_output(ConsensusStatus("leader", 1, 0))
+        return next(coordinator._proposer.ids)
+
+    assert get_first_id(2**40 + 10**9) - get_first_id(2**50 + 5) > 10**6
 
 
 def test_failed_blob_read_is_reported_to_the_consensus_process(tmp_path):

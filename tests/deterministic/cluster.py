@@ -17,7 +17,7 @@ from random import Random
 
 from gpsl.consensus.disk_queue import DiskQueue
 from gpsl.consensus.environment import Limits
-from gpsl.consensus.interface import ConsensusStatus, ProposeReplicas, Subscribe
+from gpsl.consensus.interface import ConsensusStatus, ProposeReplicas, Subscribe, VerifyBlob
 from gpsl.consensus.log_segments import (
     _locate_records,
     find_segment,
@@ -34,7 +34,7 @@ from gpsl.storage.blobs import BLOB_DIRECTORY, list_blobs, load_blob
 from gpsl.storage.files import StorageError
 from gpsl.storage.packs import list_packs, read_packed_blob
 from gpsl.storage.records import RECORD_HEADER, iterate_records
-from tests.deterministic.checker import HistoryChecker, LivenessViolation
+from tests.deterministic.checker import HistoryChecker, LivenessViolation, SafetyViolation
 from tests.deterministic.file_system import SimulatedCrash, SimulatedFileSystem
 from tests.deterministic.network import SimulatedNetwork
 from tests.deterministic.processes import Subprocess
@@ -155,6 +155,8 @@ class Process:
                 self._cluster.on_replicas_appended()
 
     def send_message(self, message):
+        if isinstance(message, VerifyBlob) and not self.node.has_corruption():
+            raise SafetyViolation(f"{self.name} cannot read a blob from its intact disk")
         if isinstance(message, Subscribe):
             self.delivered_index = message.applied_index
         self._input_time = max(self._input_time, self._scheduler.now + self.random.random() * 0.005)

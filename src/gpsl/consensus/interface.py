@@ -75,6 +75,8 @@ class ReportHealth(Message):
     """A replica whose application could not serve at once campaigns later, so that a ready one wins."""
     problem: str = ""
     """Why the application cannot work. The leader then transfers its leadership to a ready replica."""
+    applied_index: int | None = None
+    """Set if later entries can change the readiness. An added replica must then catch up to be ready."""
 
 
 class TransferLeadership(Message):

@@ -79,7 +79,7 @@ class Raft:
         self._term_leader_id: int | None = None
         self._conflict_time: float | None = None
         """Since when this term's leader lacks an entry that is committed here."""
-        self.is_application_ready = True
+        self.is_application_ready = False
         self.application_problem = ""
         # A follower acknowledges entries without waiting for its vote file, so the log's term can be higher.
         self.term = max(vote.term, log.get_last_position()[0])

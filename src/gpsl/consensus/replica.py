@@ -105,6 +105,7 @@ class Replica:
         self._delivered_index: int | None = None
         self._status: ConsensusStatus | None = None
         self._health = ReportHealth(is_ready=True)
+        self._recovered_index = 0
         self._watchdog = ProcessWatchdog("coordinator")
         self._write_stall = SilenceTimer()
         self._update_peers()
@@ -189,6 +190,7 @@ class Replica:
             case Subscribe():
                 self._delivered_index = message.applied_index
                 self._status, self._reported_version = None, 0
+                self._update_health()
             case ReportHealth():
                 self._watchdog.message_count += 1
                 self._health = message
@@ -204,6 +206,8 @@ class Replica:
 
     def process_changes(self) -> None:
         self._update_peers()
+        if self.raft.recovery is not None:
+            self._recovered_index = self.log.last_index
         # The first call updates the durable index; the second applies a new commit index.
         self.log.flush_entries()
         self.raft.process_changes()
@@ -283,7 +287,16 @@ class Replica:
         if silence_problem and silence_problem != self.raft.application_problem:
             logger.error("%s", silence_problem)
         self.raft.application_problem = silence_problem or self._health.problem
-        self.raft.is_application_ready = self._health.is_ready and not self.raft.application_problem
+        self.raft.is_application_ready = (
+            self._health.is_ready and not self.raft.application_problem and self._is_health_current()
+        )
+
+    def _is_health_current(self) -> bool:
+        """A replica that a change adds must have applied that change, and so every entry before it."""
+        log, applied_index = self.log, self._health.applied_index
+        if applied_index is None or self.raft.replica_id in log.replicas.voter_ids:
+            return True
+        return self.raft.recovery is None and applied_index >= min(self._recovered_index, log.last_index)
 
     def _describe_problem(self) -> str:
         replica_id, replicas = self.raft.replica_id, self.committed_replicas

@@ -34,6 +34,7 @@ from gpsl.protocol import gateway_messages as local
 from gpsl.protocol import operator_messages as api
 from gpsl.protocol import trainer_messages as trainer
 from gpsl.settings import RunSettings
+from gpsl.storage.blobs import BlobError
 
 logger = logging.getLogger(__name__)
 event_logger = logging.getLogger("gpsl.events")
@@ -41,6 +42,9 @@ event_logger = logging.getLogger("gpsl.events")
 TICK_INTERVAL_S = 0.2
 LEDGER_PAGE_BYTES = 2**20
 MAX_STEP_REQUESTS = 64
+READ_RETRY_INTERVAL_S = 2.0
+HANDOVER_TIMEOUT_S = 10.0
+"""For this long, a leader that cannot load a Task which has trained waits for a ready follower."""
 
 _Requester = tuple[int, int]
 """Gateway and connection id."""
@@ -83,6 +87,10 @@ class Coordinator:
         self._is_roster_stale = True
         self._certificate_expiries: dict[int, datetime] = {}
         self._serials_in_use: dict[int, int] = {}
+        self._term_nonce = 0
+        self._read_retry_time: float | None = None
+        self._handover_deadline: float | None = None
+        self._report_health()
         environment.send_to_consensus(consensus.Subscribe(state.applied_index))
 
     def handle_consensus_output(self, output: consensus.ConsensusOutput) -> None:
@@ -138,6 +146,10 @@ class Coordinator:
     def handle_tick(self) -> None:
         self.spans.handle_tick()
         self.health.check_processes()
+        if self._read_retry_time is not None and self._environment.get_time() >= self._read_retry_time:
+            self._read_retry_time = None
+        if not (self._proposer and self._prepare_error):
+            self._handover_deadline = None
         self._report_health()
         if self.health.is_consensus_suspected:
             self._reads.release_reads()
@@ -152,6 +164,8 @@ class Coordinator:
         if self._run_leader and (run := self.state.run):
             if self.health.is_gateway_suspected(run.settings.cluster.departure_timeout_s):
                 return  # No client times out for a gateway.
+            if self.health.storage_problem:
+                return  # Nor while its requests wait for the chain file.
             self._call_run_leader(RunLeader.handle_tick)
             if run.is_finished or run.is_paused or (self._run_leader and self._run_leader.resumes_at):
                 self._committed_at = self._environment.get_time()
@@ -184,12 +198,10 @@ class Coordinator:
             if self._run_leader:
                 self._end_run_leadership()
         elif run and proposer and proposer.is_idle and self._run_leader is None:
-            if self._prepared:
+            if self._prepared and self._read_retry_time is None:
                 self._run_leader = RunLeader(proposer, self._prepared, self._environment, self.spans)
             elif self._prepare_error and not (run.is_paused or run.is_finished):
-                proposer.propose(
-                    commands.PauseRun(run.step_count, f"replica {self._replica_id}: {self._prepare_error}")
-                )
+                self._pause_for_prepare_error(proposer, run)
         if proposer and self._run_leader:
             self._record_build(proposer)
             self._call_run_leader(RunLeader.process_changes)
@@ -233,7 +245,28 @@ class Coordinator:
 
     @property
     def _is_ready(self) -> bool:
-        return self.state.run is None or self._prepared is not None
+        run, prepared = self.state.run, self._prepared
+        return run is None or (prepared is not None and prepared.run_id == run.run_id)
+
+    def _pause_for_prepare_error(self, proposer: Proposer, run: RunState) -> None:
+        if run.initialization and len(self._replicas.voter_ids) > 1:
+            now = self._environment.get_time()
+            self._handover_deadline = self._handover_deadline or now + HANDOVER_TIMEOUT_S
+            if now < self._handover_deadline:
+                return
+        proposer.propose(
+            commands.PauseRun(run.step_count, f"replica {self._replica_id}: {self._prepare_error}")
+        )
+
+    def _handle_blob_error(self, leader: RunLeader, run: RunState, error: BlobError) -> None:
+        """If the consensus process cannot read the blob either, it repairs it and ends this term."""
+        logger.error("%s; retrying in %.0f s", error, READ_RETRY_INTERVAL_S)
+        evaluated_digest = leader.evaluation.checkpoint.state_digest if leader.evaluation else None
+        digests = [run.initial_weights_digest, run.state_digest, evaluated_digest, *run.weights_digests]
+        for digest in dict.fromkeys(filter(None, digests)):
+            self._environment.send_to_consensus(consensus.VerifyBlob(digest))
+        self._read_retry_time = self._environment.get_time() + READ_RETRY_INTERVAL_S
+        self._end_run_leadership()
 
     def _handle_trainer_failure(self, failure: trainer.TrainerFailed) -> None:
         """A device error pauses the run only if it recurs at the same step in a new trainer process."""
@@ -265,6 +298,8 @@ class Coordinator:
             handle_event(leader)
         except commands.InvalidCommandError as error:
             leader.fail_run(str(error))
+        except BlobError as error:
+            self._handle_blob_error(leader, run, error)
         if proposer.proposed.run is not run:
             self._run_leader = None
             proposer.call_when_committed(lambda: self._end_abandoned_run(run.link_count))
@@ -302,7 +337,8 @@ class Coordinator:
         return self.health.problem or self._prepare_error or self._describe_build_problem()
 
     def _report_health(self) -> None:
-        self._environment.send_to_consensus(consensus.ReportHealth(self._is_ready, self._describe_problem()))
+        report = consensus.ReportHealth(self._is_ready, self._describe_problem(), self.state.applied_index)
+        self._environment.send_to_consensus(report)
 
     def _update_replicas(self, replicas: ReplicaSet) -> None:
         logger.info("the replicas are %s (%s)", replicas.describe_voters(), replicas.phase)
@@ -319,7 +355,7 @@ class Coordinator:
         if self._proposer and (output.role != "leader" or output.term != self._proposer.term):
             self._resign()
         if output.role == "leader" and self._proposer is None:
-            self._proposer = Proposer(output.term, self.state, self._environment)
+            self._proposer = Proposer(output.term, self.state, self._environment, self._term_nonce)
             if not self.state.clients and self._initial_roster:
                 self._proposer.propose(commands.RegisterClients(self._initial_roster))
             exclude_revoked_clients(self._proposer, None)
@@ -331,7 +367,7 @@ class Coordinator:
         assert entry.index == state.applied_index + 1, "committed entries arrive in order"
         if self._proposer and entry.term != self._proposer.term:
             self._resign()
-        state.applied_index, state.applied_term = entry.index, entry.term
+        state.applied_index, state.applied_term, self._term_nonce = entry.index, entry.term, entry.term_nonce
         command = commands.decode_record(entry.payload).command if entry.payload else None
         if not isinstance(
             command, commands.RecordTimers | commands.RecordActivity
@@ -470,6 +506,8 @@ class Coordinator:
 
     def _read_ledger(self, request: api.ReadLedger) -> api.LedgerPage:
         """A failed read starts a repair. Meanwhile the operator reads from another replica."""
+        if self.consensus_status.has_diverged:
+            raise GpslError(f"replica {self._replica_id} has the ledger of another history")
         try:
             return self._read_ledger_page(max(request.first_index, 1))
         except CorruptLogError as error:
@@ -487,6 +525,8 @@ class Coordinator:
         return api.LedgerPage(entries)
 
     def _answer_step_requests(self) -> None:
+        if self.consensus_status.has_diverged:
+            return
         run = self.state.run
         for requester, step in list(self._awaiting_step.items()):
             if run and (run.step_count >= step or run.is_finished):

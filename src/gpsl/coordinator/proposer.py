@@ -14,10 +14,15 @@ from gpsl.transport.shared_buffer import Blob, Content
 class Proposer:
     """Within one term, proposals commit in order or not at all, so each may build on the ones before it."""
 
-    def __init__(self, term: int, committed: ClusterState, environment: Environment) -> None:
+    def __init__(
+        self, term: int, committed: ClusterState, environment: Environment, term_nonce: int = 0
+    ) -> None:
         self.term = term
-        self.ids = itertools.count(term << 32)
-        """Numbers attempts and requests. No other leader uses the same numbers."""
+        self.ids = itertools.count((term << 32) + term_nonce % 2**31)
+        """Numbers attempts and requests. No other leader uses the same numbers.
+
+        Masks depend on them, so they must also differ if a restore of all replicas repeats the term.
+        """
         self.committed = committed
         self.proposed = ClusterState.decode_snapshot(committed.encode_snapshot())
         self._environment = environment

@@ -4,6 +4,7 @@
 Formats 1 to 4 lack fields that follow from earlier entries, so their state is replayed from the log.
 """
 
+import errno
 import logging
 from pathlib import Path
 
@@ -54,7 +55,9 @@ class ReplicaFiles:
         try:
             if self._snapshot_path.exists():
                 return self._read_snapshot()
-        except (OSError, GpslError) as error:
+        except (OSError, GpslError, msgspec.DecodeError) as error:
+            if isinstance(error, OSError) and error.errno == errno.EROFS:
+                raise
             logger.warning(
                 "rebuilding the state from the log, because %s is unusable: %s", self._snapshot_path, error
             )

@@ -8,7 +8,6 @@ import asyncio
 import errno
 import functools
 import gc
-import itertools
 import logging
 import signal
 import socket
@@ -17,7 +16,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -31,6 +30,7 @@ from gpsl.deployment.bundle import load_bundle
 from gpsl.errors import GpslError
 from gpsl.gateway.process import GatewayConfig
 from gpsl.ledger.replica_files import ReplicaFiles
+from gpsl.ledger.state import ClusterState
 from gpsl.processes import Child, count_usable_cores, read_cpu_time, start_child
 from gpsl.protocol.gateway_messages import (
     GatewayCommand,
@@ -53,6 +53,8 @@ logger = logging.getLogger(__name__)
 
 SNAPSHOT_INTERVAL_S = 5.0
 
+T = TypeVar("T")
+
 
 class ReplicaConfig(msgspec.Struct):
     bundle_directory: str
@@ -73,9 +75,11 @@ async def serve_replica(config: ReplicaConfig, parent_socket: socket.socket | No
     with ExitStack() as stack:
         try:
             consensus_paths = (files.consensus_directory / name for name in (LOG_DIRECTORY, BLOB_DIRECTORY))
-            await _create_directories(directory, files.chains_directory, *consensus_paths)
-            stack.enter_context(lock_directory(directory))
-            await _ReplicaProcess(config, files, stack).serve()
+            for path in (directory, files.chains_directory, *consensus_paths):
+                await _retry_disk_errors(functools.partial(create_directory, path, 0o700))
+            await _retry_disk_errors(lambda: stack.enter_context(lock_directory(directory)))
+            state = await _retry_disk_errors(files.load_state)
+            await _ReplicaProcess(config, files, stack).serve(state)
         except OSError as error:
             raise GpslError(f"the replica in {directory} cannot continue: {error}") from error
 
@@ -105,10 +109,9 @@ class _ReplicaProcess:
         client_count = len(self._bundle.clients)
         self.gateway_count = config.gateway_count or count_gateways(client_count, count_usable_cores())
 
-    async def serve(self) -> None:
+    async def serve(self, state: ClusterState) -> None:
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             self._loop.add_signal_handler(signal_number, self._end, None)
-        state = self._files.load_state()
         await _attach_children([*self._start_workers(), self._start_consensus()])
         roster = [(client.name, client.serial) for client in self._bundle.clients]
         self._coordinator = Coordinator(int(self._bundle.identity.name), state, roster, self)
@@ -304,15 +307,15 @@ async def _attach_children(children: list[tuple[Child, Connection]]) -> None:
         await attach_local_socket(child.socket, connection)
 
 
-async def _create_directories(*directories: Path) -> None:
-    for attempt in itertools.count():
+async def _retry_disk_errors(operation: Callable[[], T]) -> T:
+    is_reported = False
+    while True:
         try:
-            for directory in directories:
-                create_directory(directory, 0o700)
-            return
+            return operation()
         except OSError as error:
-            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EROFS):
                 raise
-            if attempt == 0:
-                logger.error("waiting for free disk space: %s", error)
+            if not is_reported:
+                logger.error("disk operations fail and are retried; free space or repair the disk: %s", error)
+            is_reported = True
         await asyncio.sleep(TICK_INTERVAL_S)
