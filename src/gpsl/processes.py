@@ -180,10 +180,14 @@ def _set_process_option(option: int, value: int) -> None:
         ctypes.CDLL(None).prctl(option, value, 0, 0, 0)
 
 
-def _run_child(name: str, function_name: str, descriptor: str, parent_id: str) -> None:
+def exit_with_parent(parent_id: int) -> None:
     _set_process_option(_PR_SET_PDEATHSIG, signal.SIGKILL)
-    if os.getppid() != int(parent_id):
-        return
+    if os.getppid() != parent_id:
+        os._exit(0)
+
+
+def _run_child(name: str, function_name: str, descriptor: str, parent_id: str) -> None:
+    exit_with_parent(int(parent_id))
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent handles Ctrl-C.
     raise_descriptor_limit()
     configure_logging(name)

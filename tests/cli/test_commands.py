@@ -12,7 +12,7 @@ import torch
 import uvloop
 
 from gpsl.cli.common import escape_text, resolve_output_file
-from gpsl.cli.export import MAX_READ_ATTEMPTS, fetch_state
+from gpsl.cli.export import fetch_state
 from gpsl.cli.status import format_status
 from gpsl.deployment.operator import Operator, RequestFailedError
 from gpsl.errors import GpslError
@@ -223,25 +223,23 @@ def test_terminated_init_leaves_no_private_keys(deployment, tmp_path_factory):
 
 
 class CollectingOperator:
-    """Commits `steps_per_call` steps between calls, and holds the states from `first_readable_step` on."""
+    """Commits a step between calls, and holds only the last state, if `is_readable`."""
 
-    def __init__(self, steps_per_call, first_readable_step):
-        self.steps_per_call, self.first_readable_step, self.step = steps_per_call, first_readable_step, 0
+    def __init__(self, is_readable):
+        self.is_readable, self.step = is_readable, 0
 
     async def call_leader(self, request, reply_type):
+        self.step += 1
+        checkpoint = Checkpoint(self.step, self.step, bytes([self.step]))
         if isinstance(request, api.ListRuns):
-            self.step += self.steps_per_call
-            checkpoint = Checkpoint(self.step, self.step, bytes([self.step]))
             return api.RunList([PastRun(b"run", RunSettings(), 1, [checkpoint], None)])
-        if request.digest[0] < self.first_readable_step:
+        if not (self.is_readable and request == api.ReadLastState(b"run")):
             raise RequestFailedError("the blob is missing")
-        return api.Blob(memoryview(request.digest))
+        return api.Blob(memoryview(checkpoint.state_digest), checkpoint)
 
 
-def test_export_retries_a_collected_state():
-    _, checkpoint, state = uvloop.run(fetch_state(CollectingOperator(1, 3), "", None))
-    assert (checkpoint.step, state) == (3, b"\x03")
-    with pytest.raises(GpslError, match="gpsl run pause"):
-        uvloop.run(fetch_state(CollectingOperator(1, MAX_READ_ATTEMPTS + 1), "", None))
+def test_export_reads_the_last_state_although_each_commit_releases_one():
+    _, checkpoint, state = uvloop.run(fetch_state(CollectingOperator(True), "", None))
+    assert (checkpoint.step, state) == (2, b"\x02")
     with pytest.raises(GpslError, match="the blob is missing"):
-        uvloop.run(fetch_state(CollectingOperator(0, 1), "", None))
+        uvloop.run(fetch_state(CollectingOperator(False), "", None))

@@ -1,12 +1,14 @@
 """An operator's read of corrupt data fails with the cause, and starts a repair."""
 
 import asyncio
+import hashlib
 from unittest.mock import Mock
 
 from gpsl.consensus.interface import Committed, ConsensusStatus, Entry, VerifyBlob, VerifyEntry
 from gpsl.consensus.log_segments import CorruptLogError
 from gpsl.coordinator.core import Coordinator
 from gpsl.gateway.blob_transfers import BlobTransfers
+from gpsl.ledger.run_state import Checkpoint
 from gpsl.ledger.state import ClusterState
 from gpsl.protocol import operator_messages as api
 from gpsl.protocol.gateway_messages import FromOperator, ReplyToOperator
@@ -40,6 +42,21 @@ def test_a_repeated_term_repeats_no_attempt():
         return next(coordinator._proposer.ids)
 
     assert get_first_id(2**40 + 10**9) - get_first_id(2**50 + 5) > 10**6
+
+
+def test_gateway_adds_the_content_of_the_last_state(tmp_path):
+    checkpoint, peer = Checkpoint(3, 3, hashlib.sha256(b"state").digest()), Mock()
+    (tmp_path / get_blob_path(DIGEST)).parent.mkdir()
+    (tmp_path / get_blob_path(checkpoint.state_digest)).write_bytes(b"state")
+
+    async def send_reply():
+        sent = asyncio.Queue()
+        peer.channel.send_lazily = lambda parts, _: sent.put_nowait(list(parts))
+        BlobTransfers(Mock(), peer, sent.put_nowait, tmp_path)
+        peer.send_reply(api.Blob(memoryview(b""), checkpoint))
+        return await sent.get()
+
+    assert asyncio.run(send_reply()) == [api.Blob(memoryview(b"state"), checkpoint)]
 
 
 def test_failed_blob_read_is_reported_to_the_consensus_process(tmp_path):

@@ -123,6 +123,12 @@ def test_busy_leader_is_awaited_only_while_a_follower_names_it(bundles, monkeypa
     assert not run_against_replicas(bundles, [(build_status(), 10), follower], Operator.get_leader_status)
 
 
+def test_unreachable_replica_does_not_end_the_wait_for_slow_ones(bundles, monkeypatch):
+    monkeypatch.setattr("gpsl.deployment.operator.STATUS_TIMEOUT_S", 0.05)
+    monkeypatch.setattr("gpsl.deployment.operator.REPOLL_INTERVAL_S", 0.05)
+    assert run_against_replicas(bundles, [(build_status(), 0.5), ["Invalid"]], Operator.get_leader_status)
+
+
 def test_replica_of_another_cluster_is_named(bundles):
     with pytest.raises(NoLeaderError, match="is the bundle from another `gpsl init`") as error:
         run_against_replicas(bundles, [build_status()], pause_run, cluster="foreign")

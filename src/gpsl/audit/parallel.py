@@ -1,12 +1,13 @@
 """Divides the audit of a large run among forked processes, which share its arrays without a copy."""
 
 import multiprocessing
+import os
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ProcessPoolExecutor
 from typing import Any, TypeVar
 
-from gpsl.processes import count_usable_cores
+from gpsl.processes import count_usable_cores, exit_with_parent
 
 MAX_PROCESSES = 8
 MIN_PARALLEL_ROWS = 2_000_000
@@ -24,7 +25,7 @@ def map_jobs(function: Callable[[Job], Result], jobs: Iterable[Job], row_count: 
         yield from map(function, jobs)
         return
     context = multiprocessing.get_context("fork")
-    with ProcessPoolExecutor(process_count, context, _start_worker, (function,)) as executor:
+    with ProcessPoolExecutor(process_count, context, _start_worker, (function, os.getpid())) as executor:
         futures: deque[Future[Result]] = deque()
         for job in jobs:
             futures.append(executor.submit(_run_job, job))
@@ -34,8 +35,9 @@ def map_jobs(function: Callable[[Job], Result], jobs: Iterable[Job], row_count: 
             yield futures.popleft().result()
 
 
-def _start_worker(function: Callable[[Any], Any]) -> None:
+def _start_worker(function: Callable[[Any], Any], parent_id: int) -> None:
     global _worker_function
+    exit_with_parent(parent_id)
     _worker_function = function
 
 

@@ -1,5 +1,6 @@
 """`gpsl export`."""
 
+import contextlib
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -22,8 +23,6 @@ if TYPE_CHECKING:
     from gpsl.ledger.commands import RecordEvaluation
     from gpsl.ledger.run_state import Checkpoint
     from gpsl.ledger.state import PastRun
-
-MAX_READ_ATTEMPTS = 20
 
 
 def run_export(
@@ -72,25 +71,20 @@ def run_export(
 async def fetch_state(
     operator: "Operator", run_prefix: str, step: int | None
 ) -> "tuple[PastRun, Checkpoint, memoryview]":
-    """Retry if a later commit releases the last committed state between listing and reading it."""
     from gpsl.deployment.operator import RequestFailedError
     from gpsl.protocol import operator_messages as api
 
-    failure: tuple[Checkpoint, RequestFailedError] | None = None
-    for _ in range(MAX_READ_ATTEMPTS):
-        run = _select_run((await operator.call_leader(api.ListRuns(), api.RunList)).runs, run_prefix)
-        checkpoint = _select_checkpoint(run, step)
-        if failure and failure[0] == checkpoint:
-            raise failure[1]
-        try:
-            blob = await operator.call_leader(api.ReadBlob(checkpoint.state_digest), api.Blob)
-        except RequestFailedError as error:
-            failure = checkpoint, error
-        else:
-            return run, checkpoint, blob.content
-    raise GpslError(
-        f"a later commit replaced the last state in {MAX_READ_ATTEMPTS} attempts to read it; "
-        "pass a checkpoint's --step, or run `gpsl run pause` first"
+    run = _select_run((await operator.call_leader(api.ListRuns(), api.RunList)).runs, run_prefix)
+    checkpoint = _select_checkpoint(run, step)
+    if step is None:
+        with contextlib.suppress(RequestFailedError):  # It is a past run, or the leader's copy is corrupt.
+            blob = await operator.call_leader(api.ReadLastState(run.run_id), api.Blob)
+            assert blob.checkpoint
+            return run, blob.checkpoint, blob.content
+    return (
+        run,
+        checkpoint,
+        (await operator.call_leader(api.ReadBlob(checkpoint.state_digest), api.Blob)).content,
     )
 
 

@@ -463,6 +463,10 @@ class Coordinator:
                 self._reply(
                     requester, status.list_clients(self.state, self._run_leader, self._certificate_expiries)
                 )
+            elif isinstance(request, api.ReadLastState):
+                self._reply(
+                    requester, api.Blob(memoryview(b""), status.find_last_state(self.state, request.run_id))
+                )
             elif isinstance(request, api.ListRuns):
                 self._reply(requester, status.list_runs(self.state))
             else:

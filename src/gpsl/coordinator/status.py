@@ -9,8 +9,9 @@ import numpy as np
 from gpsl.coordinator.drop_guard import GuardedLoss
 from gpsl.coordinator.evaluation import find_unevaluated_checkpoint
 from gpsl.coordinator.run_leader import RunLeader
+from gpsl.errors import GpslError
 from gpsl.ledger import commands
-from gpsl.ledger.run_state import RunState
+from gpsl.ledger.run_state import Checkpoint, RunState
 from gpsl.ledger.state import ClusterState, summarize_run
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import operator_messages as api
@@ -27,6 +28,7 @@ def build_run_status(state: ClusterState, run: RunState, is_off_hours: bool) -> 
         phase=_get_phase(run, is_off_hours),
         error=run.error,
         is_stopped=run.is_stopped,
+        pause_step=run.pause_step,
         committed_steps=run.step_count,
         total_steps=run.total_steps or None,
         epoch=run.epoch.index if run.epoch else None,
@@ -137,6 +139,12 @@ def list_clients(
 def list_runs(state: ClusterState) -> api.RunList:
     runs = [*state.past_runs, *([summarize_run(state.run)] if state.run else [])]
     return api.RunList(runs)
+
+
+def find_last_state(state: ClusterState, run_id: bytes) -> Checkpoint:
+    if not (state.run and state.run.run_id == run_id and state.run.initialization):
+        raise GpslError(f"run {run_id.hex()} is not the current run, or has no committed state")
+    return state.run.latest_checkpoint
 
 
 def describe_command(state: ClusterState, command: commands.Command) -> Iterator[str]:

@@ -70,7 +70,7 @@ class Operator:
             if isinstance(message, api.BlobPart | api.Blob):
                 content.extend(message.content)
             if isinstance(message, api.Blob):
-                outcomes.put_nowait(api.Blob(memoryview(content)))
+                outcomes.put_nowait(api.Blob(memoryview(content), message.checkpoint))
             elif not isinstance(message, Heartbeat | api.BlobPart):
                 outcomes.put_nowait(message)
 
@@ -201,7 +201,8 @@ class Operator:
         """Return the latest outcome of each replica that has one.
 
         A silent replica is awaited beyond `STATUS_TIMEOUT_S` while the others, which are polled repeatedly,
-        name it as their leader: it is then only busy.
+        name it as their leader: it is then only busy. It is also awaited while no replica has answered,
+        because the operator's own link may be slow.
         """
         loop = asyncio.get_running_loop()
         deadline = loop.time() + STATUS_TIMEOUT_S
@@ -216,7 +217,7 @@ class Operator:
                 leader_ids = {o.leader_id for o in outcomes.values() if isinstance(o, api.ReplicaStatus)}
                 if self._connector.is_waiting_for_lookup():
                     deadline = loop.time() + STATUS_TIMEOUT_S
-                if loop.time() > deadline and outcomes and leader_ids <= {None, *outcomes}:
+                if loop.time() > deadline and leader_ids and leader_ids <= {None, *outcomes}:
                     break
                 done, _ = await asyncio.wait(
                     calls, timeout=REPOLL_INTERVAL_S, return_when=asyncio.FIRST_COMPLETED

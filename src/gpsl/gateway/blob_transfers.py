@@ -9,6 +9,7 @@ import msgspec
 
 from gpsl.gateway.core import Gateway
 from gpsl.gateway.peer import Peer
+from gpsl.ledger.run_state import Checkpoint
 from gpsl.protocol import gateway_messages as local
 from gpsl.protocol import operator_messages as api
 from gpsl.schedule.memory import MAX_STATE_BYTES
@@ -31,16 +32,14 @@ class BlobTransfers:
         self._emit = emit
         self._consensus_directory = consensus_directory
         self._upload = BlobBuilder()
+        peer.send_reply = self._send_reply
 
     def handle_message(self, message: api.FromOperator) -> None:
         peer = self._peer
         match message:
             case api.ReadBlob() if peer.has_sent_hello:
                 peer.has_sent_request = True
-                read = asyncio.get_running_loop().run_in_executor(
-                    None, read_blob, self._consensus_directory, message.digest
-                )
-                read.add_done_callback(lambda _: self._send_blob(message.digest, read))
+                self._read_blob(message.digest, None)
             case api.BlobPart() if peer.has_sent_hello:
                 self._add_part(message.content)
             case api.StartRun() if peer.has_sent_hello and message.initial_weights is not None:
@@ -64,11 +63,22 @@ class BlobTransfers:
         self._upload.add_part(part)
         return True
 
-    def _send_blob(self, digest: bytes, read: asyncio.Future[bytes]) -> None:
+    def _send_reply(self, reply: msgspec.Struct) -> None:
+        if isinstance(reply, api.Blob) and reply.checkpoint:
+            self._read_blob(reply.checkpoint.state_digest, reply.checkpoint)
+        else:
+            self._peer.channel.send(reply)
+
+    def _read_blob(self, digest: bytes, checkpoint: Checkpoint | None) -> None:
+        read = asyncio.get_running_loop().run_in_executor(None, read_blob, self._consensus_directory, digest)
+        read.add_done_callback(lambda _: self._send_blob(digest, checkpoint, read))
+
+    def _send_blob(self, digest: bytes, checkpoint: Checkpoint | None, read: asyncio.Future[bytes]) -> None:
         try:
             content = memoryview(read.result())
         except BlobError as error:
             self._emit(local.BlobUnreadable(digest))
             self._peer.channel.send(api.Failed(str(error)))
         else:
-            self._peer.channel.send_lazily(api.split_content(content, api.Blob), len(content))
+            parts = api.split_content(content, lambda last: api.Blob(last, checkpoint))
+            self._peer.channel.send_lazily(parts, len(content))

@@ -181,7 +181,7 @@ class Gateway:
                 self._observe_clients(command)
             case local.ReplyToOperator():
                 if operator := self._peers.get(command.connection_id):
-                    operator.channel.send(command.reply)
+                    (operator.send_reply or operator.channel.send)(command.reply)
             case local.Roster():
                 self._update_roster(command)
             case local.ReportTraffic():

@@ -2,7 +2,7 @@
 
 import dataclasses
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from datetime import datetime
 from typing import Protocol
 
@@ -39,6 +39,8 @@ class Peer:
     """None if the peer is on this machine, and so uses no link."""
     client: int | None = None
     """Set once a client is admitted."""
+    send_reply: Callable[[msgspec.Struct], None] | None = None
+    """If set, it passes the coordinator's replies on to an operator."""
     process_id: int = 0
     has_sent_hello: bool = False
     has_sent_request: bool = False

@@ -5,10 +5,12 @@ import torch
 
 from gpsl.errors import TaskError
 from gpsl.model.loading import convert_task_errors
+from gpsl.model.model_part import list_aliases
 from gpsl.model.module_state import load_state_dict
 from gpsl.model.task import Task
 from gpsl.model.tensors import get_state_tensors
 
+_PREFIXES = ("client.", "server.")
 _Models = tuple[torch.nn.Module, ...]
 _FileKeys = list[dict[str, str]]
 """For each half, the key in the file of each key of its `state_dict`."""
@@ -17,6 +19,10 @@ _FileKeys = list[dict[str, str]]
 def load_weights_file(content: bytes, task: Task, *models: torch.nn.Module) -> None:
     """Load a safetensors file with prefixed keys, the halves' own keys, or the Task's exported keys."""
     tensors = safetensors.torch.load(content)
+    # The states of 0.2.0 have an untrained copy of each client-side alias in the server half.
+    for alias, key in list_aliases(models[0]).items():
+        if f"client.{key}" in tensors and tensors.pop(f"server.{alias}", None) is not None:
+            tensors[f"client.{alias}"] = tensors[f"client.{key}"]
     unused_keys = set(tensors)
     for model, keys in zip(models, _choose_file_keys(task, models, set(tensors)), strict=True):
         if missing_keys := [key for key in keys.values() if key not in unused_keys]:
@@ -34,13 +40,18 @@ def load_weights_file(content: bytes, task: Task, *models: torch.nn.Module) -> N
 
 def _choose_file_keys(task: Task, models: _Models, present_keys: set[str]) -> _FileKeys:
     states = list(map(get_state_tensors, models))
-    prefixes = ("client.", "server.")
-    if not all(key.startswith(prefixes) for key in present_keys):
-        prefixes = ("", "")
-    direct = [{key: prefix + key for key in state} for prefix, state in zip(prefixes, states, strict=True)]
-    direct = _redirect_tied_keys(direct, models, present_keys)
-    if _is_partition(direct, present_keys):
-        return direct
+    prefixed, plain = (
+        _redirect_tied_keys(
+            [{key: prefix + key for key in state} for prefix, state in zip(prefixes, states, strict=True)],
+            models,
+            present_keys,
+        )
+        for prefixes in (_PREFIXES, ("", ""))
+    )
+    for file_keys in (prefixed, plain):
+        if _is_partition(file_keys, present_keys):
+            return file_keys
+    direct = prefixed if all(key.startswith(_PREFIXES) for key in present_keys) else plain
     # An export that only renames tensors is inverted by their identity.
     versions = {id(tensor): tensor._version for state in states for tensor in state.values()}
     with convert_task_errors("export_state_dict"):

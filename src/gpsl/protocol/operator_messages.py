@@ -14,6 +14,7 @@ from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
 from gpsl.ledger.commands import AbandonedRun, Build, DepartureReason, RecordEvaluation
 from gpsl.ledger.early_stopping import EarlyStopping
 from gpsl.ledger.epoch_loss import EpochLoss
+from gpsl.ledger.run_state import Checkpoint
 from gpsl.ledger.state import PastRun
 from gpsl.protocol.client_messages import MAX_PART_BYTES, Heartbeat, Hello, Refusal
 from gpsl.schedule.speed import Speed
@@ -74,6 +75,7 @@ class RunStatus(msgspec.Struct):
     """For each client that is deferred now, the steps that had committed before."""
     is_stopped: bool = False
     """Also true for a run that was stopped after it had finished."""
+    pause_step: int | None = None
 
 
 class GuardedLoss(msgspec.Struct):
@@ -199,6 +201,12 @@ class ListRuns(Message):
     pass
 
 
+class ReadLastState(Message):
+    """Answered with a `Blob`. A commit may release a listed state before a `ReadBlob` for it arrives."""
+
+    run_id: bytes
+
+
 class ChangeReplicas(Message):
     """Answered with the status at once. Repeat it until the status has a set with this target."""
 
@@ -311,6 +319,8 @@ class BlobPart(Message):
 
 class Blob(Message):
     content: memoryview
+    checkpoint: Checkpoint | None = None
+    """Set in the reply to `ReadLastState`, whose content the gateway adds."""
 
 
 ChangeRequest = (
@@ -327,7 +337,7 @@ ChangeRequest = (
     | AcceptInputs
     | AcceptBuild
 )
-ReadRequest = ListClients | ListRuns | ReadLedger | ReadBlob
+ReadRequest = ListClients | ListRuns | ReadLastState | ReadLedger | ReadBlob
 OperatorRequest = GetStatus | WaitForStep | OverrideRecovery | ChangeReplicas | ReadRequest | ChangeRequest
 OperatorReply = Done | Failed | NotLeader | ReplicaStatus | ClientList | RunList | LedgerPage | Blob
 FromOperator = Hello | Heartbeat | BlobPart | OperatorRequest

@@ -58,12 +58,17 @@ class FaultInjector:
             (fault.at_step for fault in self._faults.values() if fault.action in MEMBERSHIP_ACTIONS), None
         )
 
-    async def start_clients(self, committed_steps: int) -> None:
-        """Start the clients. For a resumed run, past faults are over, except permanent ones on clients."""
+    async def start_clients(self, committed_steps: int, pause_step: int | None) -> None:
+        """Start the clients. For a resumed run, past faults are over, except permanent ones on clients.
+
+        A membership fault is past only once the run's `pause_step` has moved beyond it.
+        """
         self._cluster.act_on_clients("start", set(range(self._client_count)) - self.absent_clients)
         for index, fault in list(self._faults.items()):
-            if fault.at_step <= committed_steps:
+            is_pending = pause_step is not None and fault.at_step >= pause_step
+            if fault.at_step <= committed_steps and not (is_pending and fault.action in MEMBERSHIP_ACTIONS):
                 del self._faults[index]
+                self.fired_count += 1
                 if not fault.targets_replicas and fault.duration_s is None:
                     await self._fire_client_fault(index, fault)
 

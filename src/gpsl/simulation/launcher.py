@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import json
 import logging
 import os
@@ -44,6 +45,7 @@ from gpsl.storage.files import lock_directory, write_file_atomically
 logger = logging.getLogger(__name__)
 
 POLL_INTERVAL_S = 0.2
+STORAGE_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EROFS, errno.EIO)
 DEADLOCK_GRACE_S = 10.0
 """How long a run may stay blocked when no fault is due to end. A simulation has no operator to unblock it."""
 
@@ -173,7 +175,9 @@ class _Launcher:
         )
         run = (await operator.call_leader(api.GetStatus(), api.ReplicaStatus)).run
         abandoned_steps = run.predecessor.committed_steps if run and run.predecessor else 0
-        await injector.start_clients(max(run.committed_steps if run else 0, abandoned_steps))
+        await injector.start_clients(
+            max(run.committed_steps if run else 0, abandoned_steps), run.pause_step if run else None
+        )
         if run:
             logger.info("resuming after step %d", run.committed_steps)
             await _accept_local_build(cluster)
@@ -226,6 +230,8 @@ class _Launcher:
                 request = api.AcceptLoss(api.GuardedLoss(sealed_attempt=loss.sealed_attempt))
                 await cluster.operator.call_leader(request, api.Done)
             cause, grace_s = self._diagnose_blockage(status, injector)
+            if status is None and (problems := await _list_storage_problems(cluster)):
+                cause = problems[0]
             progress = cause, run and run.committed_steps, leader and leader.awaited_count
             if not cause or injector.recoveries or progress != last_progress:
                 unblocked_at, last_progress = time.monotonic(), progress
@@ -257,6 +263,12 @@ class _Launcher:
         ):
             return f"more clients keep failing than max_drop_fraction allows to drop ({example})", grace_s
         return "", 0.0
+
+
+async def _list_storage_problems(cluster: LocalCluster) -> list[str]:
+    statuses = (await cluster.operator.get_statuses()).values()
+    problems = " ".join(status.problem for status in statuses if not isinstance(status, str))
+    return [text for text in map(os.strerror, STORAGE_ERRORS) if text in problems]
 
 
 async def _accept_local_build(cluster: LocalCluster) -> None:
