@@ -112,6 +112,8 @@ class RunSettings(Table, frozen=True):
     training: TrainingSettings = TrainingSettings()
     cluster: ClusterSettings = ClusterSettings()
     task: dict[str, Any] = {}
+    has_independent_seeds: bool = False
+    """Set for every new run. Without it, NumPy and PyTorch share a seed while the datasets are built."""
 
     def disable_trial(self) -> "RunSettings":
         """Return the settings of the run that replaces this one if it is abandoned."""

@@ -5,11 +5,16 @@ import pytest
 import torch
 from torch.utils.data import TensorDataset
 
+from gpsl.client.dataset_source import DatasetSource
+from gpsl.client.engine import ClientEngine
 from gpsl.client.sample_loader import SampleLoader
+from gpsl.deployment.cluster_file import ClusterFile
 from gpsl.ledger.layout import RowType
+from gpsl.model.task import ClientContext
 from gpsl.model.tensors import WeightsCodec
 from gpsl.protocol import client_messages as wire
-from tests.cli.image_task import IMAGE_SIZE, ImageTask
+from gpsl.settings import TrainingSettings
+from tests.cli.image_task import IMAGE_SIZE, TASK_NAME, ImageTask
 from tests.client.test_sample_identity import NumberedSamples, get_numbers, open_epoch, request_rows
 from tests.client.test_worker import run_validation, start_worker
 
@@ -76,6 +81,13 @@ def test_augmentation_draws_independently_from_numpy_and_pytorch(tmp_path):
 
     worker = start_worker(tmp_path, load_dataset=lambda _: Draws(range(200)))
     assert set(get_numbers(request_rows(worker, open_epoch(worker, 0), range(200)))) == set(range(8))
+
+
+def test_load_dataset_of_a_new_run_draws_independently_from_numpy_and_pytorch():
+    training = TrainingSettings(task=TASK_NAME)
+    engine = ClientEngine(ClusterFile(training).get_run_settings(), torch.device("cpu"))
+    engine.task.load_dataset = lambda _: np.random.randint(2, size=64) == torch.randint(2, (64,)).numpy()
+    assert not DatasetSource(engine, ClientContext("0"), 0).load_training_dataset(0).all()
 
 
 class MergingLayer(torch.nn.Linear):

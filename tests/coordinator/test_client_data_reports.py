@@ -5,13 +5,18 @@ from unittest.mock import Mock
 import pytest
 
 from gpsl.client.sample_errors import find_unreadable_ranges, measure_burst
+from gpsl.coordinator.continuation import _keep_head
 from gpsl.coordinator.evaluation import Evaluation
+from gpsl.coordinator.inventory import InventoryRound
 from gpsl.coordinator.sample_reports import _PersistentBursts
 from gpsl.gateway.peer import Peer
 from gpsl.gateway.windows import GatewayWindow, InvalidReplyError
+from gpsl.ledger.commands import Allocation
 from gpsl.ledger.layout import Layout, RowType
+from gpsl.ledger.run_state import RunState
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.gateway_messages import UnreadableResult
+from gpsl.settings import RunSettings
 
 
 def report_burst(unreadable, index):
@@ -50,6 +55,23 @@ def test_reply_with_the_right_size_and_another_layout_is_refused(layout):
 
     assert str(layout) in check_reply(1, layout) and check_reply(1, build_layout()) == ""
     assert "more than requested" in check_reply(0, build_layout())
+
+
+def build_allocations(*inventories):
+    run = RunState(bytes(16), RunSettings(), 0, None, None, chain_hash=b"")
+    inventory_round = Mock(inventories=dict(enumerate(inventories)), _run=run, _epoch=0, _tail_count=0)
+    inventory_round._compute_limit.return_value = 100.0
+    return InventoryRound.build_opening(inventory_round, len(inventories)).allocations
+
+
+def test_inputs_that_must_be_corrected_have_no_committed_probes():
+    inventories = (wire.Inventory(1, 9, bytes(32), (), None, (), b"p", magnitude) for magnitude in (1, 1000))
+    assert [allocation.content_probes for allocation in build_allocations(*inventories)] == [b"p", b""]
+
+
+def test_reordered_list_of_equal_length_is_reopened_with_its_new_head_indices():
+    (allocation,) = build_allocations(wire.Inventory(1, 9, bytes(32), (4, 7), None, is_reordered=True))
+    assert _keep_head(allocation, Allocation(0, 9, bytes(32), head_count=2)).head_indices == (4, 7)
 
 
 def test_waiting_messages_are_built_before_a_paced_one():

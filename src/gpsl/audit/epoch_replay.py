@@ -344,6 +344,6 @@ class EpochReplay:
 
 def _has_same_head(new: Allocation, old: Allocation | None) -> bool:
     """Only the client knows which of the head's samples a changed list has, and at which indices."""
-    if old and old.digest == new.digest:
+    if old and new.keeps_indices(old):
         return (new.head_count, new.excluded, new.head_indices) == (old.head_count, old.excluded, ())
     return new.head_count == len(new.head_indices) <= (old.head_count if old else 0)

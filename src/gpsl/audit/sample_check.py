@@ -110,7 +110,7 @@ class SampleCheck:
         rows, epochs, indices = samples.rows, samples.epochs, samples.indices
         for epoch in self._history.epochs:
             old, new = epoch.head_allocations[client], epoch.allocations[client]
-            if old and new and old.digest != new.digest:
+            if old and new and new != old and not new.keeps_indices(old):
                 head = np.flatnonzero(
                     (epochs == epoch.index) & (rows < epoch.first_row + epoch.borrowed.sum())
                 )
@@ -132,7 +132,7 @@ class SampleCheck:
             indices = samples.indices[start:stop]
             forbidden = set(allocation.excluded)
             previous_allocation = history.epochs[epoch.index - 1].allocations[client]
-            if previous_allocation and previous_allocation.digest == allocation.digest:
+            if previous_allocation and allocation.keeps_indices(previous_allocation):
                 forbidden.update(indices[~is_head].tolist())
             elif not is_head.all():
                 self.changed_list_count += 1

@@ -70,7 +70,7 @@ class DatasetSource:
     def _seed_construction(self, epoch: int) -> bytes:
         """Return the encoded states of the seeded generators."""
         keys = (self.engine.training.seed, "load", epoch, self.client_index)
-        seed_generators(self.engine.device, *keys, shares_seed=True)
+        seed_generators(self.engine.device, *keys, shares_seed=not self.engine.has_independent_seeds)
         if epoch:
             self.engine.task_generators.seed_all(*keys)
         else:  # A seed that the Task chose, such as that of a published split, stays in effect.

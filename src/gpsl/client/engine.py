@@ -89,6 +89,7 @@ class ClientEngine:
     def __init__(self, settings: RunSettings, device: torch.device, cache: PassCache | None = None) -> None:
         self._settings = settings
         self.training = settings.training
+        self.has_independent_seeds = settings.has_independent_seeds
         self.device = device
         torch.set_num_threads(self.training.client_threads)
         self.task = load_task(settings)

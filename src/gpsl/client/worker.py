@@ -432,7 +432,8 @@ class ClientWorker:
         rows = samples.get_rows(np.arange(allocation.sample_count))
         if len(rows) >= MIN_ROWS_FOR_OUTAGE and (rows == MISSING_ROW).all():
             raise DataError(f"its dataset has none of the {len(rows)} samples of epoch {allocation.epoch}")
-        if allocation.content_probes not in (b"", data.content_probes):
+        needs_magnitude = allocation.max_label_magnitude and not data.content_probes
+        if needs_magnitude or allocation.content_probes not in (b"", data.content_probes):
             content_probes, _, data.label_magnitude = probe_content(data.loader, samples)
             if is_other_content(allocation.content_probes, content_probes):
                 raise SampleListChangedError("the samples are not those that were committed for this epoch")

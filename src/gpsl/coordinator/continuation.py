@@ -73,7 +73,7 @@ def _keep_head(allocation: Allocation, previous: Allocation | None) -> Allocatio
     """`allocation.excluded` has the indices of the borrowed samples in the new sample list."""
     if previous is None:
         return allocation
-    if previous.digest == allocation.digest:
+    if allocation.keeps_indices(previous):
         return replace(allocation, head_count=previous.head_count, excluded=previous.excluded)
     indices = tuple(sorted(set(allocation.excluded)))[: previous.head_count]
     return replace(allocation, head_count=len(indices), excluded=(), head_indices=indices)

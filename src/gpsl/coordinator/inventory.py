@@ -146,14 +146,19 @@ class InventoryRound:
         input_limit = self._compute_limit(entry.input_magnitude for entry in self.inventories.values())
         label_limit = self._compute_limit(entry.label_magnitude for entry in self.inventories.values())
         for client, inventory in self.inventories.items():
+            is_limited = client not in self._run.accepted_input_clients
+            # The client must correct such inputs, and the corrected ones would not match their probes.
+            is_outlier = is_limited and input_limit and inventory.input_magnitude > input_limit
             allocations[client] = Allocation(
                 self._epoch,
                 inventory.sample_count,
                 inventory.digest,
                 head_counts[client],
                 inventory.excluded,
-                inventory.content_probes,
-                *(() if client in self._run.accepted_input_clients else (input_limit, label_limit)),
+                b"" if is_outlier else inventory.content_probes,
+                input_limit if is_limited else None,
+                label_limit if is_limited else None,
+                is_reordered=inventory.is_reordered,
             )
         return OpenEpoch(self._epoch, allocations, head.tobytes())
 

@@ -50,6 +50,11 @@ class Allocation(msgspec.Struct, frozen=True, array_like=True):
     """It holds back every window while `ContentProbes.label_magnitude` is larger."""
     head_indices: tuple[int, ...] = ()
     """The head's samples, if it was drawn from another sample list before a `ReopenEpoch`."""
+    is_reordered: bool = False
+    """Whether samples without ids have other indices than in the client's previous allocation."""
+
+    def keeps_indices(self, previous: "Allocation") -> bool:
+        return self.digest == previous.digest and not self.is_reordered
 
 
 def get_sample_counts(allocations: list[Allocation | None]) -> dict[int, int]:

@@ -69,7 +69,9 @@ def import_task_class(name: str) -> type[Task]:
 def load_task(settings: RunSettings) -> Task:
     task_class = import_task_class(settings.training.task)
     _find_module_generators(task_class).reset_all()
-    seed_generators(torch.device("cpu"), settings.training.seed, "task", shares_seed=True)
+    seed_generators(
+        torch.device("cpu"), settings.training.seed, "task", shares_seed=not settings.has_independent_seeds
+    )
     with convert_task_errors(f"constructing task {settings.training.task!r}"):
         task = task_class.__new__(task_class)
         task.config, task.training_settings = decode_task_value(settings.task), settings.training
