@@ -123,8 +123,9 @@ def test_unfinished_run_with_skipped_samples_goes_on_with_substitutes(
 
 @pytest.mark.slow
 @pytest.mark.timeout(CONTINUATION_TIMEOUT_S)
-def test_run_that_was_killed_during_its_trial_finishes(tmp_path):
-    summary, result = continue_run(DIRECTORY / "77b8ade-trial-unfinished", tmp_path)
+@pytest.mark.parametrize("release", ["77b8ade", "72dc0bd"])
+def test_run_that_was_killed_during_its_trial_finishes(release, tmp_path):
+    summary, result = continue_run(DIRECTORY / f"{release}-trial-unfinished", tmp_path)
     assert (summary["committed_steps"], summary["dropped_samples"]) == (10_002, 0)
     assert measure_accuracy(result.weights, {"variant": "wide_server"}) > 0.9
 

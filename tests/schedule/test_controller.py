@@ -91,9 +91,15 @@ def test_trial_fails_unless_the_client_layers_converge(changes, cause, max_step)
 def test_trial_that_cannot_measure_fails():
     assert "rate is still 0" in ScheduleController(TRIAL, TOTAL_STEPS).finish_window(400, [1, 0])
     assert "no gradients" in ScheduleController(TRIAL, TOTAL_STEPS).finish_window(70_000, [1])
-    shortened = ScheduleController(TRIAL, TOTAL_STEPS // 2)
-    shortened.state = ScheduleController(TRIAL, TOTAL_STEPS).state
-    assert "length has changed" in shortened.finish_window(400, [1])
+
+
+@pytest.mark.parametrize("total_steps", [TOTAL_STEPS // 2, 2 * TOTAL_STEPS])
+def test_stored_continuation_ends_an_open_trial_without_abandoning_the_run(total_steps):
+    controller = ScheduleController(TRIAL, total_steps)
+    controller.state = ScheduleController(TRIAL, TOTAL_STEPS).state
+    controller.handle_continuation(300, TOTAL_STEPS)
+    assert controller.finish_window(400, [1]) is None
+    assert controller.get_schedule(400) == ScheduleController(AUTOMATIC, total_steps).get_schedule(400)
 
 
 @pytest.mark.parametrize("is_continued", [False, True])

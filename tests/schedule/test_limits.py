@@ -3,6 +3,7 @@ import pytest
 from msgspec.structs import replace
 
 from gpsl.errors import ConfigurationError
+from gpsl.schedule.controller import ScheduleController
 from gpsl.schedule.limits import choose_pipeline_settings
 from gpsl.schedule.memory import TensorSizes, estimate_in_flight_bytes
 from gpsl.settings import PipelineSettings, TrainingSettings
@@ -177,12 +178,12 @@ def test_large_client_half_with_most_of_the_parameters_gets_the_least_staleness(
     assert choose_settings(sizes=replace(transformer, cut_value_count=96)).max_staleness_steps == 182
 
 
-def test_high_rate_gets_more_rounds_only_with_adam():
-    adam, sgd = (
-        choose_settings(sizes=replace(MLP_SIZES, client_learning_rate=0.012, has_sgd_client_optimizer=is_sgd))
-        for is_sgd in (False, True)
-    )
-    assert (adam.round_factor, adam.trial, sgd.round_factor) == (2, True, 1)
+@pytest.mark.parametrize(("rate", "staleness"), [(0, 1464), (1e-4, 160), (1e-3, 16), (2e-3, 8), (3e-3, 1)])
+def test_rate_limits_the_staleness(rate, staleness):
+    pipeline = choose_settings(sizes=replace(MLP_SIZES, client_learning_rate=rate), trial=False)
+    schedule = ScheduleController(pipeline, 117_188).get_schedule(100_000)
+    assert schedule.window_steps * schedule.pipeline_depth == staleness
+    assert pipeline.is_integrated == (staleness > 1)
 
 
 @pytest.mark.parametrize("is_sgd", [False, True])

@@ -119,3 +119,41 @@ def test_trial_passes_on_noise_and_fails_on_a_persistent_gradient_from_any_saved
     weights, schedules = run_trial(get_seed)
     assert schedules[-1].abandons_run == is_abandoned
     assert run_trial(get_seed, is_restored=True) == (weights, schedules)
+
+
+AUTOMATIC = PipelineSettings(250, 2, is_automatic=True, client_update="integrated", round_factor=1)
+
+
+@pytest.mark.parametrize("pipeline", [AUTOMATIC, TRIAL])
+def test_hook_that_build_scheduler_registers_runs_in_exact_training(pipeline):
+    model, calls = build_model(optim.Adam), []
+
+    def build_scheduler(optimizer, total_steps):
+        optimizer.register_step_post_hook(lambda *_: calls.append(optimizer))
+
+    model.task.build_scheduler = build_scheduler
+    model.reset_optimizers(pipeline, 100_000)
+    updater = ClientUpdater(model.client, pipeline, 100_000, TrainingSettings(8))
+    assert str(updater.get_schedule(0)).startswith("1 x 1 (exact training") and not updater.is_in_trial
+    updater.apply_window(build_window(0, 1, 0), draw_gradients(model.client, 0))
+    assert calls == [model.client.optimizer]
+
+
+def test_hook_that_is_registered_during_the_run_is_refused():
+    half, updater = build_updater(optim.Adam, INTEGRATED)
+    half.optimizer.register_step_pre_hook(lambda *_: None)
+    with pytest.raises(TaskError, match="got a hook"):
+        updater.apply_window(build_window(0, 3, 0), draw_gradients(half, 0))
+
+
+@pytest.mark.parametrize(
+    ("build_optimizer", "rates"),
+    [(optim.Adam, (1e-4, 1e-3, 1e-2, 0)), (partial(optim.SGD, momentum=0.9), (1e-3, 1e-2, 0.1, 0))],
+)
+def test_peak_of_the_scheduled_rate_limits_the_staleness(build_optimizer, rates):
+    half, updater = build_updater(build_optimizer, AUTOMATIC, 100_000)
+    for rate, expected in zip(rates, (160, 16, 1, 1), strict=True):
+        half.optimizer.param_groups[0]["lr"] = rate
+        updater.apply_window(build_window(50_000, 8, 1), draw_gradients(half, 0))
+        schedule = updater.get_schedule(50_008)
+        assert schedule.window_steps * schedule.pipeline_depth == expected

@@ -33,14 +33,21 @@ def flatten_weights(model):
     return parameters_to_vector(model.parameters()).detach()
 
 
+@pytest.mark.parametrize("cycles_momentum", [False, True])
 @pytest.mark.parametrize("max_norm", [None, 0.1])
 @pytest.mark.parametrize("name", OPTIMIZERS)
-def test_single_steps_without_delay_equal_the_optimizer(name, max_norm):
+def test_single_steps_without_delay_equal_the_optimizer(name, max_norm, cycles_momentum):
     model = nn.Sequential(nn.Embedding(9, 4), nn.Linear(4, 5), nn.LayerNorm(5))
     expected = copy.deepcopy(model)
     optimizer = OPTIMIZERS[name](expected.parameters())
-    update = IntegratedUpdate(model, OPTIMIZERS[name](model.parameters()), max_norm)
+    integrated_optimizer = OPTIMIZERS[name](model.parameters())
+    update = IntegratedUpdate(model, integrated_optimizer, max_norm)
     for step in range(20):
+        for group in optimizer.param_groups + integrated_optimizer.param_groups if cycles_momentum else ():
+            momentum = 0.95 - 0.02 * step
+            group.update(
+                {"betas": (momentum, 0.9 + step / 250)} if "betas" in group else {"momentum": momentum}
+            )
         gradients = {parameter: torch.randn_like(parameter) for parameter in model.parameters()}
         update.apply_gradients(gradients, WindowStep(step, 1, 1, [optimizer.defaults["lr"]], 64))
         for parameter, gradient in zip(expected.parameters(), gradients.values(), strict=True):
@@ -109,18 +116,28 @@ def test_weight_decay_settles_where_the_optimizer_would():
     assert model.weight.mean().item() == pytest.approx(0.5, rel=0.1)
 
 
-def test_damped_weights_keep_the_magnitude_that_noise_gives_them_under_weight_decay():
-    model, expected = nn.Linear(32, 32, bias=False), nn.Linear(32, 32, bias=False)
-    optimizer = optim.AdamW(expected.parameters(), 0.01, weight_decay=0.5)
-    for _ in range(640):
-        expected.weight.grad = torch.randn(32, 32)
-        optimizer.step()
-    nn.init.normal_(model.weight, std=0.3)
-    update = IntegratedUpdate(model, optim.AdamW(model.parameters(), weight_decay=0.5), None)
+@pytest.mark.parametrize("gradient_scale", [0, 1])
+def test_usual_weight_decay_shrinks_small_weights_as_the_optimizer_does(gradient_scale):
+    model = nn.Linear(64, 64, bias=False)
+    nn.init.constant_(model.weight, 0.05)
+    update = IntegratedUpdate(model, optim.AdamW(model.parameters(), weight_decay=0.1), None)
     for index in range(400):
-        window = WindowStep(16 * index, 16, 2, [0.16], 64)
-        update.apply_gradients({model.weight: torch.randn(32, 32) / 4}, window)
-    assert model.weight.std().item() == pytest.approx(expected.weight.std().item(), rel=0.2)
+        gradient = gradient_scale * torch.randn(64, 64) / 8**0.5
+        update.apply_gradients({model.weight: gradient}, WindowStep(8 * index, 8, 2, [0.008], 0))
+    assert model.weight.mean().item() == pytest.approx(0.05 * (1 - 0.001 * 0.1) ** 3200, rel=0.05)
+
+
+@pytest.mark.parametrize("large_column_count", [1, 7])
+def test_input_columns_in_a_large_unit_do_not_slow_the_others(large_column_count):
+    model = nn.Linear(8, 4, bias=False)
+    nn.init.ones_(model.weight)
+    gradient = torch.ones(4, 8)
+    gradient[:, :large_column_count] = 10_000
+    update = IntegratedUpdate(model, optim.Adam(model.parameters()), None)
+    for index in range(100):
+        weights = model.weight.detach().clone()
+        update.apply_gradients({model.weight: gradient}, WindowStep(8 * index, 8, 2, [0.0008], 0))
+    torch.testing.assert_close(weights - model.weight, torch.full((4, 8), 0.0008), rtol=0.02, atol=0)
 
 
 def measure_movement(gradient, rate_sum, window_count=1, max_norm=None, scale=1.0):
@@ -136,10 +153,8 @@ def measure_movement(gradient, rate_sum, window_count=1, max_norm=None, scale=1.
 
 
 def test_flat_direction_moves_by_the_sum_of_the_rates():
-    assert measure_movement(0.01, 2.0) == pytest.approx(0.02 * DEFAULT_SETTINGS.rate_gain, rel=0.01)
-    assert measure_movement(0.01, 2.0, scale=0.5) == pytest.approx(
-        0.01 * DEFAULT_SETTINGS.rate_gain, rel=0.01
-    )
+    assert measure_movement(0.01, 2.0) == pytest.approx(0.02, rel=0.01)
+    assert measure_movement(0.01, 2.0, scale=0.5) == pytest.approx(0.01, rel=0.01)
     assert measure_movement(0.01, 0.0) == 0
 
 
@@ -148,9 +163,7 @@ def test_round_moves_a_layer_by_a_limited_share_of_its_magnitude():
 
 
 def test_long_window_is_clipped_like_its_steps():
-    assert measure_movement(100.0, 2.0, 2, max_norm=0.04) == pytest.approx(
-        0.02 * DEFAULT_SETTINGS.rate_gain, rel=0.01
-    )
+    assert measure_movement(100.0, 2.0, 2, max_norm=0.04) == pytest.approx(0.02, rel=0.01)
 
 
 def test_unused_rows_with_a_penalty_do_not_slow_the_others():

@@ -11,7 +11,6 @@ from msgspec.structs import replace
 from torch import nn
 
 from gpsl.cli.plan_report import format_duration, format_plan
-from gpsl.settings import SYNTHETIC_TASK
 from gpsl.simulation.synthetic import SyntheticTask
 from gpsl.simulation.workload import Workload
 from gpsl.tuning import costs, timing
@@ -51,7 +50,14 @@ class RmspropTask(SyntheticTask):
         return torch.optim.RMSprop(parameters)
 
 
-class UnfreezingTask(SyntheticTask):
+class LowRateTask(SyntheticTask):
+    """Its rate does not limit the staleness, so the ramp takes a large share of its rounds."""
+
+    def build_optimizer(self, parameters):
+        return torch.optim.Adam(parameters, 1e-5)
+
+
+class UnfreezingTask(LowRateTask):
     def build_scheduler(self, optimizer, total_steps):
         return torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: float(step >= total_steps // 2))
 
@@ -96,7 +102,7 @@ def test_plan_of_an_unsupported_optimizer_is_exact_training():
 @pytest.mark.usefixtures("short_measurements")
 def test_headline_includes_a_failed_trial(monkeypatch):
     monkeypatch.setattr(time, "perf_counter", advance_clock)
-    request = build_request(SYNTHETIC_TASK)
+    request = build_request(f"{__name__}:LowRateTask")
     plan = build_plan(request)
     assert plan.best_case.train_s < plan.train_s / 2
     workload = replace(request.workload, training=request.workload.disable_trial().training)

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 import msgspec
 from msgspec.structs import replace
 
-from gpsl.schedule.staleness import compute_max_staleness, compute_staleness
+from gpsl.schedule.staleness import compute_max_staleness, compute_rate_limit, compute_staleness
 from gpsl.schedule.trial import Trial
 from gpsl.settings import PipelineSettings, WindowSchedule
 
@@ -18,6 +18,7 @@ DEPTH = 2
 """At equal staleness, a greater depth saves little time under stalls and lengthens the mean delay."""
 OVERLAPPING_DEPTH = 3
 """For wide activations, whose upload, training and download must overlap."""
+HIGH_RATE_REASON = "exact training, because the client-side learning rate is too high for stale weights"
 
 
 class ControllerState(msgspec.Struct):
@@ -27,6 +28,10 @@ class ControllerState(msgspec.Struct):
     active_groups: list[int] | None = None
     """The parameter groups whose rate has been above 0. None before the first window."""
     ramp_start_step: int = 0
+    peak_rate: float = 0.0
+    """The highest client-side learning rate so far, converted to a rate of Adam."""
+    exact_reason: str = ""
+    """Why the automatic schedule stays at 1 x 1 whatever its limits, if it does."""
 
 
 class ScheduleController:
@@ -55,8 +60,6 @@ class ScheduleController:
             state.ramp_start_step = completed_steps  # Layers that begin to train need short windows.
         state.active_groups = groups
         if trial := self.open_trial:
-            if trial.total_steps != self._total_steps:
-                return "the run's length has changed before the trial's verdict"
             if len(groups) < len(rate_sums) and completed_steps >= trial.compute_staleness(0):
                 return "the trial cannot measure layers whose learning rate is still 0"
             if completed_steps >= trial.client_training_steps:
@@ -71,7 +74,8 @@ class ScheduleController:
         if last_step is not None and added_steps > 0:
             share = min(1.0, last_step / previous_total_steps)
             self.state.client_training_steps = max(last_step, completed_steps) + round(share * added_steps)
-        if added_steps > 0 and not self.open_trial:
+        # Only release 0.3.0 accepted another length before the verdict, and the trial's plan no longer fits.
+        if added_steps > 0 or (added_steps and self.open_trial):
             self.state.trial = None
 
     def get_update_scale(self, step: float) -> float:
@@ -99,6 +103,8 @@ class ScheduleController:
         pipeline = self._pipeline
         if not pipeline.is_automatic:
             return WindowSchedule(pipeline.window_steps, pipeline.pipeline_depth)
+        if self.state.exact_reason:
+            return WindowSchedule(1, 1, reason=self.state.exact_reason)
         if trial := self.state.trial:
             staleness, max_depth = trial.compute_staleness(completed_steps), pipeline.pipeline_depth
             reason = "a trial tests whether the client layers converge in few rounds"
@@ -111,6 +117,11 @@ class ScheduleController:
                 reason = f"layers began to train at step {self.state.ramp_start_step:,}"
             if staleness == compute_max_staleness(self._total_steps, pipeline.round_factor):
                 reason = "the run's length and the size of the client half limit the staleness"
+            rate_limit = compute_rate_limit(max(pipeline.client_learning_rate, self.state.peak_rate))
+            if rate_limit == 1:
+                return WindowSchedule(1, 1, reason=HIGH_RATE_REASON)
+            if rate_limit < staleness:
+                staleness, reason = int(rate_limit), "the client-side learning rate limits the staleness"
         if staleness >= pipeline.max_staleness_steps:
             reason = pipeline.limit_reason or reason
         window_steps, depth = divide_staleness(staleness, max_depth)

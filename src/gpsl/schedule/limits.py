@@ -13,9 +13,14 @@ from msgspec.structs import replace
 
 from gpsl.errors import ConfigurationError
 from gpsl.schedule import trial
-from gpsl.schedule.controller import DEPTH, OVERLAPPING_DEPTH, divide_staleness
+from gpsl.schedule.controller import DEPTH, HIGH_RATE_REASON, OVERLAPPING_DEPTH, divide_staleness
 from gpsl.schedule.memory import TensorSizes, describe_memory_excess
-from gpsl.schedule.staleness import choose_round_factor, compute_max_staleness
+from gpsl.schedule.staleness import (
+    MIN_STALENESS,
+    choose_round_factor,
+    compute_max_staleness,
+    compute_rate_limit,
+)
 from gpsl.schedule.threads import choose_trainer_threads
 from gpsl.settings import PipelineSettings, TrainingSettings
 
@@ -23,14 +28,15 @@ MIN_ROUNDS_PER_EPOCH = 2
 """The pipeline drains after each epoch, so more staleness would save little time."""
 WIDE_STEP_BYTES = 2**20
 """From this many bytes of activations in a step, transfers take a relevant part of each round."""
-MIN_STALENESS = 8
 PARAMETERS_PER_STALE_STEP = 5000
-"""Below both limits, the staleness saves too little to pay for the integrated update and its state."""
+"""A staleness below MIN_STALENESS pays for the integrated update's state only with fewer parameters."""
 
 LONGEST_STALL_S = 30.0
 LEADER_BYTES_PER_S = 1.25e9
 LEADER_OPERATIONS_PER_S = 1e14
 """Steps in flight beyond what even a fast leader runs during a long stall would buy no time."""
+
+MODIFIED_OPTIMIZER_OBSTACLE = "the client-side optimizer is not a plain Adam, AdamW or SGD"
 
 MAX_FROZEN_WINDOW_STEPS = 256
 MIN_FROZEN_DEPTH = 8
@@ -106,7 +112,7 @@ def _find_integration_obstacle(training: TrainingSettings, sizes: TensorSizes) -
     if training.client_lr_power is not None:
         return "training.client_lr_power is set"
     if not sizes.has_plain_client_optimizer:
-        return "the client-side optimizer is not a plain Adam, AdamW or SGD"
+        return MODIFIED_OPTIMIZER_OBSTACLE
     return None
 
 
@@ -136,7 +142,12 @@ def _choose_automatic_limits(
         if (window_steps, depth) != (max_steps, max_depth):
             reason = "training.max_in_flight_bytes limits the staleness"
         return PipelineSettings(
-            window_steps, depth, is_automatic=True, round_factor=round_factor, limit_reason=reason
+            window_steps,
+            depth,
+            is_automatic=True,
+            round_factor=round_factor,
+            limit_reason=reason,
+            client_learning_rate=sizes.client_learning_rate,
         )
 
     is_wide = training.batch_size * sizes.sample_bytes >= WIDE_STEP_BYTES
@@ -157,6 +168,8 @@ def _choose_automatic_limits(
         and trial.is_trial_possible(total_steps, trial_pipeline.max_staleness_steps * trial_factor, sizes)
     ):
         return replace(trial_pipeline, trial=True, trial_round_factor=trial_factor)
+    if compute_rate_limit(sizes.client_learning_rate) == 1:
+        return PipelineSettings(is_automatic=True, limit_reason=HIGH_RATE_REASON)
     return pipeline
 
 

@@ -1,7 +1,7 @@
-"""The staleness of the automatic schedule, as a function of the model's sizes and of the step.
+"""The staleness of the automatic schedule, as a function of the model's sizes, its rate and the step.
 
 A *round* is the time in which the windows in flight complete, so it covers as many steps as the staleness.
-The constants were measured in journal/staleness-ramp.md.
+The constants were measured in journal/staleness-ramp.md and journal/high-adam-rate.md.
 """
 
 import math
@@ -20,9 +20,11 @@ LARGE_CLIENT_STALENESS = 64
 """A size factor above the square of MAX_ROUND_FACTOR exceeds that limit, down to this staleness."""
 SMALL_CLIENT_SIZE = 200_000
 """In trainable parameters times values at the cut."""
-HIGH_ADAM_RATE = 0.003
-MAX_RATE_ROUND_FACTOR = 3.0
 LEVELS_PER_DOUBLING = 4
+MAX_ROUND_RATE = 0.016
+"""The limit on the staleness times Adam's rate, which is how far a weight can move without feedback."""
+MIN_STALENESS = 8
+"""Less saves too little time to pay for the integrated update, which loses accuracy at high rates."""
 SGD_RATE_PER_ADAM_RATE = 100
 """SGD at 0.01 with a momentum of 0.9 counts as Adam at 0.001."""
 
@@ -37,15 +39,18 @@ def choose_round_factor(total_steps: int, sizes: TensorSizes) -> float:
     """Return how many times more rounds than a small client half this one gets.
 
     A larger one has more features to learn, but a much larger server half makes up for its lag.
-    At a high rate, Adam moves further in a round than the curvature predicts.
     """
     size_factor, share = compute_size_factor(sizes), sizes.client_parameter_share
     share_factor = max(SMALL_SHARE_ROUND_FACTOR, ROUND_FACTOR_PER_SHARE * share)
-    adam_rate = 0.0 if sizes.has_sgd_client_optimizer else sizes.client_learning_rate
-    rate_factor = min(math.sqrt(adam_rate / HIGH_ADAM_RATE), MAX_RATE_ROUND_FACTOR)
     long_run_factor = min(size_factor / MAX_ROUND_FACTOR, total_steps / ROUND_COUNT / LARGE_CLIENT_STALENESS)
     max_factor = max(MAX_ROUND_FACTOR, long_run_factor)
-    return round(max(1.0, rate_factor, min(size_factor, share_factor, max_factor)), 2)
+    return round(max(1.0, min(size_factor, share_factor, max_factor)), 2)
+
+
+def compute_rate_limit(adam_rate: float) -> float:
+    """Return the largest staleness that a client-side learning rate allows."""
+    limit = round(MAX_ROUND_RATE / adam_rate, 0) if adam_rate > 0 else math.inf
+    return limit if limit >= MIN_STALENESS else 1
 
 
 def compute_max_staleness(total_steps: int, round_factor: float) -> int:

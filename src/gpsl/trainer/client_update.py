@@ -9,7 +9,9 @@ from typing import Any, NamedTuple
 import msgspec
 import torch
 
+from gpsl.errors import TaskError
 from gpsl.schedule.controller import ControllerState, ScheduleController
+from gpsl.schedule.limits import MODIFIED_OPTIMIZER_OBSTACLE
 from gpsl.settings import PipelineSettings, RateChange, TrainingSettings, WindowSchedule
 from gpsl.trainer.convergence_meter import ConvergenceMeter
 from gpsl.trainer.halves import ModelHalf
@@ -20,7 +22,9 @@ from gpsl.trainer.integrated_update import (
     choose_update_settings,
 )
 from gpsl.trainer.loss_curvature import LossCurvature
+from gpsl.trainer.optimizers import compute_adam_rate, is_plain_optimizer
 from gpsl.trainer.parameter_blocks import Gradients
+from gpsl.trainer.parameter_groups import list_optimized_tensors
 
 
 class WindowPosition(NamedTuple):
@@ -52,16 +56,18 @@ class ClientUpdater:
     ) -> None:
         self._half = half
         self._pipeline = pipeline
-        self._batch_size = training.batch_size
+        self._training = training
+        self._tensor_count = len(list_optimized_tensors(half.optimizer))
         self._controller = ScheduleController(pipeline, total_steps)
         self._loss_curvature = LossCurvature()
         self._meter = ConvergenceMeter()
         self._is_replanned = False
         round_factor = pipeline.round_factor if pipeline.is_automatic else 1.0
-        self._settings = choose_update_settings(half.model, round_factor)
+        self._settings = choose_update_settings(round_factor)
         self._integrator: IntegratedUpdate | None = None
         if half.optimizer and half.has_plain_optimizer and pipeline.is_integrated:
             self._integrator = IntegratedUpdate(half.model, half.optimizer, training.max_gradient_norm)
+        self._restrict_schedule()
 
     @property
     def needs_loss_curvature(self) -> bool:
@@ -109,18 +115,35 @@ class ClientUpdater:
         }
 
     def load_state(self, tree: dict[str, Any]) -> None:
-        if "integrator" not in tree:  # State format 2 has the statistics of another update and schedule.
-            self._is_replanned = True
-            return
-        self._controller.state = msgspec.convert(tree["controller"], ControllerState)
-        self._loss_curvature = LossCurvature(*tree["loss_curvature"])
-        self._meter = ConvergenceMeter(**tree["meter"])
-        if self._integrator:
-            self._integrator.load_state(tree["integrator"])
+        controller, saved = self._controller, tree["controller"]
+        self._is_replanned = "peak_rate" not in saved  # An earlier release chose the committed schedule.
+        if "integrator" in tree:
+            controller.state = msgspec.convert(saved, ControllerState)
+            self._loss_curvature = LossCurvature(*tree["loss_curvature"])
+            self._meter = ConvergenceMeter(**tree["meter"])
+            if self._integrator:
+                self._integrator.load_state(tree["integrator"])
+        else:  # State format 2 has the statistics of another update and schedule.
+            controller.state.client_training_steps = saved["client_training_steps"]
+            if saved["mode"] == "exact":
+                controller.state.exact_reason = saved["reason"]
+        self._restrict_schedule()
 
     def apply_rate_change(self, change: RateChange) -> None:
         self._controller.handle_continuation(change.completed_steps, change.previous_total_steps)
         self._is_replanned = True
+
+    def _restrict_schedule(self) -> None:
+        """Correct what the committed limits of an automatic schedule do not reflect."""
+        if not self._pipeline.is_automatic:
+            return
+        state = self._controller.state
+        if not self._training.client_training_fraction:  # Release 0.2.0 stored a last step for every run.
+            state.client_training_steps = None
+        if self._pipeline.is_integrated and not self._half.has_plain_optimizer:
+            state.exact_reason = f"exact training, because {MODIFIED_OPTIMIZER_OBSTACLE}"
+        if state.exact_reason:
+            state.trial = self._integrator = None
 
     def _advance_to_last_step(self, step_count: int) -> list[float]:
         """Return each parameter group's learning rate, summed over the window's steps."""
@@ -139,6 +162,14 @@ class ClientUpdater:
     ) -> str | None:
         """Return why the trial has failed, if it has."""
         controller, (completed_steps, step_count, delay_windows) = self._controller, window.position
+        optimizer = self._half.optimizer
+        assert optimizer
+        if not is_plain_optimizer(optimizer) or len(list_optimized_tensors(optimizer)) != self._tensor_count:
+            raise TaskError(
+                "the client-side optimizer got a hook or a parameter during the run, which the integrated "
+                "update would omit; add it in build_client_optimizer, or set training.window_steps = 1"
+            )
+        controller.state.peak_rate = max(controller.state.peak_rate, compute_adam_rate(optimizer))
         self._loss_curvature, trial = (
             self._loss_curvature.add_sample(window.loss_curvature),
             controller.open_trial,
@@ -148,7 +179,7 @@ class ClientUpdater:
             step_count,
             max(delay_windows + 1, controller.get_training_schedule(completed_steps).pipeline_depth),
             rate_sums,
-            self._loss_curvature.get_ratio(self._batch_size, window.mean_loss),
+            self._loss_curvature.get_ratio(self._training.batch_size, window.mean_loss),
             TRIAL_SETTINGS if controller.state.trial else self._settings,
             controller.get_update_scale(completed_steps + step_count / 2),
             needs_reports=trial is not None,

@@ -4,7 +4,7 @@ With the optimizer's preconditioner P, the sum h of the W rates and the curvatur
 
     (1 / (h P) + damping * depth * H)^-1 * gradient,
 
-a linearly implicit Euler step. Flat directions move as the optimizer would move them, times the rate gain.
+a linearly implicit Euler step. Flat directions move as the optimizer would move them.
 Stiff ones, in which a delayed step would overshoot, take 1 / damping Newton steps in a round, and accelerate
 towards the speed of the flat ones while their gradient keeps its sign. Every correction is weighted by
 `WindowStep.correction`, so one step without delay is the optimizer's own. See journal/integrated-update.md.
@@ -29,9 +29,6 @@ REVERSED_INERTIA_FACTOR = 0.5
 MEAN_DECAY = 0.7
 MIN_SQUARE_DECAY = 0.95
 """A window gives one sample of Adam's second moment, however long it is."""
-MIN_RELATIVE_DEVIATION = 0.1
-"""Adam's denominator is at least this share of its layer's mean. Without the floor, the change of basis leaks
-into weights whose gradient is always 0, such as the key bias of an attention layer, and they diverge."""
 TARGET_CORRELATION = -0.2
 """The damping adapts until gradients half an oscillation apart correlate by this divided by the depth."""
 ADAPTATION_RATE = 0.5
@@ -39,8 +36,6 @@ MIN_WEIGHT_MAGNITUDE = 0.02
 
 
 class UpdateSettings(NamedTuple):
-    rate_gain: float = 3.0
-    """Makes up for the progress that the damping takes from moderately stiff directions."""
     initial_damping: float = 4.0
     min_damping: float = 1.0
     max_damping: float = 256.0
@@ -48,21 +43,18 @@ class UpdateSettings(NamedTuple):
     """A round moves a layer by at most this many times its own magnitude."""
     inertia: float = 1.0
     """The share of a steady drift that is not damped."""
+    rate_gain: float = 1.0
+    """Multiplies the Task's rate. Only a trial raises it, because its verdict checks the result."""
 
 
 DEFAULT_SETTINGS = UpdateSettings()
-TRIAL_SETTINGS = UpdateSettings(8.0, 0.25, 0.25, 0.25, max_movement=1.0, inertia=0.0)
+TRIAL_SETTINGS = UpdateSettings(0.25, 0.25, 0.25, max_movement=1.0, inertia=0.0, rate_gain=8.0)
 """These converge in few rounds where they are stable, which only the trial's verdict shows."""
 
 
-def choose_update_settings(model: nn.Module, round_factor: float) -> UpdateSettings:
-    """With many rounds, less damping is stable, and its fluctuations help to find rare features.
-
-    An embedding's rare rows are hardly damped, so a rate gain would only fit their noise.
-    """
-    settings = DEFAULT_SETTINGS._replace(min_damping=min(1.0, max(0.5, 4 / round_factor)))
-    has_embedding = any(isinstance(module, nn.Embedding | nn.EmbeddingBag) for module in model.modules())
-    return settings._replace(rate_gain=1.0) if has_embedding else settings
+def choose_update_settings(round_factor: float) -> UpdateSettings:
+    """With many rounds, less damping is stable, and its fluctuations help to find rare features."""
+    return DEFAULT_SETTINGS._replace(min_damping=min(1.0, max(0.5, 4 / round_factor)))
 
 
 class BlockReport(NamedTuple):
@@ -112,9 +104,11 @@ class _BlockState:
     """The preconditioned gradient at the damping's last adaptation."""
     velocity: torch.Tensor
     """The recent movement per step."""
-    square_weight: float = 0.0
-    """The sum of the weights in `square_mean`, which is Adam's bias correction."""
-    momentum_weight: float = 0.0
+    square_exponent: float = 0.0
+    momentum_exponent: float = 0.0
+    """Adam's bias corrections are 1 - beta ** exponent, with the betas that the scheduler has set."""
+    previous_momentum: float | None = None
+    """SGD's buffer is `momentum` divided by 1 minus this."""
     previous_step_count: int = 0
     windows_since_adaptation: int = 0
     max_square_mean: torch.Tensor | None = None
@@ -174,6 +168,11 @@ class IntegratedUpdate:
 
     def load_state(self, tree: Mapping[int, Any]) -> None:
         self._states = msgspec.convert(tree, dict[int, _BlockState])
+        for index, state in self._states.items():
+            betas = self._optimizer.param_groups[self._blocks[index].group_index].get("betas")
+            if betas and "square_weight" in tree[index]:  # State format 3 has the bias corrections.
+                state.momentum_exponent = _compute_exponent(1 - tree[index]["momentum_weight"], betas[0])
+                state.square_exponent = _compute_exponent(1 - tree[index]["square_weight"], betas[1])
 
     def _update_block(
         self, index: int, gradient: torch.Tensor, noise: torch.Tensor, window: WindowStep
@@ -184,7 +183,7 @@ class IntegratedUpdate:
         is_decoupled = isinstance(self._optimizer, AdamW) or group.get("decoupled_weight_decay")
         if not is_decoupled:
             gradient = gradient + group["weight_decay"] * weights
-        preconditioner = _update_preconditioner(state, group, gradient, noise, window, block.has_related_rows)
+        preconditioner = _update_preconditioner(state, group, gradient, noise, window)
         round_rate = rate_sum * window.depth * window.correction
         if not is_decoupled:  # The penalty's curvature is diagonal, so its implicit step needs no basis.
             preconditioner = 1 / (1 / preconditioner + round_rate * group["weight_decay"])
@@ -193,7 +192,7 @@ class IntegratedUpdate:
         covariance.update_variances(root * noise, root * deviation, window.min_weight)
 
         direction = root * _update_momentum(state, group, gradient, window)
-        decay_rate = _compute_decay_rate(group, weights, window, block.group_index) if is_decoupled else 0.0
+        decay_rate = float(group["weight_decay"]) if is_decoupled else 0.0
         decay_direction = decay_rate * weights / root
         curvature = window.curvature_ratio * covariance.get_eigenvalues()
         stiffness = (state.damping * curvature + decay_rate) * round_rate
@@ -201,6 +200,13 @@ class IntegratedUpdate:
         drift = covariance.rotate_into_basis(state.velocity / root) * (window.settings.inertia * step_count)
         drift = torch.where(drift.sign() == rotated.sign(), drift, REVERSED_INERTIA_FACTOR * drift)
         step = root * covariance.rotate_from_basis((rate_sum * rotated + stiffness * drift) / (1 + stiffness))
+        if "betas" in group:
+            # The change of basis leaks into weights with a tiny gradient, where the preconditioner is huge.
+            # So no weight moves further than Adam would for a gradient of its present or its usual size.
+            deviations = _compute_deviations(state.square_mean, state, group)
+            usual_direction = root * deviations * (deviations > group["eps"] * math.sqrt(step_count))
+            max_step = rate_sum * root * torch.maximum((direction + decay_direction).abs(), usual_direction)
+            step = step.clamp(-max_step, max_step)
         # The change of basis must not move weights that are pruned or unused.
         is_unused = (gradient == 0) & (state.gradient_mean == 0)
         step = torch.where(is_unused, weights * (rate_sum * decay_rate / (1 + round_rate * decay_rate)), step)
@@ -224,26 +230,12 @@ class IntegratedUpdate:
         return report
 
 
-def _compute_decay_rate(
-    group: Mapping[str, Any], weights: torch.Tensor, window: WindowStep, group_index: int
-) -> float:
-    """Return AdamW's weight decay, less the part that only cancels the random walk of its steps.
-
-    That walk adds the squared rate to a weight's square in each step. The damping removes it, so the full
-    decay would shrink the weights below those of exact training, and prune their features.
-    """
-    rate = window.rate_sums[group_index] / window.step_count
-    growth_rate = rate / (2 * compute_mean_square(weights) + MIN_VARIANCE)
-    return max(0.0, float(group["weight_decay"]) - window.correction * growth_rate)
-
-
 def _update_preconditioner(
     state: _BlockState,
     group: Mapping[str, Any],
     gradient: torch.Tensor,
     noise: torch.Tensor,
     window: WindowStep,
-    has_related_rows: bool,
 ) -> torch.Tensor:
     """Return the optimizer's steady movement per unit of rate and gradient."""
     if "betas" not in group:
@@ -253,14 +245,20 @@ def _update_preconditioner(
     state.square_mean = state.square_mean.lerp(
         state.estimate_squares(gradient, noise, window.step_count), 1 - decay
     )
-    state.square_weight += (1 - state.square_weight) * (1 - decay)
+    state.square_exponent += _compute_exponent(decay, beta)
     squares = state.square_mean
     if group["amsgrad"]:
         state.max_square_mean = squares = squares.clamp(state.max_square_mean, torch.tensor(torch.inf))
-    deviations = (squares / state.square_weight).sqrt()
-    means = deviations.mean() if has_related_rows else deviations.mean(1, keepdim=True)
-    deviations = torch.maximum(deviations, means * (MIN_RELATIVE_DEVIATION * window.correction))
-    return (deviations + max(float(group["eps"]), MIN_VARIANCE)).reciprocal()
+    return (_compute_deviations(squares, state, group) + max(float(group["eps"]), MIN_VARIANCE)).reciprocal()
+
+
+def _compute_deviations(squares: torch.Tensor, state: _BlockState, group: Mapping[str, Any]) -> torch.Tensor:
+    return torch.sqrt(squares / (1 - float(group["betas"][1]) ** state.square_exponent))
+
+
+def _compute_exponent(decay: float, beta: float) -> float:
+    """Return the power of `beta` that equals `decay`."""
+    return math.log(max(decay, MIN_VARIANCE), beta) if beta else 1.0
 
 
 def _update_momentum(
@@ -268,11 +266,15 @@ def _update_momentum(
 ) -> torch.Tensor:
     """Return the averaged gradient. Momentum is one more delay, so it fades as the staleness grows."""
     beta = float(group["betas"][0] if "betas" in group else group["momentum"])
-    decay = beta ** ((window.step_count * window.depth) ** 2)
+    exponent = (window.step_count * window.depth) ** 2
+    decay = beta**exponent
+    if state.previous_momentum is not None:
+        state.momentum = state.momentum * ((1 - beta) / (1 - state.previous_momentum))
     state.momentum = state.momentum.lerp(gradient, 1 - decay)
-    state.momentum_weight += (1 - state.momentum_weight) * (1 - decay)
     if "betas" in group:
-        return state.momentum / state.momentum_weight
+        state.momentum_exponent += exponent
+        return state.momentum / (1 - math.pow(beta, state.momentum_exponent))
+    state.previous_momentum = beta
     return gradient.lerp(state.momentum, decay) if group["nesterov"] else state.momentum
 
 

@@ -15,13 +15,14 @@ from gpsl.client.sample_loader import SampleLoader
 from gpsl.model.loading import build_client_model, build_server_model, convert_task_errors
 from gpsl.schedule.forecast import forecast_windows
 from gpsl.schedule.limits import choose_pipeline_settings
-from gpsl.schedule.memory import estimate_in_flight_bytes
+from gpsl.schedule.memory import TensorSizes, estimate_in_flight_bytes
 from gpsl.schedule.trial import Trial
 from gpsl.schedule.windows import RunLength, WindowPlan
 from gpsl.settings import PipelineSettings
 from gpsl.simulation.cluster import LaunchOptions
 from gpsl.simulation.population import build_population
 from gpsl.trainer.halves import SplitModel
+from gpsl.trainer.optimizers import compute_adam_rate
 from gpsl.tuning.calibration import measure_machine
 from gpsl.tuning.costs import CostRequest, Measurement, measure_costs, open_dataset
 from gpsl.tuning.cuts import Cut, list_cuts
@@ -77,7 +78,10 @@ def build_plan(request: PlanRequest) -> Plan:
     costs, sizes = measurement.costs, measurement.sizes
     trains_client = sizes.client_gradient_bytes > 0
     pipeline = choose_pipeline_settings(training, length.total_steps, sample_counts, sizes)
-    frozen_steps = _count_frozen_steps(engine, pipeline, length.total_steps) if pipeline.is_automatic else []
+    frozen_steps: list[int] = []
+    if pipeline.is_automatic and pipeline.is_integrated:
+        frozen_steps, sizes = _run_client_scheduler(engine, pipeline, length.total_steps, sizes)
+        pipeline = choose_pipeline_settings(training, length.total_steps, sample_counts, sizes)
     forecast = functools.partial(
         forecast_windows, length, trains_client=trains_client, frozen_steps=frozen_steps
     )
@@ -131,21 +135,23 @@ def build_plan(request: PlanRequest) -> Plan:
     )
 
 
-def _count_frozen_steps(engine: ClientEngine, pipeline: PipelineSettings, total_steps: int) -> list[int]:
-    """Return the steps before each client-side parameter group's first learning rate above 0."""
+def _run_client_scheduler(
+    engine: ClientEngine, pipeline: PipelineSettings, total_steps: int, sizes: TensorSizes
+) -> tuple[list[int], TensorSizes]:
+    """Return the steps before each parameter group's first rate above 0, and `sizes` with the peak rate."""
     with convert_task_errors("running the client-side scheduler"):
         model = SplitModel(engine.task, engine.training.seed, engine.device)
         model.reset_optimizers(pipeline, total_steps)
-        assert model.client.optimizer
-        groups = model.client.optimizer.param_groups
-        counts = [0] * len(groups)
+        optimizer, peak_rate = model.client.optimizer, sizes.client_learning_rate
+        if not (optimizer and model.client.has_plain_optimizer):
+            return [], replace(sizes, has_plain_client_optimizer=False)
+        counts = [0] * len(optimizer.param_groups)
         for step in range(total_steps):
-            pairs = zip(counts, groups, strict=True)
+            pairs = zip(counts, optimizer.param_groups, strict=False)
             counts = [count + (count == step and not group["lr"]) for count, group in pairs]
-            if max(counts) <= step:
-                break
+            peak_rate = max(peak_rate, compute_adam_rate(optimizer))
             model.client.advance_scheduler(1)
-    return counts
+    return counts, replace(sizes, client_learning_rate=peak_rate)
 
 
 def _describe_schedule(pipeline: PipelineSettings, windows: list[WindowPlan]) -> str:

@@ -1,0 +1,43 @@
+"""Release 0.2.0 stored a last client-side step and stale limits for every automatic schedule."""
+
+import pytest
+import torch
+from torch import optim
+
+from gpsl.settings import PipelineSettings
+from tests.training.test_client_update import build_updater, build_window, draw_gradients, flatten_weights
+
+PIPELINE = PipelineSettings(25, 8, is_automatic=True, client_update="natural", client_training_steps=990)
+EXACT_STATE = {"controller": {"client_training_steps": None, "mode": "exact", "reason": "exact training: "}}
+STALE_STATE = {"controller": {"client_training_steps": 700, "mode": "fast", "reason": ""}}
+UPGRADED_STATE = {
+    "controller": {"client_training_steps": 990},
+    "loss_curvature": [0, 0],
+    "meter": {},
+    "integrator": {},
+}
+"""What release 0.3.0 made of both."""
+
+
+@pytest.mark.parametrize("state", [EXACT_STATE, STALE_STATE, UPGRADED_STATE])
+@pytest.mark.parametrize("step", [900, 50_000])
+def test_client_half_trains_at_its_full_rate_and_the_committed_schedule_is_replaced(state, step):
+    half, updater = build_updater(optim.Adam, PIPELINE, 100_000)
+    updater.load_state(state)
+    weights = flatten_weights(half)
+    assert updater.apply_window(build_window(step, 1, 0), None).trains_client
+    updater.apply_window(build_window(step + 1, 1, 0)._replace(mean_loss=1e9), draw_gradients(half, 0))
+    movements = (flatten_weights(half) - weights).abs()
+    torch.testing.assert_close(movements, torch.full_like(weights, 0.001))
+
+
+@pytest.mark.parametrize(
+    ("build_optimizer", "state"),
+    [(optim.Adam, EXACT_STATE), (optim.RMSprop, EXACT_STATE), (optim.RMSprop, UPGRADED_STATE)],
+)
+def test_exact_training_stays_exact(build_optimizer, state):
+    for _ in range(2):
+        _, updater = build_updater(build_optimizer, PIPELINE, 100_000)
+        updater.load_state(state)
+        assert str(updater.get_schedule(50_000)).startswith("1 x 1 (exact training")
+        state = updater.save_state()
