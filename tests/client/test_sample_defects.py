@@ -90,6 +90,13 @@ def test_load_dataset_of_a_new_run_draws_independently_from_numpy_and_pytorch():
     assert not DatasetSource(engine, ClientContext("0"), 0).load_training_dataset(0).all()
 
 
+@pytest.mark.parametrize(("nonzero_count", "expected"), [(12, 1000), (1, 0)])
+def test_label_magnitude_ignores_zeros_and_a_single_value(tmp_path, nonzero_count, expected):
+    dataset = TensorDataset(torch.rand(60, IMAGE_SIZE**2), 1000.0 * (torch.arange(60) < nonzero_count))
+    worker = start_worker(tmp_path, load_dataset=lambda _: dataset)
+    assert worker.take_inventory(wire.InventoryRequest(1, 0, None, [])).label_magnitude == expected
+
+
 class MergingLayer(torch.nn.Linear):
     """Like a LoRA layer, it adds an adapter to its weight in evaluation mode."""
 

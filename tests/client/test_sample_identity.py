@@ -1,5 +1,7 @@
 """A sample keeps its role and is used once, although its index changes."""
 
+import functools
+import random
 import shutil
 
 import numpy as np
@@ -181,6 +183,11 @@ def test_equal_indices_of_separate_datasets_are_no_overlap(tmp_path):
     assert run_validation(start_split_worker(tmp_path, lambda: datasets)).total_rows == 30
 
 
+def shuffle_in_place(indices, client):
+    random.shuffle(indices)
+    return Subset(NumberedSamples(range(60)), indices)
+
+
 @pytest.mark.parametrize(
     "load_dataset",
     [
@@ -190,6 +197,7 @@ def test_equal_indices_of_separate_datasets_are_no_overlap(tmp_path):
         lambda client: NumberedSamples(range(-client.epoch, 60)),
         lambda client: NumberedSamples(range(60), offset=client.epoch),
         lambda client: NumberedSamples(torch.randperm(1500)),
+        functools.partial(shuffle_in_place, list(range(60))),
     ],
 )
 def test_head_avoids_the_tail_in_a_reordered_dataset(tmp_path, load_dataset):

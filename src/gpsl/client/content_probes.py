@@ -4,6 +4,7 @@ A probe is one signed byte: a fixed random projection of one standardized input.
 scale do not affect it, and it tells nothing useful about the sample.
 """
 
+import contextlib
 import functools
 import statistics
 from typing import Any, NamedTuple
@@ -17,6 +18,8 @@ from gpsl.client.sample_loader import SampleLoader
 from gpsl.sampling.draws import Array
 
 PROBE_COUNT = 8
+MAX_LABEL_PROBE_COUNT = 64
+MIN_NONZERO_LABELS = 3
 MAX_PROJECTED_VALUES = 2**14
 UNITS_PER_DEVIATION = 32
 TOLERANCE_UNITS = 2
@@ -28,7 +31,7 @@ class ContentProbes(NamedTuple):
     input_magnitude: float
     """The largest absolute value of the probed inputs, to two digits: the exact one is a sample's."""
     label_magnitude: float
-    """The median of the samples' largest floating-point labels, which a rare value cannot raise."""
+    """The median of the samples' largest nonzero floating-point labels, which a rare value cannot raise."""
 
 
 def probe_content(loader: SampleLoader, samples: SampleList) -> ContentProbes:
@@ -46,6 +49,8 @@ def probe_content(loader: SampleLoader, samples: SampleList) -> ContentProbes:
                 magnitude = max(magnitude, measure_magnitude(inputs))
                 if labels.is_floating_point():  # An integer may be the index of any class.
                     label_magnitudes.append(measure_magnitude(labels))
+    if 0 in label_magnitudes:
+        label_magnitudes = _probe_nonzero_labels(loader, samples)
     label_magnitude = statistics.median_low(label_magnitudes or [0.0])
     return ContentProbes(np.array(values, np.int8).tobytes(), float(f"{magnitude:.2g}"), label_magnitude)
 
@@ -55,6 +60,18 @@ def is_other_content(first: bytes, second: bytes) -> bool:
     pairs = zip(memoryview(first).cast("b"), memoryview(second).cast("b"), strict=False)
     differences = [abs(a - b) > TOLERANCE_UNITS for a, b in pairs if UNREADABLE not in (a, b)]
     return 2 * sum(differences) > len(differences)
+
+
+def _probe_nonzero_labels(loader: SampleLoader, samples: SampleList) -> list[float]:
+    """A label of 0 is the same in every unit. Return no magnitude if there are too few for a median."""
+    count, magnitudes = min(samples.sample_count, MAX_LABEL_PROBE_COUNT), list[float]()
+    for row in samples.get_rows(np.linspace(0, samples.sample_count - 1, count, dtype=int)):
+        with contextlib.suppress(Exception):  # Training reports the sample when it reaches it.
+            if magnitude := measure_magnitude(loader.load_rows(np.array([row]), "probe")[1]):
+                magnitudes.append(magnitude)
+        if len(magnitudes) == PROBE_COUNT:
+            break
+    return magnitudes if len(magnitudes) >= MIN_NONZERO_LABELS else []
 
 
 def _project_inputs(inputs: Any) -> int:

@@ -349,6 +349,8 @@ class ClientWorker:
             return None if dataset is None else SampleLoader(dataset, self._engine)
 
     def _load_epoch(self, epoch: int, previous_count: int = 0) -> _EpochData:
+        if (previous := self._epochs.get(epoch - 1)) and previous.current_list.ids is None:
+            previous.loader.copy_order()
         with convert_task_errors("load_dataset"):
             dataset = self._datasets.load_training_dataset(epoch, previous_count)
             loader = SampleLoader(dataset, self._engine)
