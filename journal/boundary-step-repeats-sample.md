@@ -15,3 +15,6 @@ subsets.
 
 **Test.** tests/client/test_sample_identity.py. **Cost.** Two more loads of each tail sample, and one more `load_dataset` if
 the content differs by epoch.
+
+A `load_dataset` that shuffles a shared list in place also reordered the epoch that was still in use. So the client first makes
+a shallow copy of that dataset, with its lists and NumPy vectors.
