@@ -1,5 +1,9 @@
 """Deliberate coordinator defects that the simulation must detect. Each takes pytest's `monkeypatch`."""
 
+import re
+
+import pytest
+
 from gpsl.coordinator import epoch_opener, membership, operations, readmission, sample_reports, seals
 from gpsl.coordinator.environment import broadcast_command
 from gpsl.coordinator.pipeline import Pipeline
@@ -15,6 +19,19 @@ from gpsl.protocol import masking
 from gpsl.protocol.gateway_messages import ChainExtended
 from gpsl.sampling import deferral
 from gpsl.sampling.schedule import EpochSchedule
+
+
+def assert_detection(run_seed, seed_count, violation, message):
+    """A planted bug may break another promise first. A later seed must then show the expected `message`."""
+    other_messages = []
+    for seed in range(seed_count):
+        try:
+            run_seed(seed)
+        except violation as error:
+            if re.search(message, str(error)):
+                return
+            other_messages.append(str(error))
+    pytest.fail(f"no seed shows {message!r}; other violations: {other_messages[:3]}")
 
 
 def release_weights_before_commit(monkeypatch):

@@ -50,9 +50,7 @@ def test_outages_break_no_promise(seed_count, events):
 )
 def test_outages_detect_a_planted_bug(plant_bug, message, monkeypatch):
     plant_bug(monkeypatch)
-    with pytest.raises(SafetyViolation, match=message):
-        for seed in range(300):
-            run_with_outages(seed)
+    planted_bugs.assert_detection(run_with_outages, 300, SafetyViolation, message)
 
 
 def run_with_event(inject_event, max_steps=STEP_COUNT, **scenario_fields):

@@ -123,9 +123,7 @@ def test_seeds_replay_exactly(capsys):
 )
 def test_random_faults_detect_a_planted_bug(plant_bug, violation, message, monkeypatch):
     plant_bug(monkeypatch)
-    with pytest.raises(violation, match=message):
-        for seed in range(MAX_SEEDS_PER_BUG):
-            run_seed(seed)
+    planted_bugs.assert_detection(run_seed, MAX_SEEDS_PER_BUG, violation, message)
 
 
 @pytest.mark.slow
@@ -148,9 +146,9 @@ def test_random_faults_detect_an_acknowledgment_before_the_blob_write(monkeypatc
 )
 def test_unreadable_samples_detect_a_planted_bug(plant_bug, message, monkeypatch):
     plant_bug(monkeypatch)
-    with pytest.raises((SafetyViolation, LivenessViolation), match=message):
-        for seed in range(MAX_SEEDS_PER_BUG):
-            run_with_changing_samples(seed)
+    planted_bugs.assert_detection(
+        run_with_changing_samples, MAX_SEEDS_PER_BUG, (SafetyViolation, LivenessViolation), message
+    )
 
 
 def test_second_drop_of_a_sample_is_a_safety_violation(monkeypatch):
@@ -170,6 +168,4 @@ def test_second_drop_of_a_sample_is_a_safety_violation(monkeypatch):
 )
 def test_storage_faults_detect_a_planted_bug(plant_bug, message, monkeypatch):
     plant_bug(monkeypatch)
-    with pytest.raises(SafetyViolation, match=message):
-        for seed in range(MAX_SEEDS_PER_BUG):
-            run_with_storage_faults(seed)
+    planted_bugs.assert_detection(run_with_storage_faults, MAX_SEEDS_PER_BUG, SafetyViolation, message)

@@ -294,3 +294,14 @@ def test_departed_client_is_not_awaited_for_an_empty_request():
         leader.run.apply_command(command, b"")
         leader.pipeline.revise_windows()
         assert leader.pipeline.get_awaited_clients() == awaited_clients
+
+
+def test_unchanged_weights_reach_each_gateway_and_the_trainer_once():
+    leader, batches = Leader(depth=4), []
+    leader.sessions.open_session(0, 0)
+    leader.send_to_gateway = lambda _, batch: batches.append(batch)
+    for window in leader.advance_pipeline():
+        leader.answer_forward(window)
+    leader.advance_pipeline()
+    for requests in (batches, leader.trainer_requests[1:]):
+        assert [request.weights for request in requests] == [leader.weights, None, None, None]

@@ -22,9 +22,9 @@ class DivergingTask(ConfigurableTask):
         return super().compute_loss(outputs, labels) * (torch.nan if self.step > 6 else 1)
 
 
-@pytest.mark.parametrize("has_passed", [False, True])
-def test_divergence_waits_for_the_verdict_of_an_earlier_window(has_passed):
-    run = SplitRun({}, TRIAL, task_name=f"{__name__}:DivergingTask")
+@pytest.mark.parametrize(("has_trial", "has_passed"), [(True, False), (True, True), (False, False)])
+def test_divergence_waits_for_the_verdict_of_an_earlier_window(has_trial, has_passed):
+    run = SplitRun({}, TRIAL if has_trial else PipelineSettings(6, 2), task_name=f"{__name__}:DivergingTask")
     send_request, requests = run.send_request, []
     run.send_request = lambda request: requests.append(request) or send_request(request)
     run.train_server(run.batches[:6])
@@ -36,4 +36,4 @@ def test_divergence_waits_for_the_verdict_of_an_earlier_window(has_passed):
     run.buffer.gradient_sums[0] = np.frombuffer(words, np.uint8)
     with pytest.raises(TrainerFailedError, match="not finite at step 7"):
         send_request(messages.ApplyGradient(run.attempt, 0, [0], gradient_format))
-    assert run.replies[-1].fails_trial != has_passed
+    assert run.replies[-1].fails_trial == (has_trial and not has_passed)

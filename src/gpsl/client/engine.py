@@ -28,12 +28,13 @@ from gpsl.client.split_check import check_split_model
 from gpsl.errors import PASS_MISMATCH, DataError, TaskError
 from gpsl.ledger.layout import Layout, RowType
 from gpsl.model.client_definition import compute_definition_digest
+from gpsl.model.determinism import order_cpu_kernels
 from gpsl.model.gradients import compute_gradient
 from gpsl.model.loading import build_client_model, get_trainable_parameters, load_task
 from gpsl.model.model_part import list_model_parts
 from gpsl.model.precision import run_client_model
 from gpsl.model.private_generators import PrivateGenerators
-from gpsl.model.randomness import save_generators, seed_generators
+from gpsl.model.randomness import sample_generators, save_generators, seed_generators
 from gpsl.model.tensors import (
     WeightsCodec,
     decode_row_parts,
@@ -45,6 +46,8 @@ from gpsl.settings import RunSettings
 
 MIN_RETAINED_PASS_S = 0.005
 """A forward pass of less CPU time is not worth the memory of its graph."""
+RANDOM_STATE_COUNT = 48
+"""A random layer may mix samples only in some passes, and half the permutations of two rows move neither."""
 
 
 class PassMismatchError(TaskError, DataError):
@@ -92,6 +95,7 @@ class ClientEngine:
         self.has_independent_seeds = settings.has_independent_seeds
         self.device = device
         torch.set_num_threads(self.training.client_threads)
+        order_cpu_kernels(self.training.client_threads, device)
         self.task = load_task(settings)
         self.task_generators = PrivateGenerators(self.task)
         self.loaded_clients: set[int] = set()
@@ -131,12 +135,13 @@ class ClientEngine:
     def check_model(self, inputs: Any, other_inputs: Any) -> None:
         """Refuse a model that split training would change. The batches share the first of two samples."""
         check_repeatability(self._model, self._run_probe, inputs)
-        check_sample_independence(self._run_probe, inputs, other_inputs)
+        for index in range(RANDOM_STATE_COUNT if self._draws_random_numbers(inputs) else 1):
+            check_sample_independence(
+                functools.partial(self._run_probe, key=(0, 0, index)), inputs, other_inputs
+            )
         check_gradient_hooks(self._model)
-        with torch.enable_grad():
-            self._run_model(self._initial_weights, inputs, (0, 0, 0))
-        check_auxiliary_losses(self._model)
         run_pass = functools.partial(self._run_model, self._initial_weights, key=(0, 0, 0))
+        check_auxiliary_losses(self._model, self.task, run_pass, inputs)
         check_backward_independence(run_pass, self._parameters, inputs, other_inputs)
         if list_model_parts(self._model):
             check_split_model(self._settings, other_inputs)
@@ -237,9 +242,9 @@ class ClientEngine:
             if input_bytes and is_graph_reusable(self._model, run_pass, run_other_pass):
                 self._graph_bytes_per_input_byte = measure_graph_bytes(self._model, run_pass) / input_bytes
 
-    def _run_probe(self, inputs: Any) -> torch.Tensor:
+    def _run_probe(self, inputs: Any, key: ChunkKey = (0, 0, 0)) -> torch.Tensor:
         with torch.no_grad():
-            outputs = self._run_model(self._initial_weights, inputs, (0, 0, 0))
+            outputs = self._run_model(self._initial_weights, inputs, key)
         self._check_weights(self._initial_weights)
         return outputs
 
@@ -248,13 +253,22 @@ class ClientEngine:
         return self._run_loaded_model(inputs, key)
 
     def _run_loaded_model(self, inputs: Any, key: ChunkKey) -> torch.Tensor:
-        keys = (self.training.seed, "client pass", *key)
-        seed_generators(self.device, *keys)
-        self._model_generators.seed_all(*keys)
+        self._seed_pass(key)
         outputs: torch.Tensor = run_client_model(
             self._model, self._copy_to_device(inputs), self.training, self.device
         )
         return outputs
+
+    def _seed_pass(self, key: ChunkKey) -> None:
+        keys = (self.training.seed, "client pass", *key)
+        seed_generators(self.device, *keys)
+        self._model_generators.seed_all(*keys)
+
+    def _draws_random_numbers(self, inputs: Any) -> bool:
+        self._seed_pass((0, 0, 0))
+        states = sample_generators(self.device), self._model_generators.encode_states()
+        self._run_probe(inputs)
+        return states != (sample_generators(self.device), self._model_generators.encode_states())
 
     def _check_weights(self, weights: memoryview) -> None:
         if name := self._codec.find_changed_tensor(weights):

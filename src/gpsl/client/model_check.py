@@ -1,6 +1,7 @@
 """Checks on a client's own samples that the client half computes what it would in the unsplit model."""
 
-from collections.abc import Callable
+import gc
+from collections.abc import Callable, Container
 from typing import Any
 
 import torch
@@ -8,6 +9,7 @@ from torch.utils._pytree import tree_leaves
 
 from gpsl.errors import TaskError
 from gpsl.model.gradients import compute_gradient
+from gpsl.model.task import Task
 from gpsl.model.tensors import encode_tensor
 
 _MAX_RELATIVE_DIFFERENCE = 1e-3
@@ -59,16 +61,51 @@ def check_gradient_hooks(model: torch.nn.Module) -> None:
                 )
 
 
-def check_auxiliary_losses(model: torch.nn.Module) -> None:
-    """Refuse a model whose last pass, with gradients enabled, left a differentiable scalar in a module."""
+def check_auxiliary_losses(model: torch.nn.Module, task: Task, run_pass: RunPass, inputs: Any) -> None:
+    """Refuse a pass that keeps a differentiable scalar, or a differentiable tensor that the loss reads."""
+    earlier_tensors = _find_differentiable_tensors()
+    with torch.enable_grad():
+        run_pass(inputs)
+    if description := _describe_named_loss(model, task, earlier_tensors) or _describe_new_scalar(
+        earlier_tensors
+    ):
+        raise TaskError(
+            f"the client model stores a differentiable {description}, but only the activations reach "
+            "compute_loss; return an auxiliary loss for each sample as part of them, or detach the value"
+        )
+
+
+def _describe_named_loss(model: torch.nn.Module, task: Task, earlier_ids: Container[int]) -> str | None:
     for module in model.modules():
         for name, value in vars(module).items():
-            if any(isinstance(x, torch.Tensor) and x.grad_fn and x.ndim == 0 for x in tree_leaves(value)):
-                raise TaskError(
-                    f"the client model stores a differentiable scalar in {type(module).__name__}.{name}, but "
-                    "only the activations reach compute_loss; return an auxiliary loss for each sample as "
-                    "part of them, or detach the value"
-                )
+            if any(_is_differentiable(leaf) and leaf.ndim == 0 for leaf in tree_leaves(value)):
+                return f"scalar in {type(module).__name__}.{name}"
+    variables = getattr(task.compute_loss, "__globals__", {}) | vars(task)
+    code = getattr(task.compute_loss, "__code__", None)
+    for name in code.co_names if code else ():
+        if any(_is_differentiable(x) and id(x) not in earlier_ids for x in tree_leaves(variables.get(name))):
+            return f"tensor in {name!r}"
+    return None
+
+
+def _describe_new_scalar(earlier_ids: Container[int]) -> str | None:
+    """Only a Python object's reference counts. The graph of a cached tensor may hold a scalar too."""
+    gc.collect(1)
+    tensors = _find_differentiable_tensors()
+    for key in tensors:
+        is_new_scalar = key not in earlier_ids and tensors[key].ndim == 0
+        for owner in gc.get_referrers(tensors[key]) if is_new_scalar else ():
+            if owner is not tensors:
+                return f"scalar in an object of type {type(owner).__name__}"
+    return None
+
+
+def _find_differentiable_tensors() -> dict[int, torch.Tensor]:
+    return {id(value): value for value in filter(_is_differentiable, gc.get_objects())}
+
+
+def _is_differentiable(value: object) -> bool:
+    return type(value) is torch.Tensor and value.grad_fn is not None
 
 
 def build_mutation_error(name: str) -> TaskError:

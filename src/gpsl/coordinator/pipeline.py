@@ -83,7 +83,7 @@ class Pipeline:
         self._weights = {
             digest: memoryview(environment.read_blob(digest)) for digest in set(run.weights_digests)
         }
-        self._last_weights_digest = b""
+        self._last_weights_digest = self._trained_weights_digest = b""
 
         initialization = run.initialization
         self._gradient_format = GradientFormat.from_layout(
@@ -254,6 +254,8 @@ class Pipeline:
         ):
             window.phase = Phase.TRAINING
             self._allocate_gradient_span(window)
+            repeats_weights = window.spec.weights_digest == self._trained_weights_digest
+            self._trained_weights_digest = window.spec.weights_digest
             self._environment.send_to_trainer(
                 trainer.TrainWindow(
                     self.training_pass,
@@ -262,7 +264,8 @@ class Pipeline:
                     window.span,
                     window.spec.weights_version,
                     window.spec.trains_client,
-                    weights=window.weights,
+                    None if repeats_weights else window.weights,
+                    repeats_weights,
                 )
             )
             self._next_to_train += 1

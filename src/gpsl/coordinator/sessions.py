@@ -20,6 +20,7 @@ class Sessions:
         self._last_gateways: dict[int, int] = {}
         self._environment = environment
         self._gateways: dict[int, int] = {}
+        self._joined_clients: set[int] = set()
         self._keys: dict[int, MaskingKey] = {}
         self._unpublished_keys: dict[int, MaskingKey] = {}
 
@@ -36,6 +37,7 @@ class Sessions:
             self.moving_clients[client] += 1
             self._spans.call_after_barrier(lambda: self._finish_move(client))
         self._gateways[client] = self._last_gateways[client] = gateway
+        self._joined_clients.add(client)
 
     def record_masking_key(self, client: int, key: MaskingKey) -> bool:
         """Return whether `key` replaces another one, whose masks the client can no longer derive."""
@@ -45,8 +47,8 @@ class Sessions:
         return previous is not None and previous.public_key != key.public_key
 
     def has_joined(self, client: int) -> bool:
-        """Return whether `client` has had a session with this leader."""
-        return client in self._keys
+        """Return whether `client` has joined this leader, and again after any `abort_session`."""
+        return client in self._joined_clients
 
     def get_masking_key(self, client: int) -> MaskingKey:
         return self._keys[client]
@@ -65,6 +67,7 @@ class Sessions:
 
     def abort_session(self, client: int, on_aborted: Callable[[], None]) -> None:
         """Call `on_aborted` when no gateway can receive a reply to any earlier request of `client`."""
+        self._joined_clients.discard(client)
         broadcast_command(self._environment, CloseSession(client))
         self._spans.call_after_barrier(on_aborted)
 

@@ -28,6 +28,8 @@ class WindowRequests:
         self._spans = spans
         self._new_sessions: set[int] = set()
         self._revised_windows: dict[int, Window] = {}
+        self._sent_digests: dict[int, bytes] = {}
+        """Of the weights that each gateway was sent last."""
         self._barrier_count = 0
 
     @property
@@ -92,9 +94,11 @@ class WindowRequests:
     def _send_forward(self, window: Window, clients: Iterable[int], needs_rows: bool) -> None:
         for gateway, group in self._sessions.group_by_gateway(clients).items():
             assignments = [window.get_request(client, needs_rows) for client in group]
+            has_weights = self._sent_digests.get(gateway) == window.spec.weights_digest
+            self._sent_digests[gateway] = window.spec.weights_digest
             batch = local.ForwardBatch(
                 window.spec,
-                window.weights,
+                None if has_weights else window.weights,
                 assignments,
                 window.span,
                 needs_rows,

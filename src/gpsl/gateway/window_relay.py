@@ -36,6 +36,7 @@ class WindowRelay:
         """`find_session` returns None for a client that must get no request now."""
         self.attempt: local.SetAllocations
         self.masking_keys: dict[int, MaskingKey] = {}
+        self._weights: memoryview
         self._emit = emit
         self._arena = arena
         self._chain = chain
@@ -50,6 +51,8 @@ class WindowRelay:
     def send_forward_requests(self, batch: local.ForwardBatch, batch_index: int) -> None:
         """`batch_index` orders the paced downloads of all kinds."""
         attempt, spec = self.attempt, batch.spec
+        if batch.weights is not None:
+            self._weights = batch.weights
         assert spec.weights_version < self._chain.link_count, "weights are released only after their commit"
         if (window := self._windows.get(batch.span.offset)) is None:
             window = self._windows[batch.span.offset] = GatewayWindow(self._arena, batch.span)
@@ -77,7 +80,7 @@ class WindowRelay:
             is_paced = batch.is_paced and peer.flow is not None
             request = wire.ForwardRequest(
                 spec,
-                batch.weights,
+                self._weights,
                 allocation,
                 head_allocation,
                 positions,

@@ -1,12 +1,14 @@
-"""Makes a GPU repeat its results, as a failover requires. See journal/gpu.md."""
+"""Makes PyTorch repeat its results, as a failover requires. See journal/gpu.md."""
 
 import os
+import sys
 
 import torch
 
 
 def require_deterministic_kernels(device: torch.device) -> None:
     """An operation without such a kernel then raises. Call this again after a Task's code has run."""
+    _disable_compilers()
     if device.type != "cuda":
         return
     os.environ.setdefault("CUBLAS_WORKSPACE_CONFIG", ":4096:8")
@@ -15,6 +17,21 @@ def require_deterministic_kernels(device: torch.device) -> None:
     torch.use_deterministic_algorithms(True)
     # Otherwise `torch.empty` fills every tensor that `decode_tensor` is about to overwrite.
     torch.utils.deterministic.fill_uninitialized_memory = False  # type: ignore[attr-defined]
+
+
+def order_cpu_kernels(thread_count: int, device: torch.device) -> None:
+    """By default, the threads would add the gradient of `tensor[indices]` in the order of their arrival."""
+    if device.type == "cpu":
+        torch.set_deterministic_debug_mode("warn" if thread_count > 1 else "default")
+        torch.utils.deterministic.fill_uninitialized_memory = False  # type: ignore[attr-defined]
+
+
+def _disable_compilers() -> None:
+    """TorchScript and `torch.compile` choose their kernels by the calls that a process has seen before."""
+    torch._C._jit_set_profiling_mode(False)
+    os.environ["TORCH_COMPILE_DISABLE"] = "1"
+    if "torch._dynamo" in sys.modules:  # Its import reads that variable, and takes a second.
+        torch.compiler.set_stance("force_eager")
 
 
 def describe_nondeterministic_kernel(error: BaseException) -> str | None:

@@ -60,3 +60,8 @@ def preserve_generators() -> Iterator[None]:
     finally:
         np.random.set_state(numpy_state)
         random.setstate(python_state)
+
+
+def sample_generators(device: torch.device) -> list[float]:
+    """Draw the next value of each global generator."""
+    return [random.random(), np.random.random(), *(torch.rand((), device=d).item() for d in ("cpu", device))]

@@ -72,7 +72,8 @@ class Assignment(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 class ForwardBatch(Message):
     spec: wire.WindowSpec
-    weights: memoryview
+    weights: memoryview | None
+    """None if they are those of this gateway's previous batch."""
     assignments: list[Assignment]
     span: WindowSpan
     needs_rows: bool

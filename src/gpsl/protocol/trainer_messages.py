@@ -72,6 +72,8 @@ class TrainWindow(Message):
     """If False, the window has no gradients."""
     weights: memoryview | None = None
     """The client-side weights of `weights_version`, which computed the activations."""
+    repeats_weights: bool = False
+    """If True, `weights` is omitted, and equals that of the previous `TrainWindow`."""
 
 
 class ApplyGradient(Message):

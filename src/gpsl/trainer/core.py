@@ -64,12 +64,13 @@ class Trainer:
         self._attempt: int | None = None
         self._jobs: deque[Iterator[None]] = deque()
         self._pending: dict[int, _PendingWindow] = {}
-        self._divergence: DivergenceError | None = None
-        """Waits for the updates of the earlier windows, one of which may bring the trial's verdict."""
+        self._step_error: BaseException | None = None
+        """Waits for the updates of the earlier windows, which may be sealed or bring a trial's verdict."""
         self._settings: RunSettings
         self._engine: TrainingEngine
         self._evaluator: Evaluator
         self._restore_request: messages.Restore
+        self._last_weights: memoryview | None = None
         self._is_task_checked = False
         self._wait_policy = WaitPolicy()
 
@@ -94,13 +95,16 @@ class Trainer:
                         self._begin_attempt(None)
                     self._send(messages.AttemptEnded(request.attempt))
                 case messages.TrainWindow():
-                    if request.attempt == self._attempt and not self._divergence:
+                    if request.repeats_weights:
+                        request.weights = self._last_weights
+                    self._last_weights = request.weights
+                    if request.attempt == self._attempt and not self._step_error:
                         self._jobs.append(self._train_window(request))
                 case messages.ApplyGradient():
                     if request.attempt == self._attempt:
                         self._finish_window(request)
-                        if self._divergence:
-                            self._handle_divergence(self._divergence)
+                        if self._step_error:
+                            self._handle_step_error(self._step_error)
                 case _:
                     self._send(self._evaluator.handle_request(request, self._read_blob))
         except BlobError as error:
@@ -120,20 +124,18 @@ class Trainer:
                 next(self._jobs[0])
         except StopIteration:
             self._jobs.popleft()
-        except DivergenceError as error:
-            self._handle_divergence(error)
         except (Exception, SystemExit) as error:
-            self._fail_attempt(error)
+            self._handle_step_error(error)
 
-    def _handle_divergence(self, error: DivergenceError) -> None:
-        if self._pending and self._engine.client_updater.is_in_trial:
-            self._divergence = error
+    def _handle_step_error(self, error: BaseException) -> None:
+        if self._pending and self._is_device_usable():
+            self._step_error = error
             self._jobs.clear()
         else:
             self._fail_attempt(error)
 
     def _begin_attempt(self, attempt: int | None) -> None:
-        self._attempt, self._divergence = attempt, None
+        self._attempt, self._step_error = attempt, None
         self._jobs.clear()
         self._pending.clear()
 

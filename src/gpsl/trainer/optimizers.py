@@ -26,11 +26,7 @@ def check_optimizer(optimizer: object, model: torch.nn.Module) -> None:
         )
     model_ids = set(map(id, model.parameters()))
     for parameter in (parameter for group in optimizer.param_groups for parameter in group["params"]):
-        if (
-            isinstance(parameter, torch.nn.Parameter)
-            and parameter.requires_grad
-            and id(parameter) not in model_ids
-        ):
+        if parameter.requires_grad and id(parameter) not in model_ids:
             raise TaskError(
                 f"build_optimizer added a parameter of shape {list(parameter.shape)} that is not in the half "
                 "it was called for; use its `parameters` argument, and put a loss's parameters in the server "

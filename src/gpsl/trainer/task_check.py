@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from gpsl.errors import TaskError
 from gpsl.ledger.layout import Layout
 from gpsl.model.loading import convert_task_errors, describe_exception, load_task
+from gpsl.model.model_part import list_model_parts
 from gpsl.model.module_state import load_model_state
 from gpsl.model.precision import select_precision
 from gpsl.model.randomness import derive_seed, seed_generators, seed_torch
@@ -117,7 +118,7 @@ class TaskCheck:
                 outputs = server.model(inputs.clone())
                 loss = model.task.compute_loss(outputs, decode_rows(labels, self.layout.label).to(device))
             loss.backward()
-            _check_client_gradients(model.client.model)
+            _check_client_gradients(model)
             if not loss.isfinite():
                 raise FloatingPointError("the loss is not finite")
             if server.optimizer:
@@ -177,9 +178,16 @@ class TaskCheck:
         return activations.ravel().data, labels.ravel().data
 
 
-def _check_client_gradients(client_model: torch.nn.Module) -> None:
-    for name, parameter in client_model.named_parameters():
-        if parameter.grad is not None:
+def _check_client_gradients(model: SplitModel) -> None:
+    """After `split_model`, each half may have an unsplit model of its own, whose other layers never train."""
+    client, server = model.client.model, model.server.model
+    owners = [
+        client,
+        *(part.cut.model for half in (client, server) for part in list_model_parts(half).values()),
+    ]
+    server_parameters = set(server.parameters())
+    for name, parameter in (item for owner in owners for item in owner.named_parameters()):
+        if parameter.grad is not None and parameter not in server_parameters:
             raise _ClientParameterError(
                 f"compute_loss or the server model uses the client-side parameter {name!r}, whose gradient "
                 "comes only from the clients; use the optimizer's weight_decay, or add a penalty's gradient "

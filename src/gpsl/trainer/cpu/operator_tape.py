@@ -36,6 +36,8 @@ _REPLAYABLE_NAMES = frozenset(
 )
 """With pointwise operators and views: those whose shapes and gradient formulas do not depend on values."""
 _NAME_SUFFIXES = ("_", "_forward", "_backward", "_backward_data")
+_MASKING_OPERATORS = (aten.masked_fill, aten.masked_fill_, aten.where)
+"""Under a dispatch mode, composite kernels replace `masked_select` by these, which reorders a sum."""
 _RESIZING_OPERATORS = {
     aten.binary_cross_entropy.default,
     aten.huber_loss.default,
@@ -89,6 +91,7 @@ class OperatorTape(TorchDispatchMode):
         self._calls: list[_Call] = []
         self._known = {tensor.untyped_storage() for tensor in known_tensors}
         self._created: set[torch.UntypedStorage] = set()
+        self._masked: set[torch.UntypedStorage] = set()
         self._total_bytes = sum(storage.nbytes() for storage in self._known)
         self._check_size()
 
@@ -119,11 +122,15 @@ class OperatorTape(TorchDispatchMode):
             return operator(*args, **kwargs)
         if not _is_replayable(operator):
             raise CaptureError(f"it uses {operator}")
+        if operator is aten.sum.default and inputs & self._masked:
+            raise CaptureError("it sums a masked tensor")
         result = operator(*args, **kwargs)
         results = [None if tensor is None else _TensorRef(tensor) for tensor in tree_leaves(result)]
         self._calls.append(_Call(operator, arg_refs, kwarg_refs, results))
         created = _find_storages(results) - inputs
         self._created |= created
+        if operator.overloadpacket in _MASKING_OPERATORS:
+            self._masked |= _find_storages(results)
         self._total_bytes += sum(storage.nbytes() for storage in created)
         self._check_size()
         return result

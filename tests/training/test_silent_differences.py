@@ -1,0 +1,120 @@
+"""Tasks whose split training would drop a term, or round by a process's history, are refused or corrected."""
+
+import subprocess
+import sys
+
+import pytest
+import torch
+from torch import nn
+
+import gpsl
+from gpsl.client.engine import ClientEngine
+from gpsl.errors import TaskError
+from gpsl.settings import RunSettings, TrainingSettings
+from gpsl.trainer.cpu.operator_tape import OperatorTape
+from gpsl.trainer.cpu.state_guard import CaptureError
+from gpsl.trainer.optimizers import check_optimizer
+from tests.training.tasks import CLASSES, CUT, FEATURES, ConfigurableTask
+from tests.training.test_trainer import CPU, SplitRun, TrainerFailedError
+
+INPUTS = torch.randn(3, FEATURES, generator=torch.Generator().manual_seed(0))
+HOOKS = {
+    "scalar": lambda task, outputs: task.unread_values.append(outputs.abs().mean()),
+    "read tensor": lambda task, outputs: task.features.append(outputs),
+    "unread tensor": lambda task, outputs: task.unread_values.append(outputs * outputs[0, 0].exp()),
+    "rare mixing": lambda _, outputs: outputs[torch.randperm(2)] if torch.rand(()) < 0.2 else outputs,
+    "dropout": lambda _, outputs: nn.functional.dropout(outputs),
+}
+COMPILED_PROGRAM = """
+import torch
+from gpsl.model.determinism import require_deterministic_kernels
+
+scripted = torch.jit.CompilationUnit("def mish(x):\\n    return x * torch.tanh(torch.log1p(x.exp()))\\n").mish
+compiled = torch.compile(lambda x: x.sin(), backend=lambda *_: lambda x: [x * torch.rand(())])
+require_deterministic_kernels(torch.device("cpu"))
+inputs = torch.randn(4096, requires_grad=True)
+for function in (scripted, compiled):
+    first, *others = (torch.autograd.grad(function(inputs).square().sum(), inputs)[0] for _ in range(6))
+    assert all(map(first.equal, others)), function
+"""
+
+
+class HookTask(ConfigurableTask):
+    def build_client_model(self):
+        self.features, self.unread_values, layer = [], [], nn.Linear(FEATURES, CUT)
+        layer.register_forward_hook(lambda _, __, outputs: HOOKS[self.config["hook"]](self, outputs))
+        return layer
+
+    def compute_loss(self, outputs, labels):
+        return super().compute_loss(outputs, labels) + sum(tensor.abs().mean() for tensor in self.features)
+
+
+class PenalizedSplitTask(ConfigurableTask):
+    def build_halves(self):
+        self.model = nn.Sequential(nn.Linear(FEATURES, CUT), nn.Tanh(), nn.Linear(CUT, CLASSES))
+        return gpsl.split_model(self.model, "1")
+
+    def build_client_model(self):
+        return self.build_halves()[0]
+
+    def build_server_model(self):
+        return self.build_halves()[1]
+
+    def compute_loss(self, outputs, labels):
+        return super().compute_loss(outputs, labels) + self.model[0].weight.abs().sum()
+
+
+def build_engine(hook, **options):
+    training = TrainingSettings(task=f"{__name__}:HookTask", **options)
+    return ClientEngine(RunSettings(training, task={"hook": hook}), CPU)
+
+
+@pytest.mark.parametrize(
+    ("hook", "message"),
+    [("scalar", "scalar in an object"), ("read tensor", "in 'features'"), ("rare mixing", "other samples")],
+)
+def test_client_side_hook_that_split_training_would_change_is_refused(hook, message):
+    with pytest.raises(TaskError, match=message):
+        build_engine(hook).check_model(INPUTS[[0, 1]], INPUTS[[0, 2]])
+
+
+@pytest.mark.parametrize("hook", ["unread tensor", "dropout"])
+def test_harmless_client_side_hook_is_accepted(hook):
+    engine = build_engine(hook)
+    engine.check_model(INPUTS[[0, 1]], INPUTS[[0, 2]])
+    assert engine.is_model_checked
+
+
+def test_penalty_on_a_client_side_layer_of_the_unsplit_model_is_refused():
+    run = SplitRun({}, task_name=f"{__name__}:PenalizedSplitTask")
+    with pytest.raises(TrainerFailedError, match=r"uses the client-side parameter '0\.weight'"):
+        run.train_server(run.batches[:1])
+
+
+def test_optimized_tensor_outside_the_model_is_refused():
+    model = nn.Linear(1, 1)
+    with pytest.raises(TaskError, match="not in the half"):
+        check_optimizer(torch.optim.SGD([*model.parameters(), torch.zeros((), requires_grad=True)]), model)
+
+
+def test_sum_that_the_recording_would_reorder_is_not_replayed():
+    tensors = INPUTS, torch.tensor([0, -100, 1]), torch.rand(FEATURES)
+    with pytest.raises(CaptureError, match="sums a masked tensor"):
+        OperatorTape(tensors).record_function(
+            lambda: nn.functional.cross_entropy(*tensors, label_smoothing=0.1)
+        )
+
+
+def test_several_client_threads_add_an_indexed_gradient_in_one_order():
+    table, indices = torch.zeros(8, requires_grad=True), torch.arange(2**18) % 8
+    output_gradient = torch.randn(len(indices))
+    build_engine("dropout", client_threads=2)
+    try:
+        first, *others = (torch.autograd.grad(table[indices], table, output_gradient)[0] for _ in range(10))
+    finally:
+        build_engine("dropout")
+    assert all(map(first.equal, others))
+
+
+def test_compiled_functions_round_alike_in_every_call():
+    subprocess.run([sys.executable, "-c", COMPILED_PROGRAM], check=True)
