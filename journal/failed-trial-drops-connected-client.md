@@ -14,11 +14,14 @@ had no session since. Silence counts only while the run may train, and the off h
 after the last epoch, which only lends samples, does not wait. The special wait after `gpsl run continue` is gone. A
 client that misses the opening anyway [enters later](no-return-after-boundary.md).
 
-**Rejected.** A full timeout in every round: a clinic that has left for good would cost 300 s in each epoch.
+`RecordPresence` commits that a departed client has had a session again. A new leader, or the run after a failed trial,
+awaits such a client for the whole timeout, and one that was offline before for 30 s.
 
-**Cost.** If a departed client stays away, an epoch that ends within `departure_timeout_s` of a failover, a continuation
-or the start of the training hours waits for the rest of that time, and so does the run after a failed trial. `gpsl
-clients drop` avoids it.
+**Failed attempts.** A full timeout in every round would cost 300 s in each epoch for a clinic that has left. With
+presence only in the leader's memory, each failover near an epoch's end still cost that, and two fault tests timed out.
+
+**Cost.** If a departed client stays away, an epoch that ends soon after a failover or a failed trial waits up to 30 s.
+After a continuation or the off hours it waits up to `departure_timeout_s`. `gpsl clients drop` avoids both.
 
 **Tests.** `test_new_leader_awaits_a_departed_client_that_is_back` and `test_client_that_has_left_delays_no_epoch` in
 tests/cluster_simulation/test_epoch_membership.py.

@@ -14,7 +14,7 @@ import torch
 from experiments.deferred_slots.study import REFERENCE_WORKLOAD, measure_bias, train_on_slots
 from gpsl.coordinator.drop_guard import check_departures
 from gpsl.coordinator.membership import build_departure
-from gpsl.coordinator.readmission import plan_keeping_return, plan_reselecting_return
+from gpsl.coordinator.readmission import plan_keeping_return, plan_missed_drop, plan_reselecting_return
 from gpsl.coordinator.row_changes import build_withdrawal
 from gpsl.ledger import commands
 from gpsl.ledger.layout import Layout, RowType
@@ -89,7 +89,9 @@ class EpochModel:
     def _readmit_clients(self) -> None:
         run = self._run
         for client in [*run.deferrals, *run.departures]:
-            if not self._get_outage_age(client) and self._schedule.can_readmit(client):
+            if not self._get_outage_age(client):
+                if drop := plan_missed_drop(run, client):
+                    run.apply_command(drop, b"")
                 if command := plan_keeping_return(run, client, self._append_block):
                     self._apply_command(command)
                 elif command := plan_reselecting_return(run, client, self._append_block):

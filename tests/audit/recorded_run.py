@@ -10,7 +10,12 @@ from gpsl.audit.ledger_file import write_ledger
 from gpsl.audit.run import audit_run
 from gpsl.client.records import CHAIN_FILE_NAME, RECORDS_FORMAT_VERSION, RecordsHeader, SampleRecord
 from gpsl.consensus.interface import Entry
-from gpsl.coordinator.readmission import plan_keeping_return, plan_reselecting_return
+from gpsl.coordinator.readmission import (
+    plan_admission,
+    plan_keeping_return,
+    plan_missed_drop,
+    plan_reselecting_return,
+)
 from gpsl.ledger import commands
 from gpsl.ledger.chain import MAGIC
 from gpsl.ledger.commands import Allocation
@@ -210,8 +215,18 @@ class RecordedRun:
     def build_withdrawal(self):
         return commands.Withdrawal(self.state.step_count, self.state.list_planned_steps()[-1], self.attempt)
 
+    def admit_client(self, client):
+        count = self.sample_counts[client]
+        allocation = Allocation(self.state.epoch.index, count, compute_digest(count))
+        self.change_membership(plan_admission(self.state, client, allocation))
+
+    def drop_missed_samples(self, client):
+        if drop := plan_missed_drop(self.state, client):
+            self.append(drop)
+
     def readmit_client(self, client):
-        """Return the entry, or None if the drop stands."""
+        """Return the entry, or None if the return must wait for windows that another has kept."""
+        self.drop_missed_samples(client)
         arguments = self.state, client, self.append_block
         if command := plan_keeping_return(*arguments) or plan_reselecting_return(*arguments):
             self.change_membership(command)

@@ -380,6 +380,7 @@ def test_return_with_too_many_skipped_slots_fails(tmp_path):
     run = start_run()
     run.depart_client(4)
     run.commit_windows(3)
+    run.drop_missed_samples = lambda _: None
     run.readmit_client(4)
     assert_violation(run.commit_windows().audit(tmp_path), "P4", "over 1% of the remaining")
 

@@ -118,3 +118,41 @@ def test_clients_that_are_deferred_whenever_possible_gain_a_bounded_share():
         if (counts := schedule.get_unused_counts()).sum() < 8000:
             break
     assert 1.1 < counts[:20].sum() / counts.sum() / 0.1 < 1.35  # The limit of 1.25, with sampling noise.
+
+
+def count_rows_after(run, client, step):
+    return sum(len(record.indices) // 4 for record in run.records[client] if record.completed_steps >= step)
+
+
+@pytest.mark.parametrize("misses_opening", [False, True])
+@pytest.mark.parametrize(
+    ("client", "window_count", "is_restored"),
+    [(0, 10, True), (0, 35, False), (0, 70, False), (1, 1, True), (1, 12, False)],
+    ids=["small", "share", "late", "large", "over 1%"],
+)
+def test_client_that_is_back_rejoins_with_a_bounded_share(
+    tmp_path, client, window_count, is_restored, misses_opening
+):
+    run = RecordedRun([400, 4000, 35_600], 100, epochs=1 + misses_opening)
+    if misses_opening:
+        run.commit_windows(100).depart_client(client)
+        run.open_epoch([client])
+    else:
+        run.depart_client(client)
+    step = run.commit_windows(window_count).state.step_count
+    if misses_opening:
+        run.admit_client(client)
+    assert run.readmit_client(client)
+    result = run.commit_windows().audit(tmp_path)
+    assert result.passed and (result.dropped_samples == 0) == is_restored, format_audit(result)
+    assert result.epoch_losses == run.state.get_epoch_losses()
+    share = count_rows_after(run, client, step) / (100 * (run.state.step_count - step))
+    assert 0.8 < share / (run.sample_counts[client] / 40_000) < 1.25
+
+
+def test_audit_rejects_a_return_that_raises_a_share_by_more_than_a_quarter(tmp_path, monkeypatch):
+    monkeypatch.setattr(deferral, "MAX_TOTAL_FRACTION", 1.0)
+    run = RecordedRun([100, 39_900], 100)
+    run.depart_client(0)
+    run.commit_windows(50).readmit_client(0)
+    assert_violation(run.commit_windows().audit(tmp_path), "P4", "client 'clinic-0' add up to")

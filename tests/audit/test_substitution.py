@@ -42,8 +42,9 @@ def apply_random_event(run, generator):
     window = before[generator.integers(len(before))]
     row = generator.integers(len(window.clients))
     client, position = int(window.clients[row]), int(window.positions[row])
-    returnable = list(filter(run.state.epoch.schedule.can_readmit, run.state.departures))
+    returnable = list(run.state.departures)
     if returnable and generator.random() < 0.5:
+        run.drop_missed_samples(returnable[0])
         keeps_windows = plan_keeping_return(run.state, returnable[0], run.append_block)
         run.readmit_client(returnable[0])
         if keeps_windows:

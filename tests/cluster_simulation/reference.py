@@ -32,6 +32,7 @@ class ReferenceEpoch:
         self.deferred_fractions = dict.fromkeys(shares, 0.0)
         self._deferral_starts = {}
         self.unreadable_samples = set()
+        self.missed_samples = set()
         self.used_samples = set()
         self.chunks = {}
         """For each used sample, those that its client computes with it."""
@@ -88,6 +89,7 @@ class ReferenceEpoch:
 
     def get_unused_samples(self, client):
         samples = [Sample(self.index, client, index) for index in self.orders[client]]
+        samples = [sample for sample in samples if sample not in self.missed_samples]
         return [s for s in samples if s not in self.unreadable_samples and s not in self.used_samples]
 
     def get_remaining_samples(self, client):
@@ -154,7 +156,10 @@ class ReferenceEpoch:
     def get_deferred_fraction(self, client, row_count=0):
         """Return what a client's deferrals add up to, if it also misses the next `row_count` rows."""
         first_row, pool_size = self._get_deferral_start(client)
-        return self.deferred_fractions[client] + (len(self.used_samples) + row_count - first_row) / pool_size
+        total = self.deferred_fractions[client]
+        if client not in self.deferral_steps and (missed_count := self.skipped_counts[client]):
+            total += missed_count / (missed_count + self.slots.count(client))
+        return total + (len(self.used_samples) + row_count - first_row) / pool_size
 
     def end_deferral(self, client, row_count=0):
         self.deferred_fractions[client] = self.get_deferred_fraction(client, row_count)
@@ -164,6 +169,32 @@ class ReferenceEpoch:
     def _get_deferral_start(self, client):
         pool_size = sum(len(self.get_unused_samples(c)) for c in self.orders.keys() - self.departed_clients)
         return self._deferral_starts.get(client, (len(self.used_samples), pool_size or 1))
+
+    def admit_client(self, client, sample_count, offsets):
+        self.sample_counts = self.sample_counts | {client: sample_count}
+        self.orders[client] = build_sample_order(sample_count, self._seed, self.index, client).tolist()
+        self._positions[client] = self._planned_rows[client] = self._kept_rows[client] = 0
+        self.skipped_counts[client], self.deferred_fractions[client] = sample_count - len(offsets), 0.0
+        self.departed_clients.add(client)
+        for offset in offsets:
+            self.slots.insert(offset, client)
+
+    def can_restore_slots(self, client, scenario):
+        if client in self.deferral_steps or not self.skipped_counts[client]:
+            return True
+        return (
+            self.skipped_counts[client] <= scenario.max_return_fraction * len(self.slots)
+            and self.get_deferred_fraction(client) <= scenario.max_total_fraction
+        )
+
+    def drop_missed_samples(self, client):
+        """Return their number."""
+        indices = self.orders[client][self._positions[client] :][: self.skipped_counts[client]]
+        samples = [sample for sample in self.get_unused_samples(client) if sample.index in indices]
+        self.missed_samples.update(samples)
+        self._positions[client] += len(indices)
+        self.skipped_counts[client] = 0
+        return len(samples)
 
     def readmit_client(self, client, step, planned_row_counts, scenario):
         """Return whether all planned windows keep their samples."""
@@ -192,8 +223,8 @@ class ReferenceEpoch:
             if owner != client or i in dict(slots)
         ] + later
         self._planned_rows[client] = self._kept_rows[client] = len(self.used_samples) + sum(window_row_counts)
-        self.skipped_counts[client] = 0
         self.end_deferral(client, sum(window_row_counts))
+        self.skipped_counts[client] = 0
         self.departed_clients.discard(client)
         return window_row_counts is planned_row_counts
 
@@ -204,7 +235,7 @@ class ReferenceEpoch:
             skipped_count + self.slots.count(c) * row_count / pool_size <= fraction * (pool_size - row_count)
             and self.get_deferred_fraction(c, row_count) <= scenario.max_total_fraction
             for c, skipped_count in self.skipped_counts.items()
-            if self.is_absent(c) and skipped_count <= fraction * len(self.slots)
+            if self.is_absent(c) and self.can_restore_slots(c, scenario)
         )
 
     def _list_eligible_clients(self):

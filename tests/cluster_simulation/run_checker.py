@@ -54,7 +54,7 @@ class RunChecker:
         self.continuation_count = self.previous_finish_count = 0
         self._stopping = StoppingChecker(self._training.early_stopping_evaluations)
         self._checkpoint_step = self._provisional_index = None
-        self._missing_count, self._epoch_holdings = 0, None
+        self._missing_counts, self._epoch_holdings = Counter(), None
         self._replies = replies
         self._roster = roster
         self._scenario = scenario
@@ -101,6 +101,7 @@ class RunChecker:
 
     def _has_pool(self):
         counts = Counter(self.epoch.sample_counts) - Counter(s.client for s in self.epoch.unreadable_samples)
+        counts -= Counter(sample.client for sample in self.epoch.missed_samples)
         return sum(n for c, n in counts.items() if c not in self.departures) >= self._training.batch_size
 
     def _count_unreadable_samples(self):
@@ -143,6 +144,14 @@ class RunChecker:
             case commands.DiscardSealedWindows():
                 self.opening, self._has_membership_events = None, True
                 self._discard_samples(command.positions)
+            case commands.AdmitClient():
+                self._check_admission(command)
+            case commands.DropMissedSamples():
+                require(
+                    not self.epoch.can_restore_slots(command.client, self._scenario)
+                    and self.epoch.drop_missed_samples(command.client) == command.sample_count,
+                    f"P4: {command} drops samples that could come back, or miscounts them",
+                )
             case commands.ReadmitClient():
                 self._check_return(command)
             case commands.DropSamples():
@@ -219,7 +228,10 @@ class RunChecker:
         self._check_loss(counts, self.departures, {})
         self._recorded_drops = Counter({c: self._recorded_drops[c] for c in self.departures})
         self.epoch, self._provisional_index = self.epoch.reopen_epoch(counts), None
-        self._missing_count, self._epoch_holdings = self._count_missing_samples(), self._guard.holdings.copy()
+        self._missing_counts, self._epoch_holdings = (
+            self._count_missing_samples(),
+            self._guard.holdings.copy(),
+        )
 
     def _check_members(self, command):
         allocations = {
@@ -272,7 +284,10 @@ class RunChecker:
                 self.opening.sample_counts.keys() - self.epoch.sample_counts.keys() - self.departures.keys()
             )
         self.epoch, self.opening = self.opening, None
-        self._missing_count, self._epoch_holdings = self._count_missing_samples(), self._guard.holdings.copy()
+        self._missing_counts, self._epoch_holdings = (
+            self._count_missing_samples(),
+            self._guard.holdings.copy(),
+        )
         self._coverage["returns at an epoch"] += len(self.departures.keys() & self.epoch.sample_counts.keys())
         self.departures = {c: d for c, d in self.departures.items() if c not in self.epoch.sample_counts}
 
@@ -280,13 +295,13 @@ class RunChecker:
         holdings = {c: d.last_known_count or 0 for c, d in self.departures.items()} | dict(
             self._guard.holdings
         )
-        return sum(holdings.values()) - sum(self.epoch.sample_counts.values())
+        return Counter(holdings) - Counter(self.epoch.sample_counts)
 
     def _close_epoch(self):
         epoch = self.epoch
         if epoch.index < self._training.epochs:
-            self.dropped_count += self._missing_count
-            self._coverage["epochs that open without known samples"] += self._missing_count > 0
+            self.dropped_count += self._missing_counts.total()
+            self._coverage["epochs that open without known samples"] += self._missing_counts.total() > 0
         # A reopened epoch may no longer list a sample of its head.
         used_counts = Counter(
             c for e, c, i in self.used_samples if e == epoch.index and i < epoch.sample_counts[c]
@@ -420,6 +435,21 @@ class RunChecker:
         violation = self._guard.find_violation(*loss)
         require(violation is None, f"drop guard: {violation}")
 
+    def _check_admission(self, command):
+        client, count = command.client, command.allocation.sample_count
+        require(
+            client in self.departures.keys() - self.barred_clients - self.epoch.sample_counts.keys()
+            and (client, count) in self._replies.sample_counts,
+            f"client {client} may not enter the epoch with {count} samples",
+        )
+        self._guard.record_sample_counts({client: count})
+        self._epoch_holdings[client] = self._guard.holdings[client]
+        self._missing_counts[client] = self._guard.holdings[client] - count
+        self._recorded_drops[client] += count
+        self.epoch.admit_client(
+            client, count, struct.unpack(f"<{len(command.offsets) // 4}I", command.offsets)
+        )
+
     def _check_return(self, command):
         client, epoch = command.client, self.epoch
         require(client not in self.barred_clients, f"client {client} returns after an operator's drop")
@@ -427,6 +457,9 @@ class RunChecker:
         require(
             missed_count <= self._scenario.max_return_fraction * later_count,
             f"client {client} returns with {missed_count} slots among {later_count}",
+        )
+        require(
+            epoch.can_restore_slots(client, self._scenario), f"client {client} returns with a biased share"
         )
         self._coverage["returns with reinserted slots"] += epoch.skipped_counts[client] > 0
         step, row_counts = self.reference.step_count, self._list_planned_row_counts()

@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 
+from gpsl.coordinator.membership import Membership
 from gpsl.ledger import commands
 from gpsl.settings import ClusterSettings, RunSettings, TrainingSettings
 from tests.cluster_simulation.faults import ClusterFaultInjector
@@ -104,3 +105,39 @@ def test_list_that_shrinks_before_the_first_epoch_is_a_guarded_loss(has_failover
         epochs=1,
     )
     assert simulation.coverage["entries: AcceptLoss"] and list_dropped_counts(simulation) == [150]
+
+
+@pytest.mark.parametrize(("sample_count", "is_admitted"), [(16, True), (0, False)])
+def test_client_that_has_missed_the_opening_enters_the_epoch(sample_count, is_admitted):
+    def restart_client(faults, clients):
+        faults._pause_client(clients[0], 3.0)
+        clients[2].sample_count = sample_count
+        clients[2].start()
+
+    simulation = run_with_triggers(
+        (match_command(commands.CommitWindow), lambda f, clients: f._announce_departure(clients[2], 1000.0)),
+        (match_command(commands.DrawBlock, epoch=1), restart_client),
+    )
+    assert simulation.coverage["entries: AdmitClient"] == is_admitted
+    assert list_dropped_counts(simulation)[1] == 16 - sample_count
+
+
+@pytest.mark.parametrize("has_reconnected", [False, True])
+def test_new_leader_waits_a_whole_timeout_only_for_a_client_that_has_reconnected(
+    has_reconnected, monkeypatch
+):
+    def hold_epoch(faults, clients):
+        faults._pause_client(clients[0], 16.0)
+        if has_reconnected:
+            faults._scheduler.schedule(1.0, clients[2].start)
+            faults._scheduler.schedule(14.0, faults._pause_client, clients[2], 90.0)
+        faults._scheduler.schedule(14.0, isolate_leader, faults)
+
+    monkeypatch.setattr(Membership, "offer_return", lambda *_: None)
+    simulation = run_with_triggers(
+        (match_command(commands.CommitWindow), lambda f, clients: f._announce_departure(clients[2], 1000.0)),
+        (match_command(commands.DepartClients), hold_epoch),
+        timeout_s=120.0,
+    )
+    end_time = commands.decode_record(simulation.history.run.link_entries[-1].payload).time
+    assert (list_dropped_counts(simulation)[1] == 0, end_time > 90.0) == (has_reconnected,) * 2

@@ -70,10 +70,7 @@ def test_simulation_reports_both_runs_and_faults_do_not_change_the_successor(tmp
 @pytest.mark.slow
 def test_resumed_successor_keeps_a_departure_and_repeats_no_fault(tmp_path):
     faults = [(2, "depart", [2]), (ABANDONED_STEPS, "pause", [3], 0.1)]
-    cluster = {"departure_timeout_s": 24}  # The successor awaits the departed client for that long.
-    simulation = create_simulation(
-        tmp_path / "actual", faults, network={"round_trip_ms": 300}, cluster=cluster
-    )
+    simulation = create_simulation(tmp_path / "actual", faults, network={"round_trip_ms": 300})
     chains = simulation.output_directory / "replicas" / "0" / "chains"
     with simulation.start() as process:
         wait_until(lambda: sum(path.stat().st_size > LINK_BYTES for path in chains.glob("*")) == 2)

@@ -14,6 +14,9 @@ class DeferralTotals:
         """A deferral in progress continues."""
         self._starts.setdefault(client, (first_row, max(pool_size, 1)))
 
+    def add_fraction(self, client: int, fraction: float) -> None:
+        self._totals[client] = self._totals.get(client, 0.0) + fraction
+
     def get_total(self, client: int, stop_row: int) -> float:
         first_row, pool_size = self._starts.get(client, (stop_row, 1))
         return self._totals.get(client, 0.0) + (stop_row - first_row) / pool_size

@@ -4,6 +4,7 @@ Rules:
 - The epoch's sequence is its blocks in log order. Slots are consumed in order, and only as far as needed.
 - A present client's n-th slot means position n. The head takes the first positions.
 - A return inserts as many slots as the client has missed into the sequence after the planned slots.
+  If they were dropped before, their positions are passed instead.
 - A slot is void if its client is absent, or its sample is unreadable or has been a substitute.
 - A void slot is a hole in the rows that were planned when it became void, and is skipped in later ones.
 - A hole gets a substitute from the samples after its window; see `gpsl.audit.substitute_replay`.
@@ -80,12 +81,15 @@ class EpochReplay:
         """For each deferred client, the steps that had committed before its deferral."""
         self.deferral_totals = DeferralTotals()
         self.first_row = 0
+        self.removed_slot: tuple[int, Array] = 0, np.empty(0, CLIENT_DTYPE)
+        """`_find_removed_slot` for the last `take_samples` with `is_removed`."""
         self.is_closed = False
         self.absent_clients: list[int] = []
         self.holdings = self.registered
         """The largest sample count that each client had reported when the epoch began."""
-        self.unknown_client_count = 0
+        self.unknown_clients: set[int] = set()
         self._unreadable_counts = np.zeros(client_count, np.int64)
+        self._missed_counts = np.zeros(client_count, np.int64)
         self._planned_rows = np.zeros(client_count, np.int64)
         self._void_keys: dict[int, float] = {}
         """The planned rows of each void sample whose slot is ahead, by `client << 32 | position`."""
@@ -103,7 +107,7 @@ class EpochReplay:
 
     @property
     def dropped(self) -> Array:
-        return self.departure_drops + self._unreadable_counts
+        return self.departure_drops + self._missed_counts + self._unreadable_counts
 
     @property
     def missing(self) -> Array:
@@ -144,7 +148,7 @@ class EpochReplay:
     def pool_size(self) -> int:
         """The samples of present clients, used or not, that are not unreadable."""
         clients = [*np.flatnonzero(self.is_present), *self.deferral_steps]
-        return int((self.registered - self._unreadable_counts)[clients].sum())
+        return int((self.registered - self._missed_counts - self._unreadable_counts)[clients].sum())
 
     @property
     def sequence_length(self) -> int:
@@ -201,12 +205,50 @@ class EpochReplay:
 
     def readmit_client(self, client: int, offsets: Array, planned_rows: int, planned_slots: int) -> int:
         """Return the number of samples that come back."""
-        offsets = offsets.astype(np.int64) + planned_slots
-        new_length = self.sequence_length + len(offsets)
         if len(offsets) != self.skipped[client]:
             raise ReplayError(
                 "P4", f"a return gives back {len(offsets)} slots, but {self.skipped[client]} were skipped"
             )
+        self._insert_slots(client, offsets.astype(np.int64) + planned_slots)
+        sample_count = int(self.departure_drops[client])
+        self.skipped[client] = self.departure_drops[client] = 0
+        self.is_present[client], self._planned_rows[client] = True, planned_rows
+        self.deferral_steps.pop(client, None)
+        return sample_count
+
+    def add_absent_member(self, client: int, allocation: Allocation, offsets: Array, holdings: int) -> None:
+        missed_count = allocation.sample_count - len(offsets)
+        if self.allocations[client] or allocation.head_count or missed_count < 0:
+            raise ReplayError("P2", f"a client enters epoch {self.index} twice, or with too many slots")
+        self._insert_slots(client, offsets.astype(np.int64))
+        self.allocations = [allocation if c == client else other for c, other in enumerate(self.allocations)]
+        self.registered[client] = self.departure_drops[client] = allocation.sample_count
+        self.skipped[client], self.holdings[client] = missed_count, holdings
+        self.is_present[client], self._planned_rows[client] = False, 0
+        self.absent_clients = [other for other in self.absent_clients if other != client]
+        self.unknown_clients.discard(client)
+
+    def get_missed_fraction(self, client: int) -> float:
+        """Return the slots that a client has missed, as a fraction of those and its later ones."""
+        return int(self.skipped[client]) / max(int(self.registered[client] - self._next_positions[client]), 1)
+
+    def drop_missed_samples(self, client: int) -> int:
+        """Return the number of samples that can no longer come back."""
+        first_key = client << 32 | int(self._next_positions[client])
+        void_keys = self._void_keys.keys() & range(first_key, first_key + int(self.skipped[client]))
+        for key in void_keys:
+            del self._void_keys[key]
+        self._drawn_keys -= void_keys
+        self._void_counts[client] -= len(void_keys)
+        sample_count = int(self.skipped[client]) - len(void_keys)
+        self._next_positions[client] += self.skipped[client]
+        self.skipped[client] = 0
+        self.departure_drops[client] -= sample_count
+        self._missed_counts[client] += sample_count
+        return sample_count
+
+    def _insert_slots(self, client: int, offsets: Array) -> None:
+        new_length = self.sequence_length + len(offsets)
         if (np.diff(offsets, append=new_length) <= 0).any():
             raise ReplayError("P4", f"the offsets of a return are not increasing and below {new_length}")
         offsets += self._cursor
@@ -216,11 +258,6 @@ class EpochReplay:
         order = np.argsort(merged_offsets)
         self._inserted_offsets, self._inserted_clients = merged_offsets[order], merged_clients[order]
         self._end += len(offsets)
-        sample_count = int(self.departure_drops[client])
-        self.skipped[client] = self.departure_drops[client] = 0
-        self.is_present[client], self._planned_rows[client] = True, planned_rows
-        self.deferral_steps.pop(client, None)
-        return sample_count
 
     def drop_positions(self, client: int, positions: list[int], is_substituted: bool) -> int:
         """Return the number of samples that were neither unreadable before nor substitutes."""
@@ -238,17 +275,43 @@ class EpochReplay:
         self.used += np.bincount(clients, minlength=len(self.used))
         return Slots(clients, self._assign_positions(clients), np.ones(len(clients), bool))
 
-    def take_samples(self, sample_count: int, seed: int, planned_rows: int, max_rounds: int | None) -> Slots:
+    def take_samples(
+        self,
+        sample_count: int,
+        seed: int,
+        planned_rows: int,
+        max_rounds: int | None,
+        is_removed: Array | None,
+    ) -> Slots:
         """Consume the shortest prefix of the sequence that has `sample_count` rows, at least one."""
         first_row, parts = int(self.used.sum()), []
         while sample_count:
             parts.append(self._classify_slots(self._consume_slots(sample_count), first_row))
             sample_count -= int(np.count_nonzero(parts[-1].is_usable | parts[-1].is_hole))
         slots = _ClassifiedSlots(*map(np.concatenate, zip(*parts, strict=True)))
+        if is_removed is not None:
+            self.removed_slot = self._find_removed_slot(slots, is_removed)
         self.used += np.bincount(slots.clients[slots.is_usable], minlength=len(self.used))
         if slots.is_hole.any():
             return self._fill_holes(slots, first_row, seed, planned_rows, max_rounds)
         return slots.get_samples()
+
+    def _find_removed_slot(self, slots: _ClassifiedSlots, is_removed: Array) -> tuple[int, Array]:
+        """Return how many samples precede the first hole or slot of a removed client.
+
+        The array has that slot's client if it is a removed one, and is otherwise empty.
+        """
+        is_drawn = slots.is_usable | slots.is_unreadable
+        has_removed_client = np.isin(slots.clients, np.flatnonzero(is_removed))
+        for index in np.flatnonzero(has_removed_client | slots.is_hole):
+            client, stop = int(slots.clients[index]), int(np.count_nonzero(is_drawn[: index + 1]))
+            if client == NO_CLIENT:
+                return stop, np.flatnonzero(is_removed & self.is_present)[:1]
+            if is_removed[client] and client << 32 | int(slots.positions[index]) not in self._drawn_keys:
+                return stop, slots.clients[index : index + 1]
+            if slots.is_hole[index]:
+                return stop, slots.clients[:0]
+        return int(np.count_nonzero(is_drawn)), slots.clients[:0]
 
     def take_final_slots(self) -> Slots:
         """Consume the logged slots after the epoch's last sample. They are all void."""

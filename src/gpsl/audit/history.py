@@ -71,8 +71,10 @@ class History:
     """The recomputed links."""
     row_clients: Array = dataclasses.field(default_factory=lambda: np.empty(0, CLIENT_DTYPE))
     unreadable_slots: list[tuple[int, int]] = dataclasses.field(default_factory=list)
-    """For each consumed slot of an unreadable sample, the row that follows it and its client."""
+    """For each tested slot without a row (`gpsl.audit.strata`), the row that follows it and its client."""
     strata: list[Stratum] = dataclasses.field(default_factory=list)
+    censored_strata: list[int] = dataclasses.field(default_factory=list)
+    """The indices of those that end at the next slot of a removed client."""
     epochs: list[EpochReplay] = dataclasses.field(default_factory=list)
     drops: list[Drop] = dataclasses.field(default_factory=list)
     deferrals: DeferredSteps = dataclasses.field(default_factory=DeferredSteps)

@@ -6,9 +6,10 @@ import struct
 import numpy as np
 
 from gpsl.audit.deferral_totals import MAX_TOTAL_FRACTION
-from gpsl.audit.epoch_replay import CLIENT_DTYPE, UINT32, Array, EpochReplay, ReplayError, Slots
-from gpsl.audit.history import Commit, History, LoggedCommand, RunLog, Stratum
+from gpsl.audit.epoch_replay import CLIENT_DTYPE, UINT32, Array, EpochReplay, ReplayError
+from gpsl.audit.history import Commit, History, LoggedCommand, RunLog
 from gpsl.audit.result import Drop, DropKind, Findings, format_names
+from gpsl.audit.strata import Strata
 from gpsl.ledger import commands
 from gpsl.ledger.early_stopping import EarlyStopping
 
@@ -33,8 +34,7 @@ class _RunReplay:
     def __init__(self, log: RunLog, findings: Findings) -> None:
         self.history = History(log.start.run_id, log.start.settings, log.client_names)
         self._findings = findings
-        self._row_parts: list[Array] = [np.empty(0, CLIENT_DTYPE)]
-        self._row_count = 0
+        self._strata = Strata(self.history)
         self._pending_windows: list[tuple[LoggedCommand, commands.CommitWindow]] = []
         self._opening: commands.OpenEpoch | None = None
         self._expected_members = set(log.initial_clients)
@@ -43,8 +43,6 @@ class _RunReplay:
         self.history.predecessor = predecessor = log.start.predecessor
         self._holdings = dict(predecessor.holdings) if predecessor else {}
         self._last_known_counts: dict[int, int | None] = {}
-        self._has_new_pool = True
-        self._is_eligible: Array = np.empty(0, bool)
         self._has_unreadable_heads = False
 
     def apply_command(self, logged: LoggedCommand) -> None:
@@ -83,6 +81,10 @@ class _RunReplay:
                     self._defer_client(client, command.withdrawal)
             case commands.SkipBackward():
                 self.history.skipped_backward_windows.update(command.windows)
+            case commands.AdmitClient():
+                self._admit_client(command)
+            case commands.DropMissedSamples():
+                self._drop_missed_samples(command)
             case commands.ReadmitClient():
                 self._readmit_client(command)
             case commands.DropSamples():
@@ -146,7 +148,7 @@ class _RunReplay:
             self._findings.add_violation("P4", "another run starts, but this one neither ended nor stopped")
 
     def build_history(self) -> History:
-        self.history.row_clients = np.concatenate(self._row_parts)
+        self.history.row_clients = self._strata.get_row_clients()
         return self.history
 
     def _get_epoch(self) -> EpochReplay:
@@ -212,29 +214,8 @@ class _RunReplay:
     def _take_samples(
         self, sample_count: int, planned_steps: int, max_rounds: int | None
     ) -> tuple[Array, Array]:
-        epoch, seed = self._get_epoch(), self.history.settings.training.get_order_seed()
-        was_eligible, self._is_eligible = self._is_eligible, epoch.is_eligible
-        pool = epoch.pool if self._has_new_pool or (was_eligible != self._is_eligible).any() else None
-        slots = epoch.take_samples(sample_count, seed, self._count_epoch_rows(planned_steps), max_rounds)
-        self._has_new_pool = not (self._is_eligible.all() or self._is_eligible[slots.clients].all())
-        if self._has_new_pool:
-            # A returned client completes a window that was planned without it. The window is not tested.
-            pool = np.bincount(slots.clients, minlength=len(epoch.used))
-        return self._append_rows(slots, pool)
-
-    def _append_rows(self, slots: Slots, new_pool: Array | None) -> tuple[Array, Array]:
-        """Return the clients and the positions of the rows. `new_pool` starts a stratum."""
-        history, (clients, positions, is_readable) = self.history, slots
-        if new_pool is not None and len(clients):
-            first_slot = self._row_count + len(history.unreadable_slots)
-            history.strata.append(Stratum(self._row_count, first_slot, new_pool))
-        if not is_readable.all():
-            for count, offset in enumerate(np.flatnonzero(~is_readable).tolist()):
-                history.unreadable_slots.append((self._row_count + offset - count, int(clients[offset])))
-            clients, positions = clients[is_readable], positions[is_readable]
-        self._row_parts.append(clients)
-        self._row_count += len(clients)
-        return clients, positions
+        planned_rows = self._count_epoch_rows(planned_steps)
+        return self._strata.take_samples(self._get_epoch(), sample_count, planned_rows, max_rounds)
 
     def _open_epoch(self, opening: commands.OpenEpoch) -> None:
         history = self.history
@@ -268,17 +249,12 @@ class _RunReplay:
         history = self.history
         if history.epochs:
             history.epochs[-1].is_closed = True
-            # A sequence that always ends at a readable sample is not uniform.
-            if not self._has_new_pool and (self._is_eligible == history.epochs[-1].is_present).all():
-                self._append_rows(history.epochs[-1].take_final_slots(), None)
+            self._strata.close_epoch(history.epochs[-1])
         epoch = EpochReplay(opening.epoch, opening.allocations, len(history.client_names))
-        epoch.first_row = self._row_count
+        epoch.first_row = self._strata.row_count
         history.epochs.append(epoch)
         self._set_members(epoch, set(commands.get_sample_counts(opening.allocations)))
-        excluded_counts = [
-            len(set(allocation.excluded)) if allocation else 0 for allocation in epoch.allocations
-        ]
-        head_pool: Array = epoch.registered - excluded_counts
+        head_pool = self._count_head_pool(opening)
         if (epoch.head_counts > head_pool).any():
             self._findings.add_violation(
                 "P1", f"the head of epoch {epoch.index} exceeds the eligible samples"
@@ -286,7 +262,13 @@ class _RunReplay:
         if self._has_unreadable_heads:
             # The ledger has neither the readable pool nor the skipped slots, so the head is not tested.
             head_pool = epoch.head_counts
-        return self._append_rows(epoch.take_head(np.frombuffer(opening.head_slots, CLIENT_DTYPE)), head_pool)
+        head = epoch.take_head(np.frombuffer(opening.head_slots, CLIENT_DTYPE))
+        self._strata.append_slots(head, head_pool)
+        return head.clients, head.positions
+
+    def _count_head_pool(self, opening: commands.OpenEpoch) -> Array:
+        counts = [a.sample_count - len(set(a.excluded)) if a else 0 for a in opening.allocations]
+        return np.pad(np.array(counts, np.int64), (0, len(self.history.client_names) - len(counts)))
 
     def _reopen_epoch(self, command: commands.ReopenEpoch) -> None:
         previous, sample_counts = self._get_epoch(), commands.get_sample_counts(command.allocations)
@@ -309,8 +291,9 @@ class _RunReplay:
         epoch.absent_clients = sorted(self._departed_clients)
         holdings = {c: n for c, n in self._last_known_counts.items() if n is not None} | self._holdings
         epoch.holdings = np.array([holdings.get(c, 0) for c in range(len(epoch.registered))], np.int64)
-        epoch.unknown_client_count = len(self._departed_clients - holdings.keys())
-        self._expected_members, self._opening, self._has_new_pool = members, None, True
+        epoch.unknown_clients = self._departed_clients - holdings.keys()
+        self._expected_members, self._opening = members, None
+        self._strata.replace_pool()
 
     def _update_holdings(self, client: int, sample_count: int | None) -> None:
         if sample_count is not None:
@@ -319,6 +302,9 @@ class _RunReplay:
     def _begin_change(self, client: int, step: int) -> str:
         """Check a membership change, which voids a pending opening. Return the client's name."""
         self._opening = None
+        return self._check_change(client, step)
+
+    def _check_change(self, client: int, step: int) -> str:
         if client not in range(len(self.history.client_names)):
             raise ReplayError("P4", f"the ledger names the unregistered client {client}")
         name = self.history.client_names[client]
@@ -329,6 +315,9 @@ class _RunReplay:
         return name
 
     def _depart_client(self, departure: commands.Departure, withdrawal: commands.Withdrawal) -> None:
+        if self._opening and departure.reason in commands.TIMEOUT_REASONS and not self._has_unreadable_heads:
+            head = np.frombuffer(self._opening.head_slots, CLIENT_DTYPE)
+            self._strata.add_voided_head(head, self._count_head_pool(self._opening))
         name = self._begin_change(departure.client, departure.step)
         sample_count = 0
         if self.history.epochs:
@@ -344,7 +333,7 @@ class _RunReplay:
         self.history.deferrals.end_deferral(departure.client, departure.step)
         self._update_holdings(departure.client, departure.sample_count)
         self._last_known_counts[departure.client] = departure.last_known_count
-        self._has_new_pool = True
+        self._strata.has_new_pool = True
         self._add_drop("departure", departure.client, sample_count, departure.reason, departure.detail)
 
     def _defer_client(self, client: int, withdrawal: commands.Withdrawal) -> None:
@@ -352,7 +341,7 @@ class _RunReplay:
         if not (epoch.is_present[client] and epoch.remaining[client]):
             raise ReplayError("P4", f"client {name!r} is deferred, but has no sample in the pool")
         epoch.remove_client(client, self._withdraw_client(client, withdrawal))
-        epoch.deferral_steps[client], self._has_new_pool = withdrawal.step, True
+        epoch.deferral_steps[client], self._strata.has_new_pool = withdrawal.step, True
         epoch.deferral_totals.begin_deferral(client, int(epoch.used.sum()), int(epoch.remaining.sum()))
         self._add_drop("deferral", client, 0)
         self.history.deferrals.begin_deferral(client, withdrawal.step)
@@ -360,6 +349,7 @@ class _RunReplay:
     def _withdraw_client(self, client: int, withdrawal: commands.Withdrawal) -> int:
         """Return the epoch's rows in which the client's slots are holes."""
         if self._get_epoch().is_present[client]:
+            self._strata.prepare_removal(self._get_epoch())
             self.history.withdrawals.setdefault(client, []).append(withdrawal)
         return self._count_epoch_rows(withdrawal.planned_steps)
 
@@ -390,15 +380,41 @@ class _RunReplay:
                 f"{self.history.client_names[client]!r} add up to {total:.1%}, over {MAX_TOTAL_FRACTION:.0%}",
             )
 
-    def _count_kept_rows(self, client: int, planned_rows: int) -> None:
-        """They count as a deferral. A departed client cannot avoid those that an earlier return has kept."""
-        epoch = self._get_epoch()
+    def _check_share(self, command: commands.ReadmitClient, planned_rows: int) -> None:
+        """The kept rows count as a deferral, and so do the slots that a departed client gets back."""
+        client, epoch = command.client, self._get_epoch()
         totals, first_row = epoch.deferral_totals, int(epoch.used.sum())
         totals.begin_deferral(client, first_row, int(epoch.remaining.sum()))
-        if planned_rows > (0 if client in epoch.deferral_steps else totals.kept_rows):
-            self._check_deferral_total(client, planned_rows)
+        is_departed = client not in epoch.deferral_steps
+        missed_fraction = epoch.get_missed_fraction(client) if is_departed and command.limits_share else 0.0
+        totals.add_fraction(client, missed_fraction)
+        exempt_rows = totals.kept_rows if is_departed and not command.limits_share else 0
+        if missed_fraction or planned_rows > exempt_rows:
+            self._check_deferral_total(client, max(first_row, planned_rows))
         totals.end_deferral(client, max(first_row, planned_rows))
         totals.kept_rows = max(totals.kept_rows, planned_rows)
+
+    def _check_departed_client(self, client: int, step: int) -> str:
+        """Check an entry that prepares a return and changes no row. Return the client's name."""
+        name = self._check_change(client, step)
+        if client not in self._departed_clients:
+            raise ReplayError("P4", f"client {name!r} prepares a return, but has not departed")
+        return name
+
+    def _admit_client(self, command: commands.AdmitClient) -> None:
+        client, offsets = command.client, np.frombuffer(command.offsets, UINT32)
+        self._check_departed_client(client, command.step)
+        self._update_holdings(client, command.allocation.sample_count)
+        self._get_epoch().add_absent_member(client, command.allocation, offsets, self._holdings[client])
+        self._expected_members.add(client)
+
+    def _drop_missed_samples(self, command: commands.DropMissedSamples) -> None:
+        name = self._check_departed_client(command.client, command.step)
+        if (sample_count := self._get_epoch().drop_missed_samples(command.client)) != command.sample_count:
+            self._findings.add_violation(
+                "P4",
+                f"client {name!r} has missed {sample_count} samples, but {command.sample_count} on record",
+            )
 
     def _readmit_client(self, command: commands.ReadmitClient) -> None:
         name, epoch = self._begin_change(command.client, command.step), self._get_epoch()
@@ -414,11 +430,11 @@ class _RunReplay:
             )
         self._departed_clients.discard(command.client)
         self.history.deferrals.end_deferral(command.client, max(command.step, command.planned_steps))
-        self._has_new_pool = True
+        self._strata.has_new_pool = True
+        planned_rows = self._count_epoch_rows(command.planned_steps)
+        self._check_share(command, planned_rows)
         epoch.release_slots(command.client, command.planned_slots, np.frombuffer(command.hole_slots, UINT32))
         planned_slots = epoch.sequence_length - later_slots
-        planned_rows = self._count_epoch_rows(command.planned_steps)
-        self._count_kept_rows(command.client, planned_rows)
         sample_count = epoch.readmit_client(command.client, offsets, planned_rows, planned_slots)
         self._add_drop("return", command.client, sample_count)
 

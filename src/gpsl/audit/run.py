@@ -80,7 +80,7 @@ def audit_entries(
 
     epochs = _summarize_epochs(history)
     losses = [
-        EpochLoss.from_counts(epoch.index, epoch.holdings, epoch.missing, epoch.unknown_client_count)
+        EpochLoss.from_counts(epoch.index, epoch.holdings, epoch.missing, len(epoch.unknown_clients))
         for epoch in history.epochs[: history.settings.training.epochs]
     ]
     dropped_samples = sum(loss.dropped_samples for loss in losses)

@@ -8,7 +8,7 @@ used rows, so the class strata also end at the slots of unreadable samples.
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -38,6 +38,7 @@ class _Categories(NamedTuple):
     stratum_bounds: Array
     pools: Array | None
     """The [strata, categories] counts, if they are known."""
+    censored_strata: Sequence[int] = ()
 
     def build_counter(self, selected: Array) -> CountRows:
         """Return a function that counts the `selected` categories."""
@@ -103,8 +104,16 @@ def _build_client_families(history: History, used_clients: Array) -> list[_Categ
     decile_pools = np.stack([pools[:, deciles == index].sum(axis=1) for index in range(DECILE_COUNT)], axis=1)
     decile_names = [str(index + 1) for index in range(DECILE_COUNT)]
     return [
-        _Categories("client", history.client_names, slots, np.arange(len(deciles)), bounds, pools),
-        _Categories("decile", decile_names, slots, deciles, bounds, decile_pools),
+        _Categories(
+            "client",
+            history.client_names,
+            slots,
+            np.arange(len(deciles)),
+            bounds,
+            pools,
+            history.censored_strata,
+        ),
+        _Categories("decile", decile_names, slots, deciles, bounds, decile_pools, history.censored_strata),
     ]
 
 
@@ -131,7 +140,14 @@ def _compute_statistics(categories: _Categories, batch_size: int) -> list[CountS
         span_steps, selected = job
         span_rows = span_steps * batch_size
         pool_ends = pools[:, selected] + cumulative[:-1, selected]
-        sums = compute_span_sums(categories.build_counter(selected), bounds, pool_sizes, pool_ends, span_rows)
+        sums = compute_span_sums(
+            categories.build_counter(selected),
+            bounds,
+            pool_sizes,
+            pool_ends,
+            span_rows,
+            categories.censored_strata,
+        )
         return [
             CountStatistics(categories.family, categories.names[category], span_steps, *values)
             for category, *values in zip(

@@ -7,10 +7,13 @@ of independent Bernoulli variables. That gives bounds that hold for any pool, wi
   satisfies the Poisson lower-tail bound, and min(T, cap) - q satisfies Bennett's inequality with range cap.
 Each bound makes exp(rate * sum - cumulant) a supermartingale. By Ville's inequality, it exceeds 1 / p at any
 time with a probability of at most p. A union bound covers the grid of rates and both sides.
+
+A span that its own slots have ended early counts with the expected terms of the whole span, given those
+slots. By Jensen's inequality, the bounds hold for those too.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -51,20 +54,28 @@ def count_between_bounds(count_rows: CountRows, bounds: Array, category_count: i
 
 
 def compute_span_sums(
-    count_rows: CountRows, stratum_bounds: Array, pool_sizes: Array, pool_ends: Array, span_rows: int
+    count_rows: CountRows,
+    stratum_bounds: Array,
+    pool_sizes: Array,
+    pool_ends: Array,
+    span_rows: int,
+    censored_strata: Sequence[int] = (),
 ) -> SpanSums:
     """Test spans of `span_rows` rows. A span ends early at the end of its stratum.
 
     Stratum s has the rows between `stratum_bounds[s]` and `[s + 1]`, drawn from `pool_sizes[s]` samples.
     `pool_ends[s]` is, for each category, its count in that pool plus its count in all earlier rows.
+    The end of each of `censored_strata` depends on its slots.
     """
     span_counts = -(-np.diff(stratum_bounds) // span_rows)
     strata = np.repeat(np.arange(len(span_counts)), span_counts)
     consumed = (np.arange(len(strata)) - (span_counts.cumsum() - span_counts)[strata]) * span_rows
     bounds = np.append(stratum_bounds[strata] + consumed, stratum_bounds[-1])
     remaining_sizes = np.maximum(pool_sizes[strata] - consumed, 1).astype(float)[:, None]
-    span_sizes = np.diff(bounds).astype(float)[:, None]
-    spreads = span_sizes * (remaining_sizes - span_sizes) / np.maximum(remaining_sizes - 1, 1)
+    seen_sizes = np.diff(bounds).astype(float)[:, None]
+    is_censored = np.isin(strata, censored_strata)[:, None]
+    span_sizes = np.where(is_censored, np.minimum(span_rows, remaining_sizes), seen_sizes)
+    spreads = _compute_spreads(span_sizes, remaining_sizes)
     checkpoints = np.arange(len(strata)) * _CHECKPOINT_COUNT // len(strata)
 
     category_count = pool_ends.shape[1]
@@ -80,7 +91,13 @@ def compute_span_sums(
         deviations = counts - span_sizes[chunk] * fractions
         variances = np.maximum(spreads[chunk] * fractions * (1 - fractions), 0)
         weights = 1 / (1 + 3 * variances)
-        squares = deviations * deviations * weights
+        unseen_variances: Array | float = 0.0
+        if (unseen_sizes := span_sizes[chunk] - seen_sizes[chunk]).any():
+            later_sizes = np.maximum(remaining_sizes[chunk] - seen_sizes[chunk], 1)
+            later = np.clip((pool_ends[strata[chunk]] - cumulative) / later_sizes, 0, 1)
+            deviations += unseen_sizes * later
+            unseen_variances = _compute_spreads(unseen_sizes, later_sizes) * later * (1 - later)
+        squares = (deviations * deviations + unseen_variances) * weights
         terms = (deviations, variances, squares, np.minimum(squares, _SQUARE_CAP), variances * weights)
         indices, firsts = np.unique(checkpoints[chunk], return_index=True)
         for term_sums, term in zip(sums, terms, strict=True):
@@ -99,6 +116,12 @@ def compute_span_sums(
         _convert_to_log10_p(_compute_log_evidence(np.abs(deviation), variance, 1)),
         _convert_to_log10_p(variance_evidence),
     )
+
+
+def _compute_spreads(span_sizes: Array, pool_sizes: Array) -> Array:
+    """Return the hypergeometric variances, divided by p (1 - p) for a category's fraction p."""
+    spreads: Array = span_sizes * (pool_sizes - span_sizes) / np.maximum(pool_sizes - 1, 1)
+    return spreads
 
 
 def _compute_log_evidence(sums: Array, variances: Array, scale: float) -> Array:

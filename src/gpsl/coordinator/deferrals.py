@@ -46,27 +46,35 @@ class Deferrals:
             window.phase is Phase.BACKWARD and not window.missing_clients.isdisjoint(suspects)
             for window in pipeline.windows.values()
         )
-        if self._changes.is_idle and self._find_due_clients(suspects, timers):
-            self._changes.submit_change(functools.partial(self._propose_deferral, suspects, timers))
+        sessions = self._sessions  # The change itself may abort a session, which must not postpone it.
+        connecting_clients = {
+            c for c in suspects if c in sessions.aborted_clients or not sessions.has_joined(c)
+        }
+        find_clients = functools.partial(self._find_due_clients, suspects, connecting_clients, timers)
+        if self._changes.is_idle and find_clients():
+            self._changes.submit_change(lambda: self._propose_deferral(find_clients()))
 
-    def _propose_deferral(self, suspects: list[int], timers: ClientTimers) -> None:
-        if clients := self._find_due_clients(suspects, timers):
+    def _propose_deferral(self, clients: list[int]) -> None:
+        if clients:
             self._last_deferrals |= {client: self._get_progress(client) for client in clients}
             self._changes.propose_change(DeferClients(clients, self._changes.build_withdrawal()))
 
-    def _find_due_clients(self, suspects: list[int], timers: ClientTimers) -> list[int]:
+    def _find_due_clients(
+        self, suspects: list[int], connecting_clients: set[int], timers: ClientTimers
+    ) -> list[int]:
         if (run := self._run).opening or run.is_finished:
             return []
-        clients = [client for client in suspects if self._is_due(client, timers)]
+        clients = [
+            client for client in suspects if self._is_due(client, client in connecting_clients, timers)
+        ]
         return clients if clients and not check_departures(run, {*suspects, *run.deferrals}) else []
 
-    def _is_due(self, client: int, timers: ClientTimers) -> bool:
+    def _is_due(self, client: int, is_connecting: bool, timers: ClientTimers) -> bool:
         run, cluster = self._run, self._run.settings.cluster
         assert run.epoch
         if client in self._arbiter.get_conflicting_clients():
             return False  # It is silent only between two refused attempts to join.
-        has_joined = self._sessions.has_joined(client)
-        heartbeat_count = MIN_TIMEOUT_HEARTBEATS if has_joined else FIRST_SESSION_HEARTBEATS
+        heartbeat_count = FIRST_SESSION_HEARTBEATS if is_connecting else MIN_TIMEOUT_HEARTBEATS
         min_timeout_s = heartbeat_count * get_heartbeat_interval_s(cluster.departure_timeout_s)
         if not timers.find_silent_clients([client], max(cluster.silence_timeout_s, min_timeout_s)):
             return False

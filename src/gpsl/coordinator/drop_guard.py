@@ -60,12 +60,22 @@ def check_opening(
     return _check_loss(run, run.holdings, sample_counts, absent_clients, {})
 
 
+def check_admission(run: RunState, client: int, sample_count: int) -> GuardedLoss | None:
+    """Return the loss if `client` may not enter the current epoch with a list of `sample_count` samples."""
+    if sample_count >= run.holdings.get(client, 0):
+        return None
+    return _check_current_epoch(run, (), {}, {client: sample_count})
+
+
 def _find_absent_clients(run: RunState) -> set[int]:
     return {client for client, departure in run.departures.items() if departure.reason in GUARDED_REASONS}
 
 
 def _check_current_epoch(
-    run: RunState, departing_clients: Collection[int], unreadable_counts: Mapping[int, int]
+    run: RunState,
+    departing_clients: Collection[int],
+    unreadable_counts: Mapping[int, int],
+    admitted_counts: Mapping[int, int] = {},
 ) -> GuardedLoss | None:
     absent_clients, epoch = _find_absent_clients(run), run.epoch
     if epoch is None or run.is_epoch_provisional:
@@ -77,10 +87,10 @@ def _check_current_epoch(
         for client, count in enumerate(epoch.holdings.tolist())
         if client in run.holdings and (count or epoch.allocations[client])
     }
-    absent_clients = (absent_clients & holdings.keys()).union(departing_clients)
+    absent_clients = (absent_clients & holdings.keys()).union(departing_clients) - admitted_counts.keys()
     total_counts = Counter(unreadable_counts)
     total_counts.update(run.get_unreadable_counts())
-    sample_counts = get_sample_counts(epoch.allocations)
+    sample_counts = get_sample_counts(epoch.allocations) | dict(admitted_counts)
     return _check_loss(run, run.holdings | holdings, sample_counts, absent_clients, total_counts)
 
 

@@ -10,7 +10,7 @@ from gpsl.coordinator.blocks import propose_blocks
 from gpsl.coordinator.continuation import adapt_opening, select_borrowed_samples
 from gpsl.coordinator.drop_guard import GuardedLoss, check_opening
 from gpsl.coordinator.environment import Environment
-from gpsl.coordinator.inventory import InventoryRound
+from gpsl.coordinator.inventory import InventoryRound, describe_layout_mismatch
 from gpsl.coordinator.membership import Membership
 from gpsl.coordinator.pipeline import Pipeline
 from gpsl.coordinator.proposer import Proposer
@@ -98,7 +98,7 @@ class EpochOpener:
             candidates,
             self._sessions,
             now,
-            self._membership.offline_clients,
+            self._membership.presence.offline_clients,
         )
 
     def complete_round(self) -> None:
@@ -113,9 +113,7 @@ class EpochOpener:
             if entry.layout not in (None, layout)
         }
         for client, entry in mismatched.items():
-            self._membership.report_problem(
-                client, f"its {entry.sample_count} samples have {entry.layout}, expected {layout}"
-            )
+            self._membership.report_problem(client, describe_layout_mismatch(entry, layout))
             if client in run.departures:
                 del inventory.inventories[client]
         departing = mismatched.keys() - run.departures.keys()

@@ -146,19 +146,8 @@ class InventoryRound:
         input_limit = self._compute_limit(entry.input_magnitude for entry in self.inventories.values())
         label_limit = self._compute_limit(entry.label_magnitude for entry in self.inventories.values())
         for client, inventory in self.inventories.items():
-            is_limited = client not in self._run.accepted_input_clients
-            # The client must correct such inputs, and the corrected ones would not match their probes.
-            is_outlier = is_limited and input_limit and inventory.input_magnitude > input_limit
-            allocations[client] = Allocation(
-                self._epoch,
-                inventory.sample_count,
-                inventory.digest,
-                head_counts[client],
-                inventory.excluded,
-                b"" if is_outlier else inventory.content_probes,
-                input_limit if is_limited else None,
-                label_limit if is_limited else None,
-                is_reordered=inventory.is_reordered,
+            allocations[client] = build_allocation(
+                self._run, client, self._epoch, inventory, head_counts[client], input_limit, label_limit
             )
         return OpenEpoch(self._epoch, allocations, head.tobytes())
 
@@ -167,6 +156,36 @@ class InventoryRound:
         magnitudes = list(filter(None, client_magnitudes))
         ratio = self._run.settings.cluster.max_input_ratio
         return ratio * statistics.median_low(magnitudes) if magnitudes else None
+
+
+def build_allocation(
+    run: RunState,
+    client: int,
+    epoch: int,
+    inventory: Inventory,
+    head_count: int,
+    input_limit: float | None,
+    label_limit: float | None,
+) -> Allocation:
+    if client in run.accepted_input_clients:
+        input_limit = label_limit = None
+    # The client must correct such inputs, and the corrected ones would not match their probes.
+    is_outlier = input_limit and inventory.input_magnitude > input_limit
+    return Allocation(
+        epoch,
+        inventory.sample_count,
+        inventory.digest,
+        head_count,
+        inventory.excluded,
+        b"" if is_outlier else inventory.content_probes,
+        input_limit,
+        label_limit,
+        is_reordered=inventory.is_reordered,
+    )
+
+
+def describe_layout_mismatch(inventory: Inventory, layout: Layout | None) -> str:
+    return f"its {inventory.sample_count} samples have {inventory.layout}, expected {layout}"
 
 
 def _count_eligible_samples(inventory: Inventory) -> int:

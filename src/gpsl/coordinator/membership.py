@@ -8,8 +8,9 @@ import numpy as np
 
 from gpsl.coordinator.blocks import propose_block
 from gpsl.coordinator.drop_guard import GuardedLoss, check_departures
+from gpsl.coordinator.presence import Presence
 from gpsl.coordinator.proposer import Proposer
-from gpsl.coordinator.readmission import plan_keeping_return, plan_reselecting_return
+from gpsl.coordinator.readmission import plan_keeping_return, plan_missed_drop, plan_reselecting_return
 from gpsl.coordinator.row_changes import RowChanges
 from gpsl.coordinator.sessions import Sessions
 from gpsl.coordinator.timeouts import ClientTimers, get_departure_limit_s
@@ -40,15 +41,15 @@ class Membership:
         choose the client again, so it waits for the epoch after."""
         self.outage_clients: set[int] = set()
         """The clients whose last problem was an outage."""
-        self.offline_clients: set[int] = set()
-        """Departed clients that have had no session since they announced their departure, were silent for a
-        whole timeout, or an operator accepted their absence. Any other may only be reconnecting."""
+        self.presence = Presence(run, proposer, sessions)
         self._unrecorded_counts: dict[int, int] = {}
         self._run = run
         self._proposer = proposer
         self._sessions = sessions
         self._changes = changes
         self._returning_clients: set[int] = set()
+        self._postponed_returns: dict[int, tuple[int, int]] = {}
+        """The progress at which the windows that an earlier return has kept prevented each client's."""
         self._propose_block = functools.partial(propose_block, proposer)
 
     def get_candidates(self) -> list[int]:
@@ -94,7 +95,7 @@ class Membership:
                 build_departure(run, client, reason, may_return, detail, sample_counts.get(client))
             )
             if reason in ("no_contact", "accepted"):
-                self.offline_clients.add(client)
+                self.presence.offline_clients.add(client)
         self._changes.propose_change(
             commands.DepartClients(departures, self._changes.build_withdrawal()), operator
         )
@@ -135,7 +136,7 @@ class Membership:
 
         self._returning_clients.discard(client)
         if leave.reason == "announced":
-            self.offline_clients.add(client)
+            self.presence.offline_clients.add(client)
         if needs_departure():
             self._changes.submit_change(depart_client)
 
@@ -145,29 +146,32 @@ class Membership:
         if is_absent and (allocation := self._get_returnable_allocation(client)):
             self._sessions.send_request(client, wire.ReturnOffer(allocation))
 
+    def may_refuse_return(self, client: int) -> bool:
+        departure = self._run.departures.get(client)
+        return departure is not None and (
+            client in self.problems or departure.reason == "sample_list_changed"
+        )
+
     def request_return(self, client: int) -> None:
-        self.offline_clients.discard(client)
+        self.presence.offline_clients.discard(client)
         self._returning_clients.add(client)
 
     def process_returns(self, on_return: Callable[[int], None]) -> None:
-        run, changes = self._run, self._changes
         for client in sorted(self._returning_clients):
             if client not in self._sessions or self._get_returnable_allocation(client) is None:
                 self._returning_clients.remove(client)
-            elif not changes.is_idle:
+            elif not self._changes.is_idle:
                 return
-            elif command := plan_keeping_return(run, client, self._propose_block):
+            elif self._postponed_returns.get(client) != self._get_progress():
                 self._returning_clients.remove(client)
-                self._propose_return(command, True, on_return)
-            else:
-                self._returning_clients.remove(client)
-                changes.submit_change(functools.partial(self._readmit_client, client, on_return))
+                self._readmit_client(client, on_return, may_reselect=False)
 
     def check_timeouts(self, now: float, awaited_clients: set[int] | None) -> list[int]:
         """Depart the clients that timed out, if the guard allows. Return those that had departed before."""
         run, timeout_s = self._run, self._run.settings.cluster.departure_timeout_s
         self.timers.advance_time(now, awaited_clients, timeout_s)
-        needed_clients = set(awaited_clients or ()) | (run.departures.keys() - self.offline_clients)
+        self.presence.check_silence(self.timers)
+        needed_clients = set(awaited_clients or ())
         if run.epoch:
             needed_clients.update(
                 np.flatnonzero(run.epoch.schedule.get_remaining_counts()).tolist(), run.deferrals
@@ -177,7 +181,6 @@ class Membership:
         limit_s = get_departure_limit_s(timeout_s)
         expired = {client for client, timeout in timeouts.items() if timeout.elapsed_s >= limit_s}
         departed_before, expired = sorted(expired - suspects), expired & suspects
-        self.offline_clients.update(c for c in departed_before if timeouts[c].reason == "no_contact")
         loss = check_departures(run, suspects) if expired else None
         if loss and not self.guarded_loss:
             logger.error("%s", loss.reason)
@@ -199,13 +202,24 @@ class Membership:
         if timeouts and not (self._run.is_finished or check_departures(self._run, timeouts)):
             self.depart_clients({client: timeout.reason for client, timeout in timeouts.items()})
 
-    def _readmit_client(self, client: int, on_return: Callable[[int], None]) -> None:
+    def _readmit_client(self, client: int, on_return: Callable[[int], None], may_reselect: bool) -> None:
+        """Only a `RowChanges` action `may_reselect` the rows of the planned windows."""
         if self._get_returnable_allocation(client) is None:
             return
+        if drop := plan_missed_drop(self._run, client):
+            self._proposer.propose(drop)
         if command := plan_keeping_return(self._run, client, self._propose_block):
             self._propose_return(command, True, on_return)
-        elif command := plan_reselecting_return(self._run, client, self._propose_block):
+        elif (command := plan_reselecting_return(self._run, client, self._propose_block)) is None:
+            self._returning_clients.add(client)
+            self._postponed_returns[client] = self._get_progress()
+        elif may_reselect:
             self._propose_return(command, False, on_return)
+        else:
+            self._changes.submit_change(lambda: self._readmit_client(client, on_return, may_reselect=True))
+
+    def _get_progress(self) -> tuple[int, int]:
+        return self._run.step_count, self._run.get_remaining_samples()
 
     def _propose_return(
         self, command: commands.ReadmitClient, keeps_planned_windows: bool, on_return: Callable[[int], None]
@@ -229,8 +243,8 @@ class Membership:
         departure = run.departures.get(client)
         allocation = run.epoch.get_allocation(client) if run.epoch else None
         may_return = departure.may_return if departure else client in run.deferrals
-        if may_return and allocation and run.epoch and not (run.is_finished or run.is_epoch_provisional):
-            return allocation if run.epoch.schedule.can_readmit(client) else None
+        if may_return and not (run.is_finished or run.is_epoch_provisional):
+            return allocation
         return None
 
     def _notify_departed(self, client: int) -> None:

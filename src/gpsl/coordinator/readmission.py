@@ -2,6 +2,8 @@
 
 Rules:
 - The missed slots, with those of the windows that the return keeps, are at most 1% of the later sequence.
+- A departed client's missed slots raise its share by at most a quarter. Beyond either limit, they alone stay
+  dropped, and it returns with its later slots.
 - Kept windows lack a client's slots. Shifting their rows would bias later windows, so no return does.
 - A return therefore keeps the planned windows only if every absent client can still return after them,
   within its total in `gpsl.sampling.deferral`.
@@ -12,13 +14,36 @@ from collections.abc import Callable
 
 import numpy as np
 
-from gpsl.ledger.commands import ReadmitClient
+from gpsl.ledger.commands import AdmitClient, Allocation, DropMissedSamples, ReadmitClient
 from gpsl.ledger.run_state import RunState
 from gpsl.sampling import schedule as rules
-from gpsl.sampling.deferral import is_within_total_limit
-from gpsl.sampling.draws import draw_return_offsets
+from gpsl.sampling.deferral import can_restore_slots, is_within_total_limit
+from gpsl.sampling.draws import draw_admission_offsets, draw_return_offsets
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.sampling.returns import can_return_after
+
+
+def plan_admission(run: RunState, client: int, allocation: Allocation) -> AdmitClient:
+    """Return the entry after which `client` has the slots of a member that departed at the opening."""
+    assert run.epoch
+    sequence = run.epoch.schedule.sequence
+    offsets = draw_admission_offsets(
+        sequence.consumed_count + sum(other.head_count for other in run.epoch.allocations if other),
+        len(sequence),
+        allocation.sample_count,
+        run.settings.training.get_order_seed(),
+        run.epoch.index,
+        client,
+    )
+    return AdmitClient(client, run.step_count, allocation, offsets.astype(INDEX_DTYPE).tobytes())
+
+
+def plan_missed_drop(run: RunState, client: int) -> DropMissedSamples | None:
+    """Return the entry that must precede the return of `client`, if any."""
+    assert run.epoch
+    if can_restore_slots(run.epoch.schedule, client):
+        return None
+    return DropMissedSamples(client, run.step_count, run.epoch.schedule.count_missed_samples(client))
 
 
 def plan_keeping_return(run: RunState, client: int, append_block: Callable[[], None]) -> ReadmitClient | None:
@@ -31,7 +56,7 @@ def plan_keeping_return(run: RunState, client: int, append_block: Callable[[], N
     if not all(
         can_return[other] and is_within_total_limit(schedule.get_deferral(other), stop_row)
         for other in np.flatnonzero(~schedule.is_active).tolist()
-        if schedule.can_readmit(other)
+        if other == client or can_restore_slots(schedule, other)
     ):
         return None
     command = _plan_return(run, client, steps, append_block)
@@ -41,7 +66,7 @@ def plan_keeping_return(run: RunState, client: int, append_block: Callable[[], N
 def plan_reselecting_return(
     run: RunState, client: int, append_block: Callable[[], None]
 ) -> ReadmitClient | None:
-    """Return the entry that keeps only what earlier returns have kept, or None if the drop stands."""
+    """Return the entry that keeps only what earlier returns have kept, or None until that has committed."""
     assert run.epoch
     schedule, batch_size = run.epoch.schedule, run.settings.training.batch_size
     kept_rows = schedule.kept_rows.max()
@@ -49,6 +74,11 @@ def plan_reselecting_return(
         kept_rows = schedule.kept_rows[client]  # It only takes back its holes, which shifts no row.
     row_count = max(0, min(kept_rows - schedule.used_counts.sum(), run.get_remaining_samples()))
     steps = [step for step in run.list_planned_steps() if (step - run.step_count) * batch_size <= row_count]
+    stop_row = int(schedule.used_counts.sum()) + (steps[-1] - run.step_count) * batch_size
+    if len(steps) > 1 and not (
+        client in run.deferrals or is_within_total_limit(schedule.get_deferral(client), stop_row)
+    ):
+        return None
     command = _plan_return(run, client, steps, append_block)
     if not command.planned_slots or _is_within_return_limit(run, command):
         return command

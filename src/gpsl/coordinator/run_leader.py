@@ -11,6 +11,7 @@ from collections.abc import Iterator
 
 from gpsl.coordinator.abandonment import plan_successor
 from gpsl.coordinator.activity import ActivityRecorder
+from gpsl.coordinator.admissions import Admissions
 from gpsl.coordinator.blocks import propose_blocks
 from gpsl.coordinator.deferrals import Deferrals
 from gpsl.coordinator.environment import Environment, broadcast_command
@@ -84,11 +85,12 @@ class RunLeader:
         self.activity = ActivityRecorder(proposer, environment)
         self.changes = RowChanges(run, proposer, self, environment.get_time)
         self.membership = Membership(run, proposer, self.sessions, self.changes, environment.get_time())
-        self.reports = SampleReports(run, self.membership, self.changes)
         self.arbiter = SessionArbiter(
             self.sessions, environment.get_time, lambda: run.settings.cluster.departure_timeout_s
         )
         self._deferrals = Deferrals(run, self.changes, self.sessions, self.arbiter)
+        self.reports = SampleReports(run, self.membership, self.changes, self.arbiter)
+        self._admissions = Admissions(proposer, self.sessions, self.arbiter, self.changes, self.membership)
         self.opener = EpochOpener(
             proposer, prepared, environment, self.sessions, self.arbiter, self.membership, self.fail_run
         )
@@ -258,11 +260,12 @@ class RunLeader:
         self.changes.handle_tick()
         self.changes.seals.update_guarded_loss(self.pipeline, self.membership.timers)
         if self.resumes_at:
-            self.membership.offline_clients.clear()  # They may start when the hours begin.
+            self.membership.presence.expect_all_clients()
         windows = self.pipeline.windows.values() if self.pipeline else ()
         is_trainer_busy = any(window.phase in (Phase.TRAINING, Phase.UPDATING) for window in windows)
         self.activity.handle_tick(() if is_trainer_busy else self.find_awaited_clients()[0])
-        self.membership.timers.propose_record(self._proposer, self.membership.offline_clients)
+        self._admissions.handle_tick()
+        self.membership.timers.propose_record(self._proposer, self.membership.presence.offline_clients)
         if self._run.is_finished or self._run.is_paused or self.resumes_at:
             self.speed_meter.discard_round()
             self.membership.timers = ClientTimers(now)
@@ -289,6 +292,7 @@ class RunLeader:
         if self._proposer.is_idle:  # The answers that arrive during one commit share the next entry.
             self.membership.record_holdings()
         self.changes.process_queue()
+        self._admissions.admit_clients(self._publish_allocations)
         self.membership.process_returns(self._handle_return)
         self.reports.process_errors()
         if self.pipeline and self.pipeline.is_complete:
@@ -382,8 +386,12 @@ class RunLeader:
         if has_new_key and self._has_masks_in_flight(client):
             self.discard_speculation()
         self.changes.send_withdrawal(client)
-        self.membership.offline_clients.discard(client)
-        self.membership.offer_return(client)
+        self.membership.presence.handle_session_opened(client)
+        # A client reconnects after each refusal, and so might never finish a slow inventory.
+        needs_inventory = self.opener.inventory and client in self.opener.inventory.missing_clients
+        if not (needs_inventory and self.membership.may_refuse_return(client)):
+            self.membership.offer_return(client)
+        self._admissions.handle_session_opened(client)
         if self.pipeline:
             self.pipeline.requests.repeat_requests(client)
             self.changes.seals.repeat_requests(client, self.pipeline)
@@ -406,10 +414,13 @@ class RunLeader:
     def _handle_client_event(self, client: int, event: wire.ClientEvent) -> None:
         match event:
             case wire.Inventory():
+                self._admissions.add_inventory(client, event)
                 if self.opener.inventory and self.opener.inventory.add_inventory(client, event):
                     if client not in self.arbiter.get_conflicting_clients():
                         self.membership.report_sample_count(client, event.sample_count)
-                    self.membership.offline_clients.discard(client)
+                    self.membership.presence.offline_clients.discard(client)
+                    if self.membership.may_refuse_return(client):
+                        self.membership.offer_return(client)
                     self.membership.timers.record_progress(client)
             case wire.SumKey():
                 if self.changes.seals.add_key(client, event, self.pipeline):

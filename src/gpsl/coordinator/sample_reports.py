@@ -3,6 +3,7 @@
 Unreadable samples are dropped as soon as no other change of rows is pending. A report is held instead, so
 that its window waits and its request is repeated:
 - for a burst of unreadable samples, until `departure_timeout_s` has passed, because it may be an outage;
+- while a second process of the client may have the samples;
 - while the drop guard refuses the loss, or the sum of the window may have been read;
 - for inputs above the epoch's limit, until an operator accepts them or drops the client.
 """
@@ -15,6 +16,7 @@ from gpsl.coordinator.drop_guard import ALLOWED_UNREADABLE_SAMPLES, GuardedLoss,
 from gpsl.coordinator.membership import Membership
 from gpsl.coordinator.pipeline import Pipeline
 from gpsl.coordinator.row_changes import RowChanges
+from gpsl.coordinator.session_arbiter import SessionArbiter
 from gpsl.coordinator.window import Phase, Window
 from gpsl.ledger.commands import DropSamples, VoidOpening
 from gpsl.ledger.run_state import RunState
@@ -69,11 +71,14 @@ class _PersistentBursts:
 
 
 class SampleReports:
-    def __init__(self, run: RunState, membership: Membership, changes: RowChanges) -> None:
+    def __init__(
+        self, run: RunState, membership: Membership, changes: RowChanges, arbiter: SessionArbiter
+    ) -> None:
         self.errors: dict[tuple[Window, int, int], str] = {}
         """The kind of error of each sample to drop, by window, client and position."""
         self._head_error: VoidOpening | None = None
         self._changes = changes
+        self._arbiter = arbiter
         self._run = run
         self._membership = membership
         self._held: dict[tuple[int, int], _HeldReport] = {}
@@ -124,6 +129,8 @@ class SampleReports:
         if window is None or not (positions := window.get_requested_positions(client, event.revision)):
             return
         run = self._run
+        keys = [(window.spec.window, positions[row]) for row in event.rows]
+        is_confirmed = self._arbiter.confirm_unreadable_samples(client, keys)
         if self._is_outage(window, event):
             detail = f"at least {event.burst_size} of its samples are unreadable ({event.detail}); retrying"
             self._report_problem(client, detail, is_outage=True)
@@ -132,6 +139,11 @@ class SampleReports:
         if (seals := self._changes.seals).is_exposed(window.spec.window):
             self._report_problem(client, f"a sealed sample is unreadable ({event.detail})", is_outage=True)
             self._hold_report(window, client, now).guarded_loss = seals.build_loss("one is now unreadable")
+            return
+        if not is_confirmed:
+            detail = f"a sample is unreadable ({event.detail}), but its other process may have it; retrying"
+            self._report_problem(client, detail, is_outage=True)
+            self._hold_report(window, client, now)
             return
         head_allocation = run.opening.allocations[client] if run.opening else None
         tail_count = len(positions) - (head_allocation.head_count if head_allocation else 0)

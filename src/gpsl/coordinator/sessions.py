@@ -16,6 +16,8 @@ class Sessions:
     def __init__(self, environment: Environment, spans: Spans) -> None:
         self.moving_clients: Counter[int] = Counter()
         """Their previous gateway may still write their rows, or report a reply."""
+        self.aborted_clients: set[int] = set()
+        """The leader has closed their last session."""
         self._spans = spans
         self._last_gateways: dict[int, int] = {}
         self._environment = environment
@@ -36,6 +38,7 @@ class Sessions:
             self._environment.send_to_gateway(previous, CloseSession(client))
             self.moving_clients[client] += 1
             self._spans.call_after_barrier(lambda: self._finish_move(client))
+        self.aborted_clients.discard(client)
         self._gateways[client] = self._last_gateways[client] = gateway
         self._joined_clients.add(client)
 
@@ -69,6 +72,7 @@ class Sessions:
         """Call `on_aborted` when no gateway can receive a reply to any earlier request of `client`."""
         self._joined_clients.discard(client)
         broadcast_command(self._environment, CloseSession(client))
+        self.aborted_clients.add(client)
         self._spans.call_after_barrier(on_aborted)
 
     def close_session(self, client: int, gateway: int) -> None:

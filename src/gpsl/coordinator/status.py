@@ -170,6 +170,12 @@ def describe_command(state: ClusterState, command: commands.Command) -> Iterator
                 f"{command.sample_count} samples dropped after step {command.step}, because their gradient "
                 "sum may have been read and their windows cannot be repeated unchanged"
             )
+        case commands.AdmitClient():
+            name = state.clients[command.client].name
+            yield f"client {name!r} enters epoch {command.allocation.epoch} after step {command.step}"
+        case commands.DropMissedSamples():
+            name = state.clients[command.client].name
+            yield f"client {name!r} is back too late for {command.sample_count} samples, which stay dropped"
         case commands.ReadmitClient():
             yield f"client {state.clients[command.client].name!r} returned after step {command.step}"
         case commands.DropSamples():

@@ -218,6 +218,11 @@ class Departure(msgspec.Struct, frozen=True):
     """The client's answer to the inventory round that this departure ends, if any."""
     last_known_count: int | None = None
     """Stands for its holdings in the reports of losses, while it has none in this run."""
+    has_reconnected: bool = False
+
+    @property
+    def implies_offline(self) -> bool:
+        return self.reason in ("announced", "no_contact", "accepted") and not self.has_reconnected
 
 
 class Withdrawal(msgspec.Struct, frozen=True):
@@ -246,6 +251,30 @@ class DeferClients(_Command, frozen=True, tag="DeferClients"):
     withdrawal: Withdrawal
 
 
+class RecordPresence(_Command, frozen=True, tag="RecordPresence"):
+    """Departed clients have had a session again, so a later leader awaits them before an epoch too."""
+
+    clients: list[int]
+
+
+class AdmitClient(_Command, frozen=True, tag="AdmitClient"):
+    """Makes a departed client a member of the epoch that opened without it, so that it can return."""
+
+    client: int
+    step: int
+    allocation: Allocation
+    offsets: bytes
+    """The uint32 offsets of its later slots in the new sequence. It has missed the others."""
+
+
+class DropMissedSamples(_Command, frozen=True, tag="DropMissedSamples"):
+    """Makes the drop of a departed client's missed slots final, so that it can return with its later ones."""
+
+    client: int
+    step: int
+    sample_count: int
+
+
 class ReadmitClient(_Command, frozen=True, tag="ReadmitClient"):
     client: int
     step: int
@@ -257,6 +286,8 @@ class ReadmitClient(_Command, frozen=True, tag="ReadmitClient"):
     """The slots that those windows consume."""
     hole_slots: bytes = b""
     """The uint32 offsets of the client's holes among them."""
+    limits_share: bool = True
+    """Whether a departed client's missed slots count as a deferral. Not before format 5."""
 
 
 class DropSamples(_Command, frozen=True, tag="DropSamples"):
@@ -459,6 +490,9 @@ Command = (
     | RescaleGradients
     | DepartClients
     | DeferClients
+    | RecordPresence
+    | AdmitClient
+    | DropMissedSamples
     | ReadmitClient
     | DropSamples
     | SkipBackward
@@ -551,6 +585,8 @@ def _upgrade_command(command: Command) -> Command:
     """Return a command of format 1 to 4 without the defaults that have changed since."""
     if isinstance(command, CommitWindow):
         return msgspec.structs.replace(command, max_substitute_rounds=None)
+    if isinstance(command, ReadmitClient):
+        return msgspec.structs.replace(command, limits_share=False)
     if isinstance(command, StartRun):
         cluster = command.settings.cluster.remove_former_default()
         return msgspec.structs.replace(

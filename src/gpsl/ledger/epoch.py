@@ -17,7 +17,7 @@ class Epoch(msgspec.Struct):
     schedule: EpochSchedule
     holdings: Array
     """`RunState.holdings` when the epoch began, or else `Departure.last_known_count`, indexed by client."""
-    unknown_client_count: int
+    unknown_clients: set[int]
     """The absent clients that had neither."""
     returned_clients: set[int] = set()
     discarded_counts: dict[int, int] = {}
@@ -43,7 +43,7 @@ class Epoch(msgspec.Struct):
             allocations,
             EpochSchedule.from_counts(sample_counts, head_counts, seed, index),
             np.array([known_counts.get(client, 0) for client in range(len(allocations))], np.int64),
-            len(departures.keys() - known_counts.keys()),
+            set(departures.keys() - known_counts.keys()),
         )
 
     def get_allocation(self, client: int) -> Allocation | None:
@@ -54,6 +54,13 @@ class Epoch(msgspec.Struct):
         for client, count in self.discarded_counts.items():
             counts[client] -= count
         return counts
+
+    def add_absent_member(self, client: int, allocation: Allocation, offsets: Array, holdings: int) -> None:
+        assert self.allocations[client] is None and not allocation.head_count
+        self.allocations = [allocation if c == client else other for c, other in enumerate(self.allocations)]
+        self.holdings[client] = holdings
+        self.unknown_clients.discard(client)
+        self.schedule.add_absent_client(client, allocation.sample_count, offsets)
 
     def count_samples(self) -> EpochCounts:
         """Count against the holdings, so the samples that the epoch opened without are dropped too."""
@@ -67,4 +74,4 @@ class Epoch(msgspec.Struct):
 
     def measure_loss(self) -> EpochLoss:
         dropped = self.count_samples().dropped
-        return EpochLoss.from_counts(self.index, self.holdings, dropped, self.unknown_client_count)
+        return EpochLoss.from_counts(self.index, self.holdings, dropped, len(self.unknown_clients))

@@ -186,7 +186,7 @@ class RunState(msgspec.Struct):
         if self.epoch is None:
             return 0
         schedule = self.epoch.schedule
-        return int((schedule.sample_counts - schedule.unreadable_counts)[schedule.is_active].sum())
+        return int(schedule.get_usable_counts()[schedule.is_active].sum())
 
     def get_unreadable_counts(self) -> dict[int, int]:
         """Return the clients with unreadable samples in the current epoch, and their counts."""
@@ -308,6 +308,15 @@ class RunState(msgspec.Struct):
                 self.sealed_windows.append(command)
             case commands.UnsealWindows():
                 self._unseal_windows(command.first_window)
+            case commands.RecordPresence():
+                for client in command.clients:
+                    departure = self.departures[client]
+                    self.departures[client] = msgspec.structs.replace(departure, has_reconnected=True)
+            case commands.AdmitClient():
+                self._admit_client(command)
+            case commands.DropMissedSamples():
+                assert self.epoch and command.client in self.departures
+                self.epoch.schedule.drop_missed_samples(command.client)
             case commands.AcceptLoss():
                 self.accepted_shortfalls |= command.shortfalls
                 self.accepted_unreadable_counts |= command.unreadable_counts
@@ -425,6 +434,16 @@ class RunState(msgspec.Struct):
                 self.withdrawals[client] = withdrawal
             planned_rows = self._count_epoch_rows(withdrawal.planned_steps)
             self.epoch.schedule.remove_client(client, planned_rows, client in self.deferrals)
+
+    def _admit_client(self, command: commands.AdmitClient) -> None:
+        assert self.epoch and not self.opening
+        client, sample_count = command.client, command.allocation.sample_count
+        self._update_holdings({client: sample_count})
+        offsets = np.frombuffer(command.offsets, INDEX_DTYPE)
+        self.epoch.add_absent_member(client, command.allocation, offsets, self.holdings[client])
+        self.departures[client] = msgspec.structs.replace(
+            self.departures[client], dropped_samples=sample_count, may_return=True
+        )
 
     def _readmit_client(self, command: commands.ReadmitClient) -> None:
         assert self.epoch

@@ -25,6 +25,14 @@ def is_within_total_limit(deferral: Deferral, stop_row: int) -> bool:
     return deferral.get_total_fraction(stop_row) <= MAX_TOTAL_FRACTION
 
 
+def can_restore_slots(schedule: EpochSchedule, client: int) -> bool:
+    """Return whether an absent client may get back the slots that it has missed so far."""
+    if client in schedule.deferrals or not schedule.skipped_counts[client]:
+        return True
+    deferral = schedule.get_deferral(client)
+    return schedule.can_readmit(client) and is_within_total_limit(deferral, deferral.first_row)
+
+
 def may_defer_client(schedule: EpochSchedule, client: int, row_count: int) -> bool:
     """Return whether the next `row_count` rows are expected to be within the limits.
 

@@ -18,7 +18,7 @@ MAX_CLIENTS = 2**16 - 1
 MAX_POOL_SAMPLES = 10**9 - 1
 """The limit of `numpy.random.Generator.multivariate_hypergeometric`."""
 
-_BLOCK_STREAM, _HEAD_STREAM, _RETURN_STREAM = range(3)
+_BLOCK_STREAM, _HEAD_STREAM, _RETURN_STREAM, _ADMISSION_STREAM = range(4)
 
 
 def draw_block(undrawn_counts: Array, seed: int, epoch: int, block: int) -> Array:
@@ -57,6 +57,18 @@ def draw_return_offsets(sequence_length: int, slot_count: int, seed: int, step: 
     """Return the sorted offsets that `slot_count` slots take when interleaved uniformly into a sequence."""
     generator = _build_generator(seed, _RETURN_STREAM, step, client)
     return np.sort(generator.choice(sequence_length + slot_count, slot_count, replace=False))
+
+
+def draw_admission_offsets(
+    passed_count: int, sequence_length: int, slot_count: int, seed: int, epoch: int, client: int
+) -> Array:
+    """Interleave `slot_count` slots uniformly into an epoch, and return the offsets of those still ahead."""
+    generator = _build_generator(seed, _ADMISSION_STREAM, epoch, client)
+    offsets = np.sort(
+        generator.choice(passed_count + sequence_length + slot_count, slot_count, replace=False)
+    )
+    missed_count = np.count_nonzero(offsets - np.arange(slot_count) < passed_count)
+    return np.subtract(offsets[missed_count:], passed_count + missed_count)
 
 
 def _build_generator(seed: int, *keys: int) -> np.random.Generator:

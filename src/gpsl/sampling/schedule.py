@@ -3,7 +3,7 @@
 Rules:
 - Slots are taken in sequence order. Nothing is rounded, redrawn or reordered.
 - A client's n-th slot means position n of its sample order. The slots of an absent client do not count, and
-  if it returns, it gets that many back.
+  if it returns, it gets that many back, or else their positions are dropped.
 - A slot is void if its client is absent, or its sample is unreadable or has been a substitute.
 - A void slot is a hole if its window was planned before it became void, so that no other row moves. Otherwise
   it is skipped. That of an unreadable sample is always a hole, because timing decides when it is found.
@@ -96,6 +96,8 @@ class EpochSchedule(msgspec.Struct):
     used_counts: Array
     skipped_counts: Array
     unreadable_counts: Array
+    missed_counts: Array
+    """The samples that stay dropped after a return, because their slots had passed."""
     is_active: Array
     planned_rows: Array
     """The rows that were planned when the client last left or returned. It has no sample in them."""
@@ -122,6 +124,7 @@ class EpochSchedule(msgspec.Struct):
             used_counts=head_counts.copy(),
             skipped_counts=np.zeros_like(sample_counts),
             unreadable_counts=np.zeros_like(sample_counts),
+            missed_counts=np.zeros_like(sample_counts),
             is_active=np.ones(len(sample_counts), bool),
             planned_rows=np.zeros_like(sample_counts),
             kept_rows=np.zeros_like(sample_counts),
@@ -141,13 +144,18 @@ class EpochSchedule(msgspec.Struct):
 
     def get_unused_counts(self, cursor: Cursor | None = None) -> Array:
         """Like `get_remaining_counts`, for absent clients too."""
-        counts: Array = self.sample_counts - (cursor or self).used_counts - self.unreadable_counts
+        return np.subtract(self.get_usable_counts(), (cursor or self).used_counts)
+
+    def get_usable_counts(self) -> Array:
+        """Count each client's samples, used or not, without those that no return brings back."""
+        counts: Array = self.sample_counts - self.unreadable_counts - self.missed_counts
         return counts
 
     def get_dropped_counts(self) -> Array:
         counts: Array = self.get_unused_counts() * ~self.is_active
         counts[list(self.deferrals)] = 0
-        return np.add(counts, self.unreadable_counts)
+        counts += self.unreadable_counts + self.missed_counts
+        return counts
 
     def count_samples(self) -> EpochCounts:
         return EpochCounts(
@@ -186,18 +194,47 @@ class EpochSchedule(msgspec.Struct):
     def remove_client(self, client: int, planned_rows: int = 0, is_deferred: bool = False) -> None:
         if is_deferred:
             self.deferrals[client] = self.get_deferral(client)
-        else:
+        elif client in self.deferrals:
             self._end_deferral(client, 0)
         if self.is_active[client]:
             self.is_active[client], self.planned_rows[client] = False, planned_rows
 
     def get_deferral(self, client: int) -> Deferral:
-        """Return the client's current deferral, or one that begins now."""
+        """Return the client's current deferral, or one that begins now.
+
+        A departed client's missed slots count as an earlier deferral, since they raise its share too.
+        """
         if client in self.deferrals:
             return self.deferrals[client]
         first_row = int(self.used_counts.sum())
         pool_size = int((self.sample_counts - self.get_dropped_counts()).sum()) - first_row
-        return Deferral(first_row, max(pool_size, 1), self.deferred_fractions.get(client, 0.0))
+        slot_count = int(self.sample_counts[client] - self.positions[client])
+        missed_fraction = int(self.skipped_counts[client]) / max(slot_count, 1)
+        return Deferral(
+            first_row, max(pool_size, 1), self.deferred_fractions.get(client, 0.0) + missed_fraction
+        )
+
+    def add_absent_client(self, client: int, sample_count: int, offsets: Array) -> None:
+        """Insert its later slots at `offsets`. It has missed the others. No row changes until it returns."""
+        is_client = np.arange(len(self.positions)) == client
+        self.sample_counts = np.where(is_client, sample_count, self.sample_counts)
+        self.skipped_counts = np.where(is_client, sample_count - len(offsets), self.skipped_counts)
+        self.is_active[client] = False
+        self.sequence.reinsert_slots(client, offsets)
+
+    def count_missed_samples(self, client: int) -> int:
+        """Count the slots that an absent client has missed, without those that were void anyway."""
+        bounds = encode_sample_keys(
+            client, self.positions[client] + np.array([0, self.skipped_counts[client]])
+        )
+        return int(self.skipped_counts[client] - np.ptp(np.searchsorted(self.void_keys, bounds)))
+
+    def drop_missed_samples(self, client: int) -> None:
+        """Pass the positions of the slots that an absent client has missed. No row changes."""
+        self.missed_counts[client] += self.count_missed_samples(client)
+        slot_counts = self.skipped_counts * (np.arange(len(self.positions)) == client)
+        self.positions, self.skipped_counts = self.positions + slot_counts, self.skipped_counts - slot_counts
+        self._add_void_keys(_EMPTY, 0)
 
     def can_readmit(self, client: int, cursor: Cursor | None = None) -> bool:
         """Return whether the sequence after `cursor` may take back the slots that `client` has missed."""
@@ -225,8 +262,8 @@ class EpochSchedule(msgspec.Struct):
         assert len(offsets) == self.skipped_counts[client] + removed_count, "every missed slot comes back"
         first_offset = planned_slots - removed_count + len(hole_slots)
         self.sequence.reinsert_slots(client, offsets.astype(np.int64) + first_offset)
-        self.skipped_counts = np.where(np.arange(len(self.positions)) == client, 0, self.skipped_counts)
         self._end_deferral(client, planned_rows)
+        self.skipped_counts = np.where(np.arange(len(self.positions)) == client, 0, self.skipped_counts)
         self.is_active[client] = True
         self.planned_rows[client] = self.kept_rows[client] = planned_rows
 

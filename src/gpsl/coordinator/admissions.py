@@ -1,0 +1,116 @@
+"""Admits a departed client that is back to the epoch whose opening it has missed.
+
+It takes its inventory alone, becomes an absent member, and then returns like any other. A client with other
+tensor types, or with a shortfall that the drop guard refuses, waits for the next epoch.
+"""
+
+import sys
+from collections.abc import Callable
+
+from gpsl.consensus.interface import MAX_PAYLOAD_BYTES
+from gpsl.coordinator.drop_guard import check_admission
+from gpsl.coordinator.inventory import build_allocation, describe_layout_mismatch
+from gpsl.coordinator.membership import Membership, is_excluded_by_operator
+from gpsl.coordinator.proposer import Proposer
+from gpsl.coordinator.readmission import plan_admission
+from gpsl.coordinator.row_changes import RowChanges
+from gpsl.coordinator.session_arbiter import SessionArbiter
+from gpsl.coordinator.sessions import Sessions
+from gpsl.protocol.client_messages import Inventory, InventoryRequest
+from gpsl.sampling.draws import MAX_POOL_SAMPLES
+
+MAX_ADMITTED_SAMPLES = MAX_PAYLOAD_BYTES // 5
+"""One entry holds 4 bytes for each later slot."""
+
+
+class Admissions:
+    def __init__(
+        self,
+        proposer: Proposer,
+        sessions: Sessions,
+        arbiter: SessionArbiter,
+        changes: RowChanges,
+        membership: Membership,
+    ) -> None:
+        assert proposer.proposed.run
+        self._run = proposer.proposed.run
+        self._proposer = proposer
+        self._sessions = sessions
+        self._arbiter = arbiter
+        self._changes = changes
+        self._membership = membership
+        self._requests: dict[int, InventoryRequest] = {}
+        self._inventories: dict[int, Inventory] = {}
+
+    def handle_session_opened(self, client: int) -> None:
+        """A repeated request keeps its id, since a slow load can outlast its connection."""
+        self._inventories.pop(client, None)
+        if self._has_current_request(client):
+            self._sessions.send_request(client, self._requests[client])
+        else:
+            self._request_inventory(client)
+
+    def handle_tick(self) -> None:
+        for client in self._run.departures:
+            if client in self._sessions and not self._has_current_request(client):
+                self._request_inventory(client)
+
+    def add_inventory(self, client: int, inventory: Inventory) -> None:
+        if client in self._requests and self._requests[client].request_id == inventory.request_id:
+            self._inventories[client] = inventory
+
+    def admit_clients(self, on_committed: Callable[[], None]) -> None:
+        for client in sorted(self._inventories):
+            if not self._has_current_request(client):
+                del self._inventories[client], self._requests[client]
+            elif self._changes.is_idle and client not in self._arbiter.get_conflicting_clients():
+                self._admit_client(client, self._inventories.pop(client), on_committed)
+
+    def _admit_client(self, client: int, inventory: Inventory, on_committed: Callable[[], None]) -> None:
+        run = self._run
+        assert run.epoch
+        if problem := self._check_inventory(client, inventory):
+            self._membership.report_problem(client, f"{problem}; it waits for the next epoch")
+            return
+        members = list(filter(None, run.epoch.allocations))
+        input_limit = next(filter(None, (member.max_input_magnitude for member in members)), None)
+        label_limit = next(filter(None, (member.max_label_magnitude for member in members)), None)
+        allocation = build_allocation(run, client, run.epoch.index, inventory, 0, input_limit, label_limit)
+        self._changes.propose_change(plan_admission(run, client, allocation), first_window=sys.maxsize)
+        self._proposer.call_when_committed(on_committed)
+        self._membership.request_return(client)
+
+    def _check_inventory(self, client: int, inventory: Inventory) -> str:
+        run, sample_count = self._run, inventory.sample_count
+        assert run.epoch and run.initialization
+        if inventory.layout != run.initialization.layout and sample_count:
+            return describe_layout_mismatch(inventory, run.initialization.layout)
+        if check_admission(run, client, sample_count) or (run.holdings.get(client) and not sample_count):
+            return f"it lists only {sample_count} of the {run.holdings[client]} samples that it had reported"
+        max_count = min(MAX_ADMITTED_SAMPLES, MAX_POOL_SAMPLES - int(run.epoch.schedule.sample_counts.sum()))
+        if sample_count > max_count:
+            return f"it has {sample_count} samples, but at most {max_count} can enter this epoch"
+        return ""
+
+    def _has_current_request(self, client: int) -> bool:
+        request, epoch = self._requests.get(client), self._run.epoch
+        return bool(request and epoch and request.epoch == epoch.index and self._may_admit_client(client))
+
+    def _request_inventory(self, client: int) -> None:
+        if self._run.epoch and self._may_admit_client(client):
+            self._inventories.pop(client, None)
+            self._requests[client] = InventoryRequest(
+                next(self._proposer.ids), self._run.epoch.index, None, []
+            )
+            self._sessions.send_request(client, self._requests[client])
+
+    def _may_admit_client(self, client: int) -> bool:
+        run, departure = self._run, self._run.departures.get(client)
+        if departure is None or run.epoch is None or run.epoch.get_allocation(client):
+            return False
+        return (
+            client < len(run.epoch.allocations)
+            and not (run.opening or run.is_epoch_provisional or run.is_finished)
+            and not is_excluded_by_operator(departure)
+            and (departure.may_return or (run.epoch.index, client) not in self._membership.boundary_failures)
+        )
