@@ -108,7 +108,7 @@ def test_headline_includes_a_failed_trial(monkeypatch):
     workload = replace(request.workload, training=request.workload.disable_trial().training)
     successor = build_plan(replace(request, workload=workload))
     assert successor.best_case is None
-    assert 10 * 0.2 < plan.lower_bounds_s[WAITING] - successor.lower_bounds_s[WAITING] < 20 * 0.2
+    assert 10 * 0.3 < plan.lower_bounds_s[WAITING] - successor.lower_bounds_s[WAITING] < 20 * 0.3
     unfreezing = build_plan(build_request(f"{__name__}:UnfreezingTask"))  # Its ramp starts twice.
     assert unfreezing.best_case is None
     assert unfreezing.lower_bounds_s[WAITING] > 1.3 * successor.lower_bounds_s[WAITING]

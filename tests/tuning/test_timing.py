@@ -31,13 +31,13 @@ def estimate(workload, schedule, **costs):
 @pytest.mark.parametrize(
     ("schedule", "costs", "expected_s"),
     [
-        (WindowSchedule(1, 1), {}, 100 * 0.2),
-        (WindowSchedule(5, 4), {}, 5 * 0.2),
+        (WindowSchedule(1, 1), {}, 100 * 0.3),
+        (WindowSchedule(5, 4), {}, 5 * 0.3),
         (WindowSchedule(1, 1, trains_client=False), {}, 100 * 0.1),
-        (WindowSchedule(5, 1), {"step_s": 0.01, "window_s": 0.02, "commit_s": 0.03}, 20 * 0.3),
-        (WindowSchedule(5, 4), {"step_s": 1}, 100 + 0.2),
-        (WindowSchedule(1, 1), {"client_forward_s": 0.01, "client_backward_s": 0.02}, 100 * 0.5),
-        (WindowSchedule(1, 8), {"leader_s_per_byte": 1, "state_bytes": 5}, 100 * 2 * 5 + 0.2),
+        (WindowSchedule(5, 1), {"step_s": 0.01, "window_s": 0.02, "commit_s": 0.03}, 20 * 0.4),
+        (WindowSchedule(5, 4), {"step_s": 1}, 100 + 0.3),
+        (WindowSchedule(1, 1), {"client_forward_s": 0.01, "client_backward_s": 0.02}, 100 * 0.6),
+        (WindowSchedule(1, 8), {"leader_s_per_byte": 1, "state_bytes": 5}, 100 * 2 * 5 + 13 * 0.3),
     ],
 )
 def test_time_of_one_client_has_its_closed_form(schedule, costs, expected_s):
@@ -81,9 +81,9 @@ def test_stalls_are_those_of_the_simulation():
     workload = build_workload(round_trip_ms=100, stalls=[{"fraction": 0.3}])
     [link] = build_link_profiles(workload, build_population(workload.population, workload.training.seed))
     expected_s = 0.0
-    for _ in range(200):
+    for _ in range(300):
         expected_s = link.get_resume_time(expected_s + 0.05) + 0.05
-    assert expected_s > 22
+    assert expected_s > 33
     assert estimate(workload, WindowSchedule(1, 1)).train_s == pytest.approx(expected_s)
 
 

@@ -77,6 +77,11 @@ class Clients:
         times_s = upload(self._skip_stalls(times_s, clients), upload_s, weight, clients)
         return np.asarray(times_s + delays_s)
 
+    def answer_key_request(self, sent_s: float, client: int) -> float:
+        """Return when the key of a window's sum arrives. It needs no computation."""
+        delay_s = self._delays_s[client]
+        return float(self._skip_stalls(np.array([sent_s + delay_s]), np.array([client]))[0] + delay_s)
+
     def _skip_stalls(self, times_s: Floats, clients: Indices) -> Floats:
         from_s, until_s = self._running_periods_s[:, clients]
         for index in np.flatnonzero((times_s < from_s) | (times_s >= until_s)).tolist():

@@ -175,7 +175,7 @@ class _Simulation:
         heapq.heappush(self._events, (trained_s, window, self._request_gradients))
 
     def _request_gradients(self, time_s: float, window: int) -> None:
-        costs, (_, quotas) = self._costs, self._participants[window]
+        costs, (clients, quotas) = self._costs, self._participants[window]
         if self._windows[window][0].trains_client:
             self._trained_at_s[window] = time_s
             time_s = self._exchange_messages(
@@ -185,6 +185,7 @@ class _Simulation:
                 np.full(len(quotas), costs.weight_gradient_bytes),
                 is_backward=True,
             )
+            time_s = self._clients.answer_key_request(time_s, clients[quotas.argmax()])
         self._last_gradients_s = max(self._last_gradients_s, time_s)
         heapq.heappush(self._events, (self._last_gradients_s, window, self._sum_gradients))
 
