@@ -8,7 +8,7 @@ from torch import optim
 
 from gpsl.errors import TaskError
 from gpsl.model.state_codec import Snapshot, decode_state
-from gpsl.settings import PipelineSettings, TrainingSettings
+from gpsl.settings import PipelineSettings, RateChange, TrainingSettings
 from gpsl.trainer.client_update import ClientUpdater, TrainedWindow, WindowPosition
 from gpsl.trainer.halves import SplitModel
 from gpsl.trainer.loss_curvature import LossCurvature
@@ -157,3 +157,10 @@ def test_peak_of_the_scheduled_rate_limits_the_staleness(build_optimizer, rates)
         updater.apply_window(build_window(50_000, 8, 1), draw_gradients(half, 0))
         schedule = updater.get_schedule(50_008)
         assert schedule.window_steps * schedule.pipeline_depth == expected
+
+
+def test_continuation_shorter_than_the_staleness_trains_finished_client_layers():
+    _, updater = build_updater(optim.Adam, PipelineSettings(16, 4, client_training_steps=256), 640)
+    updater.apply_rate_change(RateChange(512, 512, 1.0))
+    schedules = [updater.apply_window(build_window(step, 16, 0), None) for step in (512, 528)]
+    assert [schedule.trains_client for schedule in schedules] == [True, False]

@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from benchmarks.accuracy.measure_random_task import measure_random_task
+from gpsl.schedule.staleness import compute_rate_limit
 from gpsl.simulation.workload_files import load_workload
 from gpsl.tuning.rehearsal import rehearse_run
 
@@ -62,7 +63,8 @@ def test_warmup_does_not_lead_to_exact_training():
     rehearsal = rehearse_workload(
         "docs_16000", "training.task=benchmarks.accuracy.suite_tasks:SyntheticWarmupTask"
     )
-    assert sum(1 / (window.delay_windows + 1) for window in rehearsal.windows) < 150
+    round_count = sum(1 / (window.delay_windows + 1) for window in rehearsal.windows)
+    assert round_count < 1.05 * 16_000 / compute_rate_limit(0.001)
 
 
 @pytest.mark.slow

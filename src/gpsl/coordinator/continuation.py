@@ -41,6 +41,8 @@ def plan_continuation(run: RunState | None, request: api.ContinueRun) -> Continu
         )
     factor = request.learning_rate_factor or run.learning_rate_factor
     replans_windows = total_steps > run.total_steps and not run.planned_windows[-1].trains_client
+    # Release 0.3.0 planned up to an epoch of windows without a backward phase for an upgraded run.
+    replans_windows |= not any(window.trains_client for window in run.planned_windows)
     return ContinueRun(request.request_id, epochs, max_steps, total_steps, factor, replans_windows)
 
 

@@ -15,6 +15,7 @@ import torch
 from torch.utils._pytree import tree_leaves, tree_map_only
 
 from gpsl.model.change_guard import MAX_COPIED_BYTES, ChangeGuard, Objects
+from gpsl.model.container_types import ContainerTypes, describe_types, get_class_name, restore_types
 from gpsl.model.hidden_state import Queries
 from gpsl.model.model_part import join_path
 from gpsl.model.namespaces import AttributePath, IndexedItems, Namespaces, is_plain_data
@@ -35,6 +36,7 @@ class _Checkpoint:
     ) -> None:
         self._namespaces, self._copies, self._device = namespaces, copies, device
         self._items = {key: dict(namespace.list_items()) for key, namespace in namespaces.items()}
+        self._types = {(key, name): describe_types(self._items[key][name]) for key, name in copies}
 
     def undo_changes(self) -> None:
         for key, items in self._items.items():
@@ -46,7 +48,8 @@ class _Checkpoint:
                     namespace.values[name] = value
         for (key, name), content in self._copies.items():
             if not _is_encoded_as(value := self._items[key][name], content):
-                _overwrite_value(value, _move_tensors(decode_tree(content), self._device))
+                saved = _move_tensors(decode_tree(content), self._device)
+                _overwrite_value(value, restore_types(saved, self._types[key, name]))
 
 
 class AttributeStore:
@@ -86,6 +89,11 @@ class AttributeStore:
         self._initial_checkpoint = _Checkpoint(namespaces, self._copies, device)
         self._restored_keys: set[str] | None = None
         self._local_objects: Objects = {}
+
+    def list_values(self) -> dict[str, Any]:
+        return {
+            join_path(*path): value for path, value in _flatten_namespaces(self._list_namespaces()).items()
+        }
 
     def list_mutable_ids(self) -> set[int]:
         """Return the ids of the namespaces, their owners and their mutable values."""
@@ -212,10 +220,16 @@ class AttributeStore:
         is_always_saved = isinstance(value, _NUMBER_TYPES) and not is_in_library
         return not is_always_saved and _is_encoded_as(value, self._copies[path])
 
-    def _describe_values(self, key: str, values: dict[str, Any]) -> dict[str, tuple[bool, bool]]:
-        """Return whether each value is the initial object, and whether it stays on the CPU."""
+    def _describe_values(
+        self, key: str, values: dict[str, Any]
+    ) -> dict[str, tuple[bool, bool, ContainerTypes]]:
+        """Return whether each value is the initial object, whether it stays on the CPU, and its types."""
         return {
-            name: (self._initial_values.get((key, name)) is value, self._is_off_device(value))
+            name: (
+                self._initial_values.get((key, name)) is value,
+                self._is_off_device(value),
+                describe_types(value, get_class_name),
+            )
             for name, value in values.items()
             if not isinstance(value, int | float | None)
         }
@@ -234,9 +248,10 @@ def load_attributes(namespaces: Namespaces, saved: dict[str, Any], device: torch
             current = namespace.values.get(name, _MISSING)
             if _is_encoded_as(current, encode_tree(value)):
                 continue  # It may be an alias of restored state, or a subclass of the saved container.
-            is_in_place, is_off_device = flags.get(name, (False, False))
+            is_in_place, is_off_device, *types = flags.get(name, (False, False))
             is_in_place |= isinstance(namespace.values, IndexedItems)
             value = value if is_off_device else _move_tensors(value, device)
+            value = restore_types(value, types[0], current) if types else value
             if not (is_in_place and _overwrite_value(current, value)):
                 namespace.values[name] = value
 

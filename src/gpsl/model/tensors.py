@@ -7,6 +7,7 @@ from typing import cast, get_args
 
 import numpy as np
 import torch
+from torch.utils.dlpack import from_dlpack
 
 from gpsl.errors import TaskError
 from gpsl.ledger.layout import QUANTIZED_BITS, ElementType, RowType
@@ -34,6 +35,9 @@ def encode_tensor(tensor: torch.Tensor) -> memoryview:
     """Return the bytes of `tensor` in row-major order. They may share its memory."""
     if tensor.dtype == torch.bfloat16:
         tensor = tensor.detach().view(torch.int16)
+    if type(tensor) is torch.Tensor and tensor.is_cpu:  # `numpy` would make its own storage unresizable.
+        capsule = torch._C._to_dlpack(tensor.detach().resolve_conj().resolve_neg())
+        tensor = from_dlpack(capsule)
     return tensor.numpy(force=True).ravel().view(np.uint8).data
 
 

@@ -28,6 +28,8 @@ class ControllerState(msgspec.Struct):
     active_groups: list[int] | None = None
     """The parameter groups whose rate has been above 0. None before the first window."""
     ramp_start_step: int = 0
+    replanned_step: int = 0
+    """The step at which all windows in flight were last planned at once."""
     peak_rate: float = 0.0
     """The highest client-side learning rate so far, converted to a rate of Adam."""
     exact_reason: str = ""
@@ -89,8 +91,9 @@ class ScheduleController:
         schedule = replace(self.get_training_schedule(completed_steps), awaits_verdict=bool(self.open_trial))
         window_steps, depth = schedule.window_steps, schedule.pipeline_depth
         last_step = (self.state.trial or self.state).client_training_steps
-        # The first schedule plans all windows in flight, and a later one only the last.
-        planned_steps = completed_steps and completed_steps + (depth - 1) * window_steps
+        # Any other commit plans only the last window in flight.
+        is_replanned = completed_steps == self.state.replanned_step
+        planned_steps = completed_steps + (0 if is_replanned else (depth - 1) * window_steps)
         if last_step is None or planned_steps < last_step:
             return schedule
         if completed_steps >= last_step:  # Before, a deeper prefetch would run on weights that are not final.

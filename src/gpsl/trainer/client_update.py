@@ -91,6 +91,8 @@ class ClientUpdater:
         """
         position, failure = window.position, None
         previous_schedule = None if self._is_replanned else self.get_schedule(position.completed_steps)
+        if self._is_replanned:
+            self._controller.state.replanned_step = position.completed_steps + position.step_count
         self._is_replanned = False
         pairs = zip(self._half.parameters, gradients, strict=True) if gradients else ()
         used_gradients = {parameter: gradient for parameter, gradient in pairs if gradient is not None}

@@ -39,6 +39,7 @@ from gpsl.trainer.optimizers import (
     check_scheduler,
     is_plain_optimizer,
     load_optimizer_state,
+    preserve_shared_dicts,
 )
 from gpsl.trainer.parameter_groups import (
     GroupIndices,
@@ -73,6 +74,14 @@ class ModelHalf:
         """Those that were trainable at construction."""
         self._all_parameters = list(model.parameters())
         self._initially_frozen = {name: p for name, p in model.named_parameters() if not p.requires_grad}
+        self._bounded_buffer_names = {
+            name
+            for name, buffer in model.named_buffers()
+            if buffer.layout is torch.strided
+            and buffer.is_floating_point()
+            and buffer.numel()
+            and not (buffer == torch.inf).any()
+        }
         self._group_indices = GroupIndices(0, {})
         self._stored_keys: list[str] = []
         """The `state_dict` keys of a state that identifies the optimizer's parameters only by index."""
@@ -190,9 +199,12 @@ class ModelHalf:
         """Add this half to `snapshot`. Raise `TaskError` if a weight or an optimizer value is not finite."""
         optimizer_state = self.optimizer.state_dict() if self.optimizer else {"state": {}}
         unfrozen = (parameter for parameter in self._initially_frozen.values() if parameter.requires_grad)
-        tensors = [*self.parameters, *unfrozen, *tree_leaves(optimizer_state.get("state"))]
-        # An infinite buffer may be a constant attention mask, so buffers are checked for NaN only.
-        if not _are_finite(tensors) or any(buffer.isnan().any() for buffer in self.model.buffers()):
+        tensors = [*self.parameters, *unfrozen, *tree_leaves(optimizer_state.get("state", optimizer_state))]
+        # An attention mask has negative infinities, and a running minimum starts at positive infinity.
+        if not _are_finite(tensors) or any(
+            buffer.isnan().any() or (name in self._bounded_buffer_names and (buffer == torch.inf).any())
+            for name, buffer in self.model.named_buffers()
+        ):
             raise DivergenceError(f"the {self.name}-side weights, buffers or optimizer state are not finite")
         tree = {
             **save_model_state(self.model),
@@ -222,9 +234,11 @@ class ModelHalf:
         if self.optimizer:
             if "group_names" in tree:
                 arrange_groups(self.optimizer, self.model, tree["group_names"])
-            load_optimizer_state(
-                self.optimizer, renumber_optimizer_state(self.model, tree, self._build_optimizer)
-            )
+            saved = renumber_optimizer_state(self.model, tree, self._build_optimizer)
+            with preserve_shared_dicts(self.optimizer):
+                load_optimizer_state(self.optimizer, saved)
+            if "replanned_groups" in tree:
+                replan_groups(self.optimizer.param_groups, *tree["replanned_groups"])
         if self.scheduler:
             self.scheduler.load_state_dict(tree["scheduler"])
         if self.scheduler_attributes:
@@ -249,14 +263,9 @@ class ModelHalf:
         self.watch_scheduler(self._other_stores)
         self._scale_rates(self._rate_factor)
         self.advance_scheduler(completed_steps)
-        groups = replan_groups(
-            tree["optimizer"]["param_groups"],
-            self.optimizer.param_groups,
-            keys,
-            rate_factor / previous_factor,
-        )
+        values = [{key: group[key] for key in group if key in keys} for group in self.optimizer.param_groups]
         return tree | {
-            "optimizer": tree["optimizer"] | {"param_groups": groups},
+            "replanned_groups": (values, rate_factor / previous_factor),
             "lost_steps": 0,
             "scheduler": self.scheduler.state_dict() if self.scheduler else None,
             "scheduler_steps_left": self._scheduler_steps_left,
@@ -304,6 +313,10 @@ class SplitModel:
             for store in (half.model_attributes, half.other_attributes)
         ]
         self._generators = PrivateGenerators((self.server.model, task))
+
+    def list_attributes(self) -> dict[str, Any]:
+        """Return the present values of all attributes that a restore covers, by path."""
+        return {path: value for _, store in self._stores for path, value in store.list_values().items()}
 
     def seed_private_generators(self, window: int) -> None:
         self._generators.seed_all(self._seed, "server window", window)

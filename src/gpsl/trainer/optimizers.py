@@ -1,13 +1,14 @@
 """Checks the optimizers and schedulers that a Task builds, and restores an optimizer exactly."""
 
+import contextlib
 import inspect
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import torch
 from torch.optim import SGD, Adam, AdamW, Optimizer
 from torch.optim.lr_scheduler import LRScheduler
-from torch.utils._pytree import tree_map_only
+from torch.utils._pytree import tree_leaves, tree_map_only
 
 from gpsl.errors import TaskError
 from gpsl.schedule.staleness import SGD_RATE_PER_ADAM_RATE
@@ -67,6 +68,32 @@ def check_scheduler(scheduler: LRScheduler) -> None:
         )
 
 
+@contextlib.contextmanager
+def preserve_shared_dicts(optimizer: Optimizer) -> Iterator[None]:
+    """Keep the identity of the groups and the `state`, which `load_state_dict` replaces in the block.
+
+    An optimizer that wraps others shares these with them, and its scheduler reaches them only so.
+    """
+    optimizers = [optimizer]
+    for owner in optimizers:
+        values = tree_leaves(list(vars(owner).values()))
+        optimizers += (value for value in values if isinstance(value, Optimizer) and value not in optimizers)
+    previous_dicts = [_list_dicts(owner) for owner in optimizers]
+    yield
+    replacements: dict[int, Any] = {}
+    current_dicts = [_list_dicts(owner) for owner in optimizers]
+    for previous, current in zip(previous_dicts, current_dicts, strict=True):
+        for original, loaded in zip(previous, current, strict=False):
+            if original is not loaded:
+                original.clear()
+                original.update(loaded)
+                replacements[id(loaded)] = original
+    for owner in optimizers:
+        owner.param_groups[:] = [replacements.get(id(group), group) for group in owner.param_groups]
+        if "state" in vars(owner):
+            owner.state = replacements.get(id(owner.state), owner.state)
+
+
 def load_optimizer_state(optimizer: Optimizer, saved: dict[str, Any]) -> None:
     """Like `load_state_dict`, which would convert every state tensor to its parameter's dtype."""
     if type(optimizer).state_dict is not Optimizer.state_dict:
@@ -82,6 +109,10 @@ def load_optimizer_state(optimizer: Optimizer, saved: dict[str, Any]) -> None:
                     _check_moment_shape(key, value, parameter)
                 state = optimizer.state[parameter]
                 state[key] = _convert_state_value(value, state.get(key), parameter, bool(group.get("fused")))
+
+
+def _list_dicts(optimizer: Optimizer) -> list[Any]:
+    return [getattr(optimizer, "state", None), *optimizer.param_groups]
 
 
 def _check_moment_shape(key: str, moment: torch.Tensor | None, parameter: torch.Tensor) -> None:

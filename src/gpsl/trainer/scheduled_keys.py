@@ -23,18 +23,17 @@ def find_scheduled_keys(task: Task, optimizer: Optimizer, total_steps: int) -> s
 
 
 def replan_groups(
-    saved_groups: list[dict[str, Any]], new_groups: list[dict[str, Any]], keys: set[str], factor_ratio: float
-) -> list[dict[str, Any]]:
-    """Return `saved_groups` with the scheduled `keys` of `new_groups`.
+    groups: list[dict[str, Any]], scheduled_values: list[dict[str, Any]], factor_ratio: float
+) -> None:
+    """Give the restored `groups` the `scheduled_values` of each new group.
 
     A rate without a scheduler changes by `factor_ratio`. That of a group that the Task added during the run
     changes in proportion to the first group's.
     """
-    if "lr" in keys and saved_groups[0].get("lr"):
-        factor_ratio = new_groups[0]["lr"] / saved_groups[0]["lr"]
-    groups = [
-        group | ({"lr": group["lr"] * factor_ratio} if group.get("lr") else {}) for group in saved_groups
-    ]
-    for group, new_group in zip(groups, new_groups, strict=False):
-        group.update((key, value) for key, value in new_group.items() if key in keys)
-    return groups
+    if "lr" in scheduled_values[0] and groups[0].get("lr"):
+        factor_ratio = scheduled_values[0]["lr"] / groups[0]["lr"]
+    for group in groups:
+        if group.get("lr"):
+            group["lr"] = group["lr"] * factor_ratio
+    for group, values in zip(groups, scheduled_values, strict=False):
+        group.update(values)

@@ -7,7 +7,7 @@ Validation then runs on the first batch. The clients check their own passes, in 
 
 import logging
 from collections.abc import Generator, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 import torch
@@ -24,6 +24,7 @@ from gpsl.model.state_codec import Snapshot, decode_state
 from gpsl.model.tensors import decode_rows, get_state_tensors, get_torch_dtype
 from gpsl.settings import RunSettings
 from gpsl.trainer.cpu.fused_step import step_optimizer
+from gpsl.trainer.created_values import CreatedValueCheck, mark_descriptors
 from gpsl.trainer.evaluator import Evaluator, has_validation
 from gpsl.trainer.halves import SplitModel
 from gpsl.trainer.server_step import ServerTrainer
@@ -52,6 +53,7 @@ class TaskCheck:
     device: torch.device
     activations: memoryview
     labels: memoryview
+    _created_values: CreatedValueCheck = field(default_factory=CreatedValueCheck)
 
     def run_check(self, model: SplitModel) -> Iterator[None]:
         """Yield between steps, and raise `TaskError` on a difference. Restore `model` afterwards."""
@@ -59,7 +61,7 @@ class TaskCheck:
         batch_size = self.settings.training.batch_size
         for row_count in sorted({min(ROW_COUNT, batch_size), batch_size}):
             try:
-                with model.preserve_shared_state():
+                with model.preserve_shared_state(), mark_descriptors():
                     middle_state, expected = yield from self._train_plainly(model, initial_state, row_count)
             except _ClientParameterError:
                 raise
@@ -74,6 +76,7 @@ class TaskCheck:
                     "the result; save what the steps change in Task.state_dict, let the two optimizers' "
                     "hooks share no changing value, and use no unseeded generator or nondeterministic kernel"
                 )
+            self._created_values.check_restored_attributes(model.list_attributes())
             if has_validation(model.task):
                 yield
                 self._check_validation(model, initial_state)
@@ -101,6 +104,7 @@ class TaskCheck:
         server = model.server
         results: _Results = {}
         snapshot = Snapshot()
+        self._created_values.record_attributes(model.list_attributes(), 0)
         for step in range(STEP_COUNT):
             yield
             if step == STEPS_BEFORE_RESTORE:
@@ -129,6 +133,7 @@ class TaskCheck:
             if step == STEPS_BEFORE_RESTORE - 1:
                 model.save_server_state(snapshot)
             self._step_client_half(model, step)
+            self._created_values.record_attributes(model.list_attributes(), step + 1)
         return memoryview(snapshot.encode_state()), results | _copy_weights(model)
 
     def _train_from_state(
