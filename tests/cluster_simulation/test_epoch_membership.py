@@ -10,6 +10,7 @@ from gpsl.settings import ClusterSettings, RunSettings, TrainingSettings
 from tests.cluster_simulation.faults import ClusterFaultInjector
 from tests.cluster_simulation.simulation import run_scenario
 from tests.cluster_simulation.test_liveness import SCENARIO, disable_logging  # noqa: F401
+from tests.cluster_simulation.worker import HashWorker
 
 SAMPLE_COUNTS = [200, 200, 16]
 
@@ -141,3 +142,15 @@ def test_new_leader_waits_a_whole_timeout_only_for_a_client_that_has_reconnected
     )
     end_time = commands.decode_record(simulation.history.run.link_entries[-1].payload).time
     assert (list_dropped_counts(simulation)[1] == 0, end_time > 90.0) == (has_reconnected,) * 2
+
+
+def test_each_session_repeats_all_withdrawals_of_its_client(monkeypatch):
+    def leave_briefly(faults, clients):
+        faults._announce_departure(clients[2], 0.1)
+
+    withdrawals = []
+    monkeypatch.setattr(HashWorker, "record_withdrawal", lambda _, withdrawal: withdrawals.append(withdrawal))
+    run_with_triggers(
+        *[(match_command(commands.DrawBlock, epoch=epoch), leave_briefly) for epoch in (0, 2)], epochs=5
+    )
+    assert len(set(withdrawals[-2:])) == 2

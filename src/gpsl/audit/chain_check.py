@@ -20,26 +20,26 @@ class ChainCheck:
         """The ledger's chain, extended by what clients saw after the ledger was copied."""
         self._weights_digests = [link.weights_digest for link in decode_links(self._links)]
 
-    def check_chains(self, name: str, directory: Path) -> bool:
-        """Return whether `directory` has a chain file. Copies from before a disk was wiped count too."""
+    def check_chains(self, name: str, directory: Path) -> int:
+        """Return the longest chain's link count. Copies from before a disk was wiped count too."""
         try:
             paths = sorted(directory.glob(f"{CHAIN_FILE_NAME}*"))
-            return sum(self._check_chain(name, path) for path in paths) > 0
+            return max((self._check_chain(name, path) for path in paths), default=0)
         except OSError as error:
             self._findings.add_missing_evidence(f"cannot read the records of client {name!r}: {error}")
-            return False
+            return 0
 
-    def _check_chain(self, name: str, path: Path) -> bool:
+    def _check_chain(self, name: str, path: Path) -> int:
         content = path.read_bytes() if path.is_file() else b""
         if not content.startswith(MAGIC):
-            return False
+            return 0
         self.chain_count += 1
         links = content[len(MAGIC) : len(content) - (len(content) - len(MAGIC)) % LINK_BYTES]
         if not self._links.startswith(links[: len(self._links)]):
             self._report_difference(name, links)
         elif len(links) > len(self._links):
             self._extend_chain(name, links[len(self._links) :])
-        return True
+        return len(links) // LINK_BYTES
 
     def check_weights(self, name: str, records: list[SampleRecord], findings: Findings) -> None:
         """Check all `records`: an obsolete attempt must not see uncommitted weights either."""

@@ -53,22 +53,23 @@ class EvidenceReader:
     def read_client(self, client: int) -> ClientEvidence:
         name, findings = self.history.client_names[client], Findings()
         try:
-            records = self._read_records(self.directories[client], name) if self.directories else []
+            files = self._read_records(self.directories[client], name) if self.directories else []
         except (OSError, GpslError, msgspec.DecodeError) as error:
-            records = []
+            files = []
             findings.add_missing_evidence(f"cannot read the records of client {name!r}: {error}")
+        records = [record for file in files for record in file]
         self.chains.check_weights(name, records, findings)
-        return ClientEvidence(len(records), self._decoder.decode_records(client, records, findings), findings)
+        return ClientEvidence(len(records), self._decoder.decode_records(client, files, findings), findings)
 
-    def _read_records(self, directory: Path, name: str) -> list[SampleRecord]:
-        records = []
+    def _read_records(self, directory: Path, name: str) -> list[list[SampleRecord]]:
+        files = []
         for header, file_records in read_sample_records(directory):
             if (header.client_name, header.batch_size) != (name, self.history.batch_size):
                 raise GpslError(
                     f"they belong to {header.client_name!r} with batch_size = {header.batch_size}"
                 )
-            records += file_records
-        return records
+            files.append(file_records)
+        return files
 
 
 def divide_clients(row_counts: ArrayLike) -> list[range]:

@@ -84,6 +84,8 @@ class History:
     withdrawals: dict[int, list[commands.Withdrawal]] = dataclasses.field(default_factory=dict)
     """By client."""
     skipped_backward_windows: set[int] = dataclasses.field(default_factory=set)
+    revisable_windows: set[int] = dataclasses.field(default_factory=set)
+    """Those that may have holes, and so several revisions in a client's records."""
     builds: list[commands.RecordBuild] = dataclasses.field(default_factory=list)
     activities: dict[int, commands.ClientActivity] = dataclasses.field(default_factory=dict)
     is_finished: bool = False

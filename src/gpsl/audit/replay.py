@@ -169,6 +169,7 @@ class _RunReplay:
         if self._opening is None:
             self._pending_windows.append((logged, window))
             if len(self._pending_windows) == 1 and self._get_epoch().needs_window_bounds:
+                self.history.revisable_windows.add(window.window)
                 self._replay_pending_windows()
                 self._check_deferrals()
             return

@@ -47,16 +47,17 @@ def audit_entries(
         findings.add_missing_evidence("no step has committed")
     chains, samples = ChainCheck(history, findings), SampleCheck(history, findings)
     names, directories = history.client_names, None
-    has_chains = [False] * len(names)
+    link_counts = [0] * len(names)
     if records_directory:
         directories = [records_directory / name / history.run_id.hex() for name in names]
-        has_chains = list(map(chains.check_chains, names, directories))
-    unverified_clients, record_count = [], 0
+        link_counts = list(map(chains.check_chains, names, directories))
+    unverified_clients, restart_rows, record_count = [], list[int](), 0
     for client, evidence in enumerate(EvidenceReader(history, chains, directories).iterate_evidence()):
         findings.add_findings(evidence.findings)
         record_count += evidence.record_count
+        restart_rows += evidence.samples.restart_rows if evidence.samples else []
         if not samples.check_client(client, evidence.samples) or (
-            evidence.record_count and not has_chains[client]
+            evidence.record_count and not link_counts[client]
         ):
             unverified_clients.append(names[client])
     if unverified_clients:
@@ -76,7 +77,9 @@ def audit_entries(
             f"{len(partial_windows):,} windows, first window {partial_windows[0]}, are partial steps: "
             "gpsl 0.3.0 committed them without their client-side update",
         )
-    statistics, threshold = check_sampling(history, samples.get_used_clients(), samples.labels, findings)
+    statistics, threshold = check_sampling(
+        history, samples.get_used_clients(), samples.labels, findings, restart_rows
+    )
 
     epochs = _summarize_epochs(history)
     losses = [

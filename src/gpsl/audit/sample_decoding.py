@@ -19,6 +19,8 @@ class ClientSamples(NamedTuple):
     labels: bytes
     windows: Array
     """The committed windows of which the client has a record."""
+    restart_rows: list[int]
+    """The first row after the windows of each earlier start of the client. Labels may change there."""
 
 
 class SampleDecoder:
@@ -28,11 +30,34 @@ class SampleDecoder:
         self._epoch_rows = np.array([epoch.first_row for epoch in history.epochs], np.int64)
 
     def decode_records(
-        self, client: int, records: list[SampleRecord], findings: Findings
+        self, client: int, files: list[list[SampleRecord]], findings: Findings
     ) -> ClientSamples | None:
+        records = [record for file in files for record in file]
         committed = self._select_committed_records(self._history.client_names[client], records, findings)
         withdrawals = self._history.withdrawals.get(client, [])
-        return self._decode_samples(client, merge_revisions(committed, withdrawals), findings)
+        merged = merge_revisions(committed, withdrawals)
+        if windows := self._find_unfinished_windows(files):
+            merged = [r for r in merged if r.window not in windows or self._has_committed_rows(client, r)]
+        return self._decode_samples(client, merged, self._find_restart_rows(files), findings)
+
+    def _find_unfinished_windows(self, files: list[list[SampleRecord]]) -> set[int]:
+        """Return the windows whose last revision a copy or a backup of `files` may lack."""
+        return self._history.revisable_windows and self._history.revisable_windows.intersection(
+            record.window for file in files for record in file if record.window + 1 >= file[-1].link_count
+        )
+
+    def _has_committed_rows(self, client: int, record: SampleRecord) -> bool:
+        history = self._history
+        start, stop = history.window_steps[record.window : record.window + 2] * history.batch_size
+        offsets = np.flatnonzero(history.row_clients[start:stop] == client)
+        return np.array_equal(np.frombuffer(record.offsets, UINT32), offsets)
+
+    def _find_restart_rows(self, files: list[list[SampleRecord]]) -> list[int]:
+        last_windows = (
+            max((r.window for r in file if self._attempts.get(r.window) == r.attempt), default=-1)
+            for file in files[:-1]
+        )
+        return [int(self._history.window_steps[w + 1]) * self._history.batch_size for w in last_windows]
 
     def _select_committed_records(
         self, name: str, records: list[SampleRecord], findings: Findings
@@ -49,7 +74,7 @@ class SampleDecoder:
         return list(distinct.values())
 
     def _decode_samples(
-        self, client: int, records: list[SampleRecord], findings: Findings
+        self, client: int, records: list[SampleRecord], restart_rows: list[int], findings: Findings
     ) -> ClientSamples | None:
         history, name = self._history, self._history.client_names[client]
         windows = np.array([record.window for record in records], np.int64)
@@ -91,4 +116,6 @@ class SampleDecoder:
                     "P2", f"in epoch {epoch}, client {name!r} used a sample list that it did not commit"
                 )
         indices = np.frombuffer(b"".join([record.indices for record in records]), UINT32)
-        return ClientSamples(rows, epochs, indices, b"".join([record.labels for record in records]), windows)
+        return ClientSamples(
+            rows, epochs, indices, b"".join([record.labels for record in records]), windows, restart_rows
+        )

@@ -13,7 +13,7 @@ import numpy as np
 
 from gpsl.audit.epoch_replay import UINT32
 from gpsl.client.records import CHAIN_FILE_NAME, merge_revisions, read_sample_records, read_withdrawals
-from gpsl.client.sample_list import read_sample_ids
+from gpsl.client.sample_list import is_digest_of_ids, read_sample_ids
 from gpsl.errors import GpslError
 from gpsl.ledger.chain import ChainFile, Link, count_valid_links, decode_links
 
@@ -28,7 +28,7 @@ class SampleUse(msgspec.Struct, frozen=True, order=True):
     is_committed: bool
     """False if the client's chain does not reach the step, so that its outcome is unknown here."""
     is_dataset_index: bool
-    """Whether the id was read as a dataset index, because the epoch has no saved sample list."""
+    """Whether the id was read as a dataset index, because the epoch's samples have no ids."""
 
 
 class SampleLookup(msgspec.Struct, frozen=True):
@@ -51,7 +51,7 @@ def find_sample_uses(sample_id: str, lists_directory: Path, records_directory: P
     def find_index(run_id: str, epoch: int, digest: bytes) -> tuple[int | None, bool]:
         ids = read_sample_ids(lists_directory, digest)
         if ids is None:
-            if re.fullmatch("[0-9]{1,10}", sample_id):
+            if re.fullmatch("[0-9]{1,10}", sample_id) and not is_digest_of_ids(digest):
                 return int(sample_id), True
             unsearched_epochs.add((run_id, epoch))
         elif (index := bisect.bisect_left(ids, sample_id)) < len(ids) and ids[index] == sample_id:

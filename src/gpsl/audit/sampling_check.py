@@ -4,7 +4,8 @@ Clients and deciles are tested against the registered pool. Their sequence inclu
 samples, because the pool holds unreadable samples that nobody has found yet. The labels of unused samples are
 unknown, so the pool of a class is the rest of the stratum's used rows, which are in uniform order too.
 That holds only while the same samples are readable. Storage that fails or recovers changes the classes of the
-used rows, so the class strata also end at the slots of unreadable samples.
+used rows, so the class strata also end at the slots of unreadable samples, and where a client has restarted,
+perhaps with corrected labels.
 """
 
 import math
@@ -63,7 +64,11 @@ class _Categories(NamedTuple):
 
 
 def check_sampling(
-    history: History, used_clients: Array, labels: RowLabels | None, findings: Findings
+    history: History,
+    used_clients: Array,
+    labels: RowLabels | None,
+    findings: Findings,
+    restart_rows: Sequence[int] = (),
 ) -> tuple[list[CountStatistics], float]:
     """Return the statistics, and the log10 p-value below which one of them rejects."""
     families = _build_client_families(history, used_clients) if history.strata else []
@@ -72,7 +77,7 @@ def check_sampling(
     elif labels and labels.values is not None and labels.class_count:
         drop_rows = [row for row, _ in history.unreadable_slots[::UNREADABLE_SLOTS_PER_STRATUM]]
         first_rows = [stratum.first_row for stratum in history.strata]
-        bounds = np.unique([*first_rows, *drop_rows, len(used_clients)])
+        bounds = np.unique([*first_rows, *drop_rows, *restart_rows, len(used_clients)])
         names = [str(index) for index in range(labels.class_count)]
         families.append(_Categories("class", names, labels.values, np.arange(len(names)), bounds, None))
     statistics = [entry for family in families for entry in _compute_statistics(family, history.batch_size)]

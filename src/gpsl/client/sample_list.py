@@ -146,6 +146,11 @@ def derive_salt(private_key: bytes) -> bytes:
     return hashlib.sha256(b"gpsl sample list salt" + private_key).digest()
 
 
+def is_digest_of_ids(digest: bytes) -> bool:
+    """A digest of format 1 does not show whether its list has ids."""
+    return digest.startswith(_SALTED_PREFIX)
+
+
 def read_sample_ids(directory: Path, digest: bytes) -> list[str] | None:
     """Return the saved list with `digest`, or None if it is missing, unreadable or damaged."""
     try:

@@ -7,6 +7,7 @@ months before the continuation. So that epoch gets a new inventory round, and ke
 import numpy as np
 from msgspec.structs import replace
 
+from gpsl.coordinator.membership import is_excluded_by_operator
 from gpsl.errors import GpslError
 from gpsl.ledger.commands import Allocation, ContinueRun, OpenEpoch, ReopenEpoch, get_sample_counts
 from gpsl.ledger.run_state import RunState
@@ -25,8 +26,9 @@ def plan_continuation(run: RunState | None, request: api.ContinueRun) -> Continu
         raise GpslError("the run is training; `gpsl run pause` pauses it first")
     training, total_steps = run.settings.training, run.total_steps
     epochs, max_steps = request.epochs or training.epochs, request.max_steps or training.max_steps
-    later_samples = (epochs - 1 - run.epoch.index) * int(run.epoch.schedule.sample_counts.sum())
-    remaining_samples = run.get_remaining_samples() + later_samples
+    later_samples = (epochs - 1 - run.epoch.index) * _estimate_pool_size(run)
+    deferred_samples = int(run.epoch.schedule.get_unused_counts()[list(run.deferrals)].sum())
+    remaining_samples = run.get_remaining_samples() + deferred_samples + later_samples
     if epochs <= run.epoch.index or remaining_samples == 0:
         raise GpslError(f"epochs = {epochs} leaves no step; pass a larger --epochs")
     if max_steps and max_steps <= run.step_count:
@@ -69,6 +71,14 @@ def adapt_opening(run: RunState, opening: OpenEpoch) -> OpenEpoch | ReopenEpoch:
         return command
     sample_count += (training.epochs - opening.epoch) * sum(get_sample_counts(opening.allocations).values())
     return replace(command, total_steps=_count_total_steps(run, sample_count, training.max_steps))
+
+
+def _estimate_pool_size(run: RunState) -> int:
+    """Count the samples of the clients that a later epoch is expected to have."""
+    assert run.epoch
+    counts = run.holdings | get_sample_counts(run.epoch.allocations)
+    absent = {c for c, d in run.departures.items() if d.implies_offline or is_excluded_by_operator(d)}
+    return sum(counts[client] for client in counts.keys() - absent) or sum(counts.values())
 
 
 def _keep_head(allocation: Allocation, previous: Allocation | None) -> Allocation:

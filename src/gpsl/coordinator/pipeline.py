@@ -336,7 +336,9 @@ class Pipeline:
         """The records of such a substitute would not count in this attempt."""
         withdrawals = self._run.withdrawals
         clients = withdrawals.keys() & selection.clients[selection.hole_offsets].tolist()
-        return any(withdrawals[client].contains_window(self.attempt, completed_steps) for client in clients)
+        return any(
+            withdrawals[client][-1].contains_window(self.attempt, completed_steps) for client in clients
+        )
 
     def _close_window(self, window: Window) -> None:
         """Its spans are released with the attempt."""

@@ -137,7 +137,7 @@ class RowChanges:
 
     def send_withdrawal(self, client: int) -> None:
         run = self._proposer.committed.run
-        if run and (withdrawal := run.withdrawals.get(client)):
+        for withdrawal in run.withdrawals.get(client, ()) if run else ():
             self._leader.sessions.send_request(client, wire.RowsWithdrawn(withdrawal))
 
     def _propose_entry(self, command: commands.Command, operator: str, first_window: int) -> None:

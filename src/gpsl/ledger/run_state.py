@@ -59,8 +59,8 @@ class RunState(msgspec.Struct):
     """The clients that are departed now."""
     deferrals: dict[int, int] = {}
     """For each client that is deferred now, the steps that had committed before."""
-    withdrawals: dict[int, commands.Withdrawal] = {}
-    """Each client's last one."""
+    withdrawals: dict[int, list[commands.Withdrawal]] = {}
+    """By client. One that is restored from a backup needs them all again."""
     step_count: int = 0
     window_count: int = 0
     link_count: int = 0
@@ -431,7 +431,7 @@ class RunState(msgspec.Struct):
         self.gradient_exponents = self.committed_gradient_exponents
         if self.epoch and self.epoch.get_allocation(client):
             if self.epoch.schedule.is_active[client] and withdrawal.attempt:
-                self.withdrawals[client] = withdrawal
+                self.withdrawals.setdefault(client, []).append(withdrawal)
             planned_rows = self._count_epoch_rows(withdrawal.planned_steps)
             self.epoch.schedule.remove_client(client, planned_rows, client in self.deferrals)
 
