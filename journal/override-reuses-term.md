@@ -12,6 +12,8 @@ returned as a healthy follower, won an election and ruined the other logs.
 - Recovery ignores a conflicting log, so the majority restarts beside it, and completes only with a majority without conflict.
 - A rejoin entry was compared by index only, which any longer log satisfied.
 - A replica that a majority has excluded tells empty replicas not to copy it.
+- Entries of 0.3.0 have no nonce, so a replica with only those sends the checksum of its last committed payload. Logs that 0.3.0 has
+  already merged end alike, and stay undetected.
 - A conflict, or a second leader of a term, was an assertion that ended the intact replica.
 
 **Rejected.** Skipping terms at an override does nothing for a restore, which no replica can see. A hash chain over the entries needs a

@@ -6,7 +6,13 @@ from gpsl.consensus import replica_set
 from gpsl.consensus.interface import OverrideRecovery
 from gpsl.consensus.log import ReplicatedLog
 from tests.consensus.test_replica_changes import ChangingScenario
-from tests.deterministic.histories import back_up_cluster, expect_exclusion, restore_cluster, run_history_seed
+from tests.deterministic.histories import (
+    back_up_cluster,
+    expect_exclusion,
+    omit_term_nonces,
+    restore_cluster,
+    run_history_seed,
+)
 from tests.deterministic.scenario import Scenario
 
 
@@ -50,6 +56,17 @@ def test_a_discarded_history_of_the_same_term_stays_out_and_blocks_no_restart(di
     assert len(cluster.get_payloads(2)) == discarded_count
 
 
+@pytest.mark.parametrize("discarded_count", [1, 5, 20])
+def test_a_discarded_history_without_term_nonces_stays_out(discarded_count):
+    with omit_term_nonces():
+        cluster, payloads = discard_history(discarded_count)
+    for replica_id in range(3):
+        cluster.restart(replica_id)
+    cluster.run_for(5)
+    assert cluster.get_status(2).has_diverged
+    assert cluster.get_payloads(cluster.get_leader().replica_id) == payloads
+
+
 def test_an_empty_replica_does_not_copy_an_excluded_history():
     cluster, payloads = discard_history(20)
     cluster.start()
@@ -87,7 +104,7 @@ def test_a_replica_that_was_paused_during_an_override_stays_out(was_leader, elec
     cluster.network.partition({0, 1})
     cluster.nodes[1].replace_disk()
     cluster.run_for(1)
-    del cluster.checker.committed_entries[entry_count:]
+    cluster.checker.discard_history(entry_count)
     cluster.checker.check_election = lambda process, term: None
     cluster.start()
     for node in cluster.nodes[:2]:

@@ -155,7 +155,7 @@ def test_a_replica_whose_committed_entries_an_override_lost_says_so():
     cluster.network.heal()
     cluster.wipe_and_restart(1)
     cluster.nodes[1].process.send_message(OverrideRecovery())
-    del cluster.checker.committed_entries[1:]
+    cluster.checker.discard_history(1)
     cluster.commit(b"new")
     cluster.checker.check_output = lambda process, output: None
     cluster.nodes[0].start()

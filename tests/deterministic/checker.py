@@ -23,6 +23,7 @@ class HistoryChecker:
         """Each committed set, with the index of its entry."""
         self.committed_entries = []
         self.leader_names = {}
+        self.has_one_history = True
         self._ready_terms = set()
 
     def check_output(self, process, output):
@@ -43,6 +44,19 @@ class HistoryChecker:
             self._check_leader_completeness(process)
         if self.leader_names.setdefault(term, process.name) != process.name:
             raise SafetyViolation(f"{self.leader_names[term]} and {process.name} both lead term {term}")
+
+    def check_conflicts(self, process):
+        raft = process.replica.raft
+        # A recovering replica may hear from a deposed leader before it learns of the newer term.
+        has_conflict = raft.recovery._conflicting_ids if raft.recovery else raft._conflict_time is not None
+        if has_conflict and self.has_one_history:
+            raise SafetyViolation(f"a peer of {process.name} conflicts with an entry that was committed")
+
+    def discard_history(self, entry_count):
+        """Only the first `entry_count` entries stay, as after an override or a restore of all replicas."""
+        del self.committed_entries[entry_count:]
+        self.leader_names.clear()
+        self.has_one_history = False
 
     def count_changes(self):
         voter_sets = [set(replicas.voter_ids) for _, replicas in self.replica_sets]

@@ -147,6 +147,7 @@ class Process:
             node.crash_and_restart()
         if self.replica is None:
             return
+        self._cluster.checker.check_conflicts(self)
         self._cluster.max_index = max(self._cluster.max_index, self.replica.log.last_index)
         if (leader := self.replica.raft.leader) is not None:
             self._cluster.checker.check_election(self, leader.term)

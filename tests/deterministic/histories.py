@@ -1,11 +1,21 @@
 """One seed: all replicas are restored from backups, and a minority returns with the discarded history."""
 
+from contextlib import contextmanager, nullcontext
 from random import Random
+from unittest import mock
 
+from gpsl.consensus.leader import Leader
 from tests.deterministic.applications import BlobWorkload
 from tests.deterministic.checker import SafetyViolation
 from tests.deterministic.cluster import Cluster
 from tests.deterministic.faults import FaultInjector
+
+
+class UniquePayloadWorkload(BlobWorkload):
+    """The ledger's payloads differ by their timestamps. These differ by whitespace, which `int` ignores."""
+
+    def propose(self, payload, *blobs):
+        return super().propose(payload + bytes(self.process.random.choices(b" \t\n\r", k=16)), *blobs)
 
 
 class LosslessFaultInjector(FaultInjector):
@@ -27,8 +37,7 @@ def restore_cluster(cluster, backup):
     for node, snapshot in zip(cluster.nodes, snapshots, strict=True):
         node.replace_disk(snapshot)
     cluster.scheduler.run_for(1)  # No connection outlives the processes.
-    del cluster.checker.committed_entries[entry_count:]
-    cluster.checker.leader_names.clear()
+    cluster.checker.discard_history(entry_count)
     cluster.start()
 
 
@@ -47,8 +56,15 @@ def expect_exclusion(cluster, nodes):
     return lambda: setattr(checker, "check_output", check_output)
 
 
+@contextmanager
+def omit_term_nonces():
+    """As release 0.3.0 did."""
+    with mock.patch.object(Leader, "_term_nonce", property(lambda _: 0, lambda *_: None), create=True):
+        yield
+
+
 def run_history_seed(seed, is_tracing=False):
-    cluster = Cluster(seed, Random(seed).choice([3, 5]), BlobWorkload, is_tracing=is_tracing)
+    cluster = Cluster(seed, Random(seed).choice([3, 5]), UniquePayloadWorkload, is_tracing=is_tracing)
     random, entries = cluster.random, cluster.checker.committed_entries
 
     def commit_entries():
@@ -64,14 +80,22 @@ def run_history_seed(seed, is_tracing=False):
             cluster.wait_for_convergence()
             cluster.scheduler.run_for(2)
 
-    cluster.start()
-    if random.random() < 0.7:  # Otherwise the histories are those of two clusters.
+    is_upgraded = random.random() < 0.4
+    with omit_term_nonces() if is_upgraded else nullcontext():
+        cluster.start()
+        if random.random() < 0.7:  # Otherwise the histories are those of two clusters.
+            extend_history()
+        backup = back_up_cluster(cluster)
         extend_history()
-    backup = back_up_cluster(cluster)
-    extend_history()
-    discarded_snapshots, _ = back_up_cluster(cluster)
-    restore_cluster(cluster, backup)
-    extend_history()
+        discarded_snapshots, _ = back_up_cluster(cluster)
+        restore_cluster(cluster, backup)
+        extend_history()
+    if is_upgraded:
+        for node in cluster.nodes:
+            node.kill()
+        if random.random() < 0.5:
+            cluster.start()
+            extend_history()
 
     nodes = random.sample(cluster.nodes, random.randint(1, len(cluster.nodes) // 2))
     end_exclusion = expect_exclusion(cluster, nodes)

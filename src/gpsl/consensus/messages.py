@@ -85,6 +85,8 @@ class RecoveryRequest(TermMessage):
     nonce: int
     round_number: int
     stable_position: LogPosition
+    payload_checksum: tuple[LogPosition, int] | None
+    """See `content_check`."""
 
 
 class RecoveryReply(TermMessage):
@@ -96,6 +98,9 @@ class RecoveryReply(TermMessage):
     has_request_position: bool
     is_excluded: bool
     """A quorum has committed another history than the sender's."""
+    payload_checksum: tuple[LogPosition, int] | None
+    has_other_content: bool
+    """See `content_check`."""
 
 
 class LogRequest(TermMessage):

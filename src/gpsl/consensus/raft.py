@@ -20,6 +20,7 @@ from random import Random
 
 from msgspec.structs import replace
 
+from gpsl.consensus.content_check import ContentCheck
 from gpsl.consensus.disk_queue import DiskQueue
 from gpsl.consensus.environment import Clock, Network
 from gpsl.consensus.leader import CHECK_QUORUM_TIMEOUT, Leader
@@ -59,6 +60,7 @@ class Raft:
         vote: Vote,
         store_vote: Callable[[Vote], None],
         log: ReplicatedLog,
+        content_check: ContentCheck,
         disk: DiskQueue,
         network: Network,
         outboxes: dict[int, Outbox],
@@ -68,6 +70,7 @@ class Raft:
         self.replica_id = replica_id
         self._store_vote = store_vote
         self._log = log
+        self._content_check = content_check
         self._disk = disk
         self._network = network
         self._outboxes = outboxes
@@ -103,7 +106,13 @@ class Raft:
         """Act as a newly started replica, whose log may lack entries that it has acknowledged."""
         self._nonce = self._random.getrandbits(63)
         self.recovery = Recovery(
-            self.replica_id, self._outboxes.keys(), self._nonce, self._log, self._network, self._clock
+            self.replica_id,
+            self._outboxes.keys(),
+            self._nonce,
+            self._log,
+            self._content_check,
+            self._network,
+            self._clock,
         )
         self._enter_term(self.term)
 
@@ -416,6 +425,8 @@ class Raft:
             log.get_position(log.stable_index),
             log.has_position(request.stable_position),
             self.recovery is not None and self.recovery.is_excluded,
+            self._content_check.get_checksum(),
+            self._content_check.has_conflict(peer_id),
         )
         self._network.send_control(peer_id, reply)
 

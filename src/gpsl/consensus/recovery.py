@@ -20,6 +20,9 @@ history. It requires the stable entries of all other logs, and a quorum of repli
 
 from collections.abc import Collection
 
+from msgspec.structs import replace
+
+from gpsl.consensus.content_check import ContentCheck
 from gpsl.consensus.environment import Clock, Network, PeriodicTimer
 from gpsl.consensus.log import ReplicatedLog
 from gpsl.consensus.messages import (
@@ -47,6 +50,7 @@ class Recovery:
         peer_ids: Collection[int],
         nonce: int,
         log: ReplicatedLog,
+        content_check: ContentCheck,
         network: Network,
         clock: Clock,
     ) -> None:
@@ -59,6 +63,7 @@ class Recovery:
         self._replica_id = replica_id
         self._peer_ids = peer_ids
         self._log = log
+        self._content_check = content_check
         self._network = network
         self._clock = clock
         self._request_timer = PeriodicTimer(clock, Clock.HEARTBEAT_INTERVAL)
@@ -101,13 +106,16 @@ class Recovery:
             self._update_polled_ids()
             self._finish_round()
             position = self._log.get_position(self._log.stable_index)
-            request = RecoveryRequest(term, self.nonce, self._round_number, position)
+            request = RecoveryRequest(
+                term, self.nonce, self._round_number, position, self._content_check.get_checksum()
+            )
             for peer_id in self._peer_ids:
                 self._network.send_control(peer_id, request)
 
     def handle_reply(self, peer_id: int, reply: RecoveryReply) -> None:
         if reply.request_nonce == self.nonce:
             self._contact_times[peer_id] = self._clock.now
+            reply = replace(reply, has_other_content=self._content_check.has_conflict(peer_id))
             self._latest_replies[peer_id] = reply
             self._update_conflicts(peer_id, reply)
             if reply.round_number == self._round_number and peer_id in self._polled_ids:
@@ -168,7 +176,8 @@ class Recovery:
 
     def _update_conflicts(self, peer_id: int, reply: RecoveryReply) -> None:
         shares_history = reply.has_request_position or self._log.has_position(reply.stable_position)
-        if (reply.is_excluded or not shares_history) != (peer_id in self._conflicting_ids):
+        has_conflict = reply.is_excluded or reply.has_other_content or not shares_history
+        if has_conflict != (peer_id in self._conflicting_ids):
             self._conflicting_ids ^= {peer_id}
             self._target = None
             self._replies.pop(peer_id, None)
@@ -213,4 +222,4 @@ class Recovery:
 
 
 def _extends_history(reply: RecoveryReply) -> bool:
-    return reply.has_request_position and not reply.is_excluded
+    return reply.has_request_position and not (reply.is_excluded or reply.has_other_content)

@@ -8,6 +8,7 @@ import logging
 from functools import partial
 from random import Random
 
+from gpsl.consensus.content_check import ContentCheck
 from gpsl.consensus.disk_queue import DiskQueue
 from gpsl.consensus.environment import Application, Clock, Limits, Network, PeriodicTimer
 from gpsl.consensus.interface import (
@@ -85,12 +86,14 @@ class Replica:
         self._reported_version = 0
         self._receiver = BlobReceiver(network, self.log, self.clock)
         self._repair_server = RepairServer(file_system, disk, network, limits)
+        self._content_check = ContentCheck(self.log, state.comparable_entry)
         store_vote = partial(store_metadata, file_system)
         self.raft = Raft(
             replica_id,
             state.vote,
             store_vote,
             self.log,
+            self._content_check,
             self._disk,
             network,
             self._outboxes,
@@ -141,6 +144,9 @@ class Replica:
             if self.committed_replicas.is_removed(peer_id):
                 return
             self._add_peer(peer_id)
+        recovery_nonce = self.raft.recovery.nonce if self.raft.recovery else None
+        if not self._content_check.admit_message(peer_id, message, recovery_nonce):
+            return
         if isinstance(message, BlobChunk):
             if self._disk.is_writable():
                 self._receiver.handle_chunk(peer_id, message)

@@ -18,6 +18,7 @@ from gpsl.consensus.log_segments import (
     find_segment,
     list_segments,
     locate_corruption,
+    scan_intact_records,
     scan_log,
     scan_records,
 )
@@ -53,6 +54,8 @@ class StoredState:
     log_writer: LogWriter
     corruption: CorruptLogError | None
     """The first invalid record in the checkpoint's segment, if the checkpoint covers it."""
+    comparable_entry: Entry | None
+    """The last committed entry with a payload, if the committed entries have no term nonce."""
 
 
 @dataclass
@@ -170,6 +173,7 @@ def load_stored_state(
         pack_numbers,
         log_writer,
         corruption,
+        _find_comparable_entry(file_system, committed),
     )
 
 
@@ -189,6 +193,14 @@ def read_recoverable_entries(file_system: FileSystem) -> Iterator[Entry]:
         raise locate_corruption(file_system, last_entry.index + 1)
     if last_entry.index > commit_index and read_metadata(file_system, Vote)[0].term > last_entry.term:
         raise StorageError(f"a later leader may have replaced the log entries from {commit_index + 1} on")
+
+
+def _find_comparable_entry(file_system: FileSystem, committed: LogSummary) -> Entry | None:
+    if committed.index == 0 or any(committed.term_nonces.values()):
+        return None
+    records = scan_intact_records(file_system, find_segment(list_segments(file_system), committed.index))
+    entries = [entry for entry, _ in records if entry.payload and entry.index <= committed.index]
+    return entries[-1] if entries else None
 
 
 def _verify_old_records(
