@@ -19,7 +19,7 @@ returned as a healthy follower, won an election and ruined the other logs.
 **Rejected.** Skipping terms at an override does nothing for a restore, which no replica can see. A hash chain over the entries needs a
 disk read for each comparison at an old index; a nonce for each term stays in memory.
 
-**Tests.** `tests/consensus/test_histories.py`, and `run_history_seed`. The vote rule masked two planted bugs, so the simulation's checker
-now checks Leader Completeness at each election.
+**Tests.** `tests/consensus/test_histories.py`, and `run_history_seed`. The vote rule masked planted bugs, so the simulation's checker
+now checks Leader Completeness, the intersection of consecutive quorums, and that one history never conflicts.
 
 **Cost.** 10 bytes an entry. Log record version 3, metadata version 4, peer protocol 5.

@@ -5,7 +5,7 @@ from gpsl.protocol import client_messages as wire
 
 
 def test_late_and_repeated_reconnection_requests_spare_the_new_connection():
-    environment = Mock()
+    environment = Mock(get_silence_s=lambda _: 0.0)
     protocol = ClientProtocol("clinic", environment, Mock())
     environment.get_time.return_value = 100.0
     protocol.handle_connected(0)

@@ -94,7 +94,7 @@ class ClientProcess:
         self._scheduler = simulation.cluster.scheduler
         self._random = simulation.cluster.random.random
         self._heartbeat_interval = wire.get_heartbeat_interval_s(simulation.scenario.departure_timeout)
-        self._silence = {}
+        self._silence, self._receive_times = {}, {}
         self._jobs = []
         self._job_numbers = itertools.count()
         self._paused_events = []
@@ -119,9 +119,8 @@ class ClientProcess:
         if endpoint := self.endpoints.get(replica):
             endpoint.send(message)
 
-    def send_heartbeats(self):
-        for endpoint in self.endpoints.values():
-            endpoint.send(wire.Heartbeat())
+    def get_silence_s(self, replica):
+        return self._scheduler.now - self._receive_times.get(replica, 0.0)
 
     def get_time(self):
         return self._scheduler.now
@@ -182,6 +181,7 @@ class ClientProcess:
         self.protocol.handle_connected(replica)
 
     def _handle_message(self, replica, message):
+        self._receive_times[replica] = self._scheduler.now
         if isinstance(message, wire.Admission):
             self._client.update_replicas(message.replicas)
         elif isinstance(message, wire.Announcement):
@@ -205,5 +205,5 @@ class ClientProcess:
         for replica, endpoint in self.endpoints.items():
             if self._silence[replica].update_counter(endpoint.received_bytes) >= wire.SILENT_HEARTBEAT_LIMIT:
                 endpoint.abort()
-        self.send_heartbeats()
+            endpoint.send(wire.Heartbeat())
         self.protocol.handle_heartbeat_timer()

@@ -132,6 +132,14 @@ def test_leader_that_misses_clients_is_replaced(clients):
     assert gap_s < TAKEOVER_TIMEOUT_S and election_count == 1
 
 
+def test_connection_that_is_dead_only_towards_the_client_is_replaced():
+    def discard_downloads(simulation, leader):
+        simulation.clients[2].process.endpoints[leader.replica_id].remote.is_discarding = True
+
+    gap_s, election_count = run_with_fault(discard_downloads)
+    assert gap_s < 10 and election_count == 0
+
+
 @pytest.mark.parametrize("duration", [5, 25, 47, 100])
 def test_outage_of_the_clients_causes_no_election(duration):
     pairs = list(itertools.product(range(4), range(3)))

@@ -1,5 +1,6 @@
 """Corruption, full disks, and bounds on memory and restart work."""
 
+import errno
 from dataclasses import replace
 from itertools import count
 
@@ -286,3 +287,25 @@ def test_a_leader_retains_no_more_bytes_than_it_has_free():
 
     assert count_leader_blobs_beside_a_stalled_follower(hang_disk, 2**40) > 30
     assert count_leader_blobs_beside_a_stalled_follower(hang_disk, 21_000) <= 11
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_uncommitted_blobs_that_fill_every_disk_do_not_stop_the_cluster(replica_count):
+    def limit_capacity(file_system):
+        def write_within_capacity(path, offset, chunks):
+            if path.startswith("blobs") and sum(map(len, chunks)) > file_system.get_free_bytes():
+                raise OSError(errno.ENOSPC, "No space left on device")
+            write(path, offset, chunks)
+
+        write, file_system.write, file_system.capacity_bytes = file_system.write, write_within_capacity, 3500
+
+    cluster = Scenario(replica_count, limits=replace(SMALL_LIMITS, stage_bytes=1000))
+    _, digest = commit_states(cluster, 1, state_bytes=1000)
+    for node in cluster.nodes:
+        limit_capacity(node.file_system)
+    for number in range(8):
+        (digest,) = cluster.propose(0, b"state", [bytes([number]) * 1000], [digest])
+    cluster.run_for(3)
+    assert all("No space left" in node.process.status.problem for node in cluster.nodes)
+    cluster.commit(b"last")
+    cluster.wait_for_convergence()

@@ -1,9 +1,12 @@
 """Leadership transfer and ReadIndex on the simulated cluster."""
 
+from dataclasses import replace
+
 import pytest
 
 from gpsl.consensus.interface import ConfirmLeadership, LeadershipConfirmed, ReportHealth, TransferLeadership
 from gpsl.consensus.messages import Append
+from tests.deterministic.cluster import SMALL_LIMITS
 from tests.deterministic.scenario import Scenario
 
 TAKEOVER_TIMEOUT = 15 / 0.4
@@ -49,6 +52,14 @@ def test_equally_slow_disks_cause_no_election():
         node.max_disk_delay = 2.5
     commit_continuously(cluster, 10 * TAKEOVER_TIMEOUT)
     assert len(cluster.checker.leader_names) == 1
+
+
+def test_leader_writes_large_blobs_one_at_a_time_as_a_follower_does():
+    cluster = Scenario(3, limits=replace(SMALL_LIMITS, stage_bytes=1000))
+    cluster.nodes[0].max_disk_delay = 0.5
+    digests = [cluster.propose(0, b"entry", [bytes([number]) * 1000])[0] for number in range(8)]
+    cluster.wait_until(lambda: len(cluster.get_payloads(0)) == 8)
+    assert cluster.nodes[0].file_system.list_directory("blobs") == [digest.hex() for digest in digests]
 
 
 def test_hung_disks_of_a_majority_are_named_in_their_statuses():

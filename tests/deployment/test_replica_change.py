@@ -118,10 +118,11 @@ def test_a_client_without_a_current_address_reports_it_and_rejoins_with_a_renewe
     with ChangingDeployment(tmp_path, 1, ["North"]) as deployment:
         write_clinic(deployment.get_data_directory("North"), 40, 4, 0)
         deployment.start_replica(0)
-        assert "no client needs a new one" in deployment.run_operator("replicas", "wait").stdout
+        output = deployment.run_operator("replicas", "wait").stdout
+        assert re.search(r"must list one of \S+:\d+\. Only a bundle older than a move of replica 0", output)
         deployment.begin_change(1)
         deployment.start_replica(1)
-        assert "gpsl clients renew" in deployment.run_operator("replicas", "wait").stdout
+        assert re.search("now 1, .*gpsl clients renew", deployment.run_operator("replicas", "wait").stdout)
         deployment.terminate_nodes(0)
 
         deployment.start_client("North")

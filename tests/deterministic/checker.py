@@ -1,7 +1,7 @@
 """Safety properties, checked on what each replica delivers to its application."""
 
 from collections import Counter
-from itertools import pairwise
+from itertools import combinations, pairwise
 
 from gpsl.consensus.interface import Committed, ConsensusStatus
 from gpsl.storage.blobs import BLOB_DIRECTORY, BlobError, load_blob
@@ -84,9 +84,18 @@ class HistoryChecker:
         if entry.index > len(self.committed_entries):
             self.committed_entries.append(entry)
             if entry.replicas:
+                self._check_quorum_intersection(self.replica_sets[-1][1], entry.replicas)
                 self.replica_sets.append((entry.index, entry.replicas))
         elif entry != (expected_entry := self.committed_entries[entry.index - 1]):
             raise SafetyViolation(f"{process.name} delivered {entry}, but {expected_entry} was committed")
+
+    def _check_quorum_intersection(self, previous, replicas):
+        """Replicas use both sets at the same time."""
+        replica_ids = {*previous.addresses, *replicas.addresses}
+        for count in range(len(previous.addresses)):
+            for quorum in filter(previous.is_quorum, combinations(previous.addresses, count + 1)):
+                if replicas.is_quorum(replica_ids.difference(quorum)):
+                    raise SafetyViolation(f"a set with a quorum disjoint from {quorum} was committed")
 
     def _check_leader_completeness(self, process):
         for entry in self.committed_entries[-1:]:

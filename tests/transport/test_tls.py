@@ -7,12 +7,16 @@ import tracemalloc
 import weakref
 from datetime import timedelta
 
+import msgspec
 import pytest
 import uvloop
 
 from gpsl.deployment.certificates import CertificateAuthority
 from gpsl.errors import ConfigurationError, GpslError
 from gpsl.transport import tls_stream
+from gpsl.transport.bandwidth import BandwidthLimiter
+from gpsl.transport.connection import Connection
+from gpsl.transport.dialing import Connector
 from gpsl.transport.tls import Credentials, build_client_context, build_server_context, get_peer_identity
 
 AUTHORITY = CertificateAuthority.generate()
@@ -94,6 +98,28 @@ def test_server_refuses_foreign_and_expired_certificates(start_server, issue_cre
     server, _ = issue_credentials("replica", "0")
     client, _ = issue_credentials("client", "a", **options)
     assert run_handshake(start_server, server, build_client_context(client))[1] == []
+
+
+@pytest.mark.parametrize("receiver_index", [0, 1], ids=["server", "client"])
+def test_an_incomplete_record_on_a_slow_link_is_no_silence(issue_credentials, receiver_index):
+    async def send_record():
+        ends = [Connection(msgspec.msgpack.Decoder(), messages.append, lambda _: None) for _ in range(2)]
+        server_context = build_server_context(issue_credentials("replica", "0")[0])
+        client_context = build_client_context(issue_credentials("client", "a")[0])
+        async with await start_gateway_server(lambda: ends[0], server_context) as server:
+            connector = Connector(limiter=BandwidthLimiter(0.08))
+            await connector.open_connection(server.sockets[0].getsockname(), ends[1], client_context, 30)
+            while not ends[0].is_open:
+                await asyncio.sleep(0.01)
+            ends[1 - receiver_index].send(bytes(16_000))
+            while not ends[receiver_index].received_bytes:
+                await asyncio.sleep(0.01)
+            assert not messages and ends[receiver_index].get_silence_s() < 3
+            for end in ends:
+                end.abort()
+
+    messages = []
+    uvloop.run(send_record())
 
 
 def test_server_refuses_a_client_without_certificate(start_server, issue_credentials):

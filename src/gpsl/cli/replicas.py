@@ -106,15 +106,18 @@ def accept_build(
 
 
 def _describe_client_bundles(replicas: "ReplicaSet") -> str:
-    """Ids increase, so a bundle that lists any current replica lists the one with the lowest id."""
-    if (oldest_id := min(replicas.target_ids)) == 0:
-        return "Every client's bundle lists replica 0, so no client needs a new one."
-    address = replicas.addresses[oldest_id]
+    """Only an address identifies a replica in a bundle: release 0.2.0 moved replicas without new ids."""
+    addresses = [replicas.addresses[replica_id] for replica_id in sorted(replicas.target_ids)]
+    names = ", ".join(f"{address.host}:{address.client_port}" for address in addresses)
+    cause = (
+        "older than a move of replica 0 by gpsl 0.2.0"
+        if (oldest_id := min(replicas.target_ids)) == 0
+        else f"older than a change that added or moved the oldest replica, now {oldest_id},"
+    )
     return (
-        f"The oldest replica is now {oldest_id} ({address.host}:{address.client_port}). If a change added "
-        "it, run `gpsl clients renew NAME` for each client whose bundle is older than that change. Such a "
-        "bundle lists no current replica, so its client cannot rejoin if it is offline now or loses its "
-        "state directory."
+        f"Each client's bundle.json must list one of {names}. "
+        f"Only a bundle {cause} can lack all of them. Replace such a bundle with `gpsl clients renew NAME`: "
+        "its client cannot rejoin if it is offline now or loses its state directory."
     )
 
 

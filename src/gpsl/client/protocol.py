@@ -33,6 +33,7 @@ from gpsl.transport.key_agreement import MaskingKey
 
 logger = logging.getLogger(__name__)
 
+PROBE_TIMEOUT_S = 3.0
 MIN_RECONNECT_INTERVAL_S = 2.0
 """A leader requests a reconnection only after a longer silence, so never for a newer connection."""
 
@@ -86,7 +87,7 @@ class Worker(Protocol):
 
 class ClientEnvironment(Protocol):
     def send(self, replica: int, message: wire.ClientMessage) -> None: ...
-    def send_heartbeats(self) -> None: ...
+    def get_silence_s(self, replica: int) -> float: ...
     def get_time(self) -> float: ...
     def was_recently_blocked(self) -> bool: ...
     def reconnect(self, replica: int) -> None: ...
@@ -159,7 +160,7 @@ class ClientProtocol:
                     self._send(part)
                 self._environment.send(replica, wire.Pong(self._environment.was_recently_blocked()))
             elif isinstance(message, wire.Probe):
-                self._environment.send_heartbeats()
+                self._answer_probe(replica)
                 if message.unreachable_replica is not None:
                     self._replace_connection(message.unreachable_replica)
             elif isinstance(message, wire.Refusal):
@@ -172,6 +173,12 @@ class ClientProtocol:
             self._handle_failure(error)
             if isinstance(message, wire.ChainUpdate):
                 self.leader = None  # The session's later requests need the links that are now missing.
+
+    def _answer_probe(self, sender: int) -> None:
+        """The leader probes too. If that does not arrive, a heartbeat would hide the dead connection."""
+        for replica in sorted({sender, *self._connection_times}):
+            if replica == sender or self._environment.get_silence_s(replica) < PROBE_TIMEOUT_S:
+                self._environment.send(replica, wire.Heartbeat())
 
     def _replace_connection(self, replica: int) -> None:
         """Every follower relays the same request, and the client may have reconnected by itself meanwhile."""

@@ -6,6 +6,7 @@ import hashlib
 import heapq
 import itertools
 import logging
+import math
 import random
 import secrets
 import ssl
@@ -199,9 +200,8 @@ class ClientRunner:
             while not self._is_stopped:
                 yield next(job)
 
-    def send_heartbeats(self) -> None:
-        for link in self._links.values():
-            link.connection.send(wire.Heartbeat())
+    def get_silence_s(self, replica: int) -> float:
+        return link.connection.get_silence_s() if (link := self._links.get(replica)) else math.inf
 
     def get_time(self) -> float:
         return time.monotonic()
@@ -325,7 +325,7 @@ class ClientRunner:
         for link in list(self._links.values()):
             if link.silence.update_counter(link.connection.received_bytes) >= wire.SILENT_HEARTBEAT_LIMIT:
                 link.connection.abort()
-        self.send_heartbeats()
+            link.connection.send(wire.Heartbeat())
         self.protocol.handle_heartbeat_timer()
 
 

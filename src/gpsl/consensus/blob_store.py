@@ -53,6 +53,7 @@ class BlobStore:
         self._stage_bytes = limits.stage_bytes
         self._staged_numbers = itertools.count()
         self.pending_writes: dict[bytes, Sequence[Buffer]] = {}
+        self._write_jobs: dict[bytes, tuple[Callable[[], None], StagedBlob | None]] = {}
         self._pending_reads: list[bytes] = []
         self._pending_deletions: set[bytes] = set()
         # Needed, but not on disk. A dict, for a reproducible order.
@@ -104,15 +105,25 @@ class BlobStore:
             self.discard_staged_blob(staged)
             return
         self.pending_writes[digest] = chunks
+        is_large = sum(map(len, chunks)) >= self._stage_bytes
         # Unlike `store_blob`, a staged blob replaces an existing file only once it is durable.
-        if sum(map(len, chunks)) >= self._stage_bytes or digest in self._failed_reads:
+        if is_large or digest in self._failed_reads:
             job = partial(self._start_hash(chunks, staged).store_blob, digest)
         elif may_have_file or not self._packs.add_blob(digest, chunks):
             job = partial(store_blob, self._file_system, digest, chunks)
         else:
             return
-        key = "delete" if digest in self._pending_deletions else digest
+        # Concurrent large writes share the bandwidth, so that the oldest entry would wait for all of them.
+        key = "delete" if digest in self._pending_deletions else "large" if is_large else digest
+        self._write_jobs[digest] = job, staged
         self._disk.submit(key, job, partial(self._finish_writes, [digest]))
+
+    def cancel_unneeded_writes(self) -> None:
+        """A blob with a committed reference stays in `missing`, and is requested again."""
+        for digest, (job, staged) in list(self._write_jobs.items()):
+            if digest not in self._unstable_counts and self._disk.cancel_blocked_job(job):
+                del self.pending_writes[digest], self._write_jobs[digest]
+                self.discard_staged_blob(staged)
 
     def write_packs(self) -> None:
         for pack in self._packs.unwritten_packs:
@@ -252,6 +263,7 @@ class BlobStore:
 
     def _finish_writes(self, digests: Iterable[bytes], _: None) -> None:
         for digest in digests:
+            self._write_jobs.pop(digest, None)
             self._mark_durable(digest, sum(map(len, self.pending_writes.pop(digest))))
 
     def _mark_durable(self, digest: bytes, size: int) -> None:

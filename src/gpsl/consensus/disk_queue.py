@@ -40,6 +40,18 @@ class DiskQueue:
         while self._retry_keys:
             self._start_job(self._retry_keys.pop())
 
+    def cancel_blocked_job(self, job: Callable[[], Any]) -> bool:
+        """Remove `job` if it, or a job before it, awaits a retry. Return whether it was removed."""
+        for key in self._retry_keys:
+            queue = self._queues[key]
+            if item := next((item for item in queue if item[0] is job), None):
+                queue.remove(item)
+                if not queue:
+                    self._retry_keys.remove(key)
+                    del self._queues[key], self._errors[key]
+                return True
+        return False
+
     def is_writable(self) -> bool:
         return not self._errors
 

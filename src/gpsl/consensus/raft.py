@@ -183,6 +183,11 @@ class Raft:
             self._campaign_deadline = self._clock.now + self._get_campaign_delay(peer_id, successor_id)
             self.leader_id = None
 
+    def discard_unwritten_entries(self) -> None:
+        """This replica has acknowledged none of them."""
+        self._log.truncate_after(max(self._log.durable_index, self._log.commit_index))
+        self._match_index = min(self._match_index, self._log.last_index)
+
     def process_changes(self) -> None:
         """Act on the state changes since the last call."""
         if self.term != self._durable_vote.term or self._voted_id != self._durable_vote.candidate_id:

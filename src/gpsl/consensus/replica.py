@@ -61,6 +61,7 @@ logger = logging.getLogger(__name__)
 MAINTENANCE_INTERVAL = 1.0
 WRITE_STALL_TIMEOUT = 25.0
 INCOMPLETE_ENTRY_TIMEOUT = 8.0
+UNWRITTEN_ENTRY_TIMEOUT = 25.0
 
 
 class Replica:
@@ -102,7 +103,7 @@ class Replica:
         )
         self._maintenance_timer = PeriodicTimer(self.clock, MAINTENANCE_INTERVAL)
         self._scrub_timer = PeriodicTimer(self.clock, limits.scrub_interval)
-        self._complete_log_time = 0.0
+        self._complete_log_time = self._writable_time = 0.0
         self._log_requests: dict[int, int] = {}
         self._is_repair_requested = False
         self._delivered_index: int | None = None
@@ -373,6 +374,7 @@ class Replica:
 
     def _run_maintenance(self) -> None:
         log, leader = self.log, self.raft.leader
+        self._discard_unwritten_entries()
         self._disk.retry_failed_jobs()
         log.retry_failed_read()
         log.blobs.retry_failed_reads()
@@ -395,6 +397,14 @@ class Replica:
             request = RepairRequest(corruption.index, self.log.stable_index, terms, corruption.byte_count)
             for peer_id in self._outboxes:
                 self._network.send_control(peer_id, request)
+
+    def _discard_unwritten_entries(self) -> None:
+        """Uncommitted blobs may fill the disk, and only further commits release the older ones."""
+        if self._disk.is_writable():
+            self._writable_time = self.clock.now
+        elif self.clock.now > self._writable_time + UNWRITTEN_ENTRY_TIMEOUT:
+            self.raft.discard_unwritten_entries()
+            self.log.blobs.cancel_unneeded_writes()
 
     def _discard_incomplete_entries(self) -> None:
         """An uncommitted entry may have had the only copy of a torn or corrupt blob, and block recoveries."""

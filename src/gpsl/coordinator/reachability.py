@@ -5,6 +5,8 @@ Rules:
 - The leader observes the clients that a commit waits for, and a fixed sample for the times without training.
 - The followers probe those that the leader does not hear. A probed client writes to all replicas at once, so
   a client that is down, busy or cut off from all replicas is evidence against none.
+- The leader probes them too, and a client skips a replica from which nothing arrives. So a connection that is
+  dead in either direction is silent.
 - A client that only a follower hears is first told to reconnect: after an outage, TCP may retransmit late.
 - While the leader gains sessions it is working off handshakes, and the evidence starts again.
 - The successor must miss fewer clients than the leader, so that two replicas do not alternate.
@@ -118,7 +120,10 @@ class ReachabilityMonitor:
         for peer_id in sorted({*self.voter_ids} - {self._replica_id}) if silent_clients else ():
             self._send_message(peer_id, ProbeRequest(silent_clients, reconnecting_clients))
         self._transfer_leadership(term)
-        broadcast_command(self._environment, ObserveClients(sorted({*observed, *self._missed_clients})))
+        command = ObserveClients(sorted({*observed, *self._missed_clients}))
+        if len(self.voter_ids) > 1:
+            command.probed_clients = [(client, None) for client in silent_clients]
+        broadcast_command(self._environment, command)
 
     def _finish_round(self) -> set[int]:
         heard_clients, self._heard_clients = self._heard_clients, set()

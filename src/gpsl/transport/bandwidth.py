@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import socket
 import time
+from collections.abc import Callable
 
 BURST_S = 0.05
 SOCKET_BUFFER_S = 0.25
@@ -30,23 +31,25 @@ class BandwidthLimiter:
         self._buffer_bytes = bytes_per_s * SOCKET_BUFFER_S
         self._relays: set[asyncio.Task[None]] = set()
 
-    def relay_socket(self, remote: socket.socket) -> socket.socket:
+    def relay_socket(self, remote: socket.socket, on_download: Callable[[], None]) -> socket.socket:
         """Take over `remote`, and return a socket whose traffic passes through it at the capped rate."""
         # The sender fills the receive buffer at the link's full rate.
         if self._buffer_bytes < MAX_CHUNK_BYTES:
             remote.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, int(self._buffer_bytes))
         outer, inner = socket.socketpair()
         inner.setblocking(False)
-        relay = asyncio.create_task(self._run_relay(inner, remote))
+        relay = asyncio.create_task(self._run_relay(inner, remote, on_download))
         self._relays.add(relay)
         relay.add_done_callback(self._relays.remove)
         return outer
 
-    async def _run_relay(self, local: socket.socket, remote: socket.socket) -> None:
+    async def _run_relay(
+        self, local: socket.socket, remote: socket.socket, on_download: Callable[[], None]
+    ) -> None:
         with local, remote:
             copies = [
-                asyncio.create_task(self._copy_bytes(local, remote, self._upload)),
-                asyncio.create_task(self._copy_bytes(remote, local, self._download)),
+                asyncio.create_task(self._copy_bytes(local, remote, self._upload, lambda: None)),
+                asyncio.create_task(self._copy_bytes(remote, local, self._download, on_download)),
             ]
             try:
                 await asyncio.wait(copies, return_when=asyncio.FIRST_COMPLETED)
@@ -55,9 +58,12 @@ class BandwidthLimiter:
                     copy.cancel()
                 await asyncio.wait(copies)
 
-    async def _copy_bytes(self, source: socket.socket, target: socket.socket, bucket: _TokenBucket) -> None:
+    async def _copy_bytes(
+        self, source: socket.socket, target: socket.socket, bucket: _TokenBucket, on_data: Callable[[], None]
+    ) -> None:
         loop = asyncio.get_running_loop()
         with contextlib.suppress(OSError):
             while data := await loop.sock_recv(source, self._chunk_bytes):
+                on_data()
                 await bucket.take_bytes(len(data))
                 await loop.sock_sendall(target, data)

@@ -1,7 +1,10 @@
 """A framed, schema-checked asyncio connection over TLS or a Unix socket."""
 
 import asyncio
+import contextlib
 import socket
+import struct
+import time
 from collections import deque
 from collections.abc import Callable, Iterator
 from typing import Any, cast
@@ -26,6 +29,8 @@ MIN_WRITE_BYTES = 2**12
 WRITE_BUFFER_BYTES = 2**16
 MAX_BYTES_PER_ITERATION = 2**22
 """Returns control to the event loop during a long transfer to a fast reader."""
+_TCP_LAST_DATA_RECEIVED = struct.Struct("52xI")
+"""`tcpi_last_data_recv` of Linux's `struct tcp_info`, in milliseconds."""
 
 
 class Connection(asyncio.Protocol):
@@ -47,6 +52,8 @@ class Connection(asyncio.Protocol):
         self.on_resume: Callable[[], None] = lambda: None
         self.splitter = FrameSplitter(max_frame_bytes)
         self.received_bytes = 0
+        self._early_bytes = 0
+        self._received_at = time.monotonic()
         self.written_bytes = 0
         self.is_open = False
         self.transport: asyncio.Transport
@@ -82,6 +89,15 @@ class Connection(asyncio.Protocol):
     def get_unsent_bytes(self) -> int:
         return self._backlog_bytes + self.transport.get_write_buffer_size() if self.is_open else 0
 
+    def get_silence_s(self) -> float:
+        """Return the time since the last TCP segment with data, which need not complete a TLS record."""
+        silence_s = time.monotonic() - self._received_at
+        if self.is_open and (stream := self.transport.get_extra_info("socket")):
+            with contextlib.suppress(OSError):  # A bandwidth limit relays through a Unix socket.
+                info = stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_LAST_DATA_RECEIVED.size)
+                silence_s = min(silence_s, _TCP_LAST_DATA_RECEIVED.unpack(info)[0] / 1000)
+        return silence_s
+
     def close(self) -> None:
         """Close after the queued messages are written."""
         if self.is_open:
@@ -100,8 +116,14 @@ class Connection(asyncio.Protocol):
         self.is_open = True
         self.on_open()
 
+    def count_partial_record(self) -> None:
+        """Count one byte of an incomplete TLS record in advance, so that a slow link is not silent."""
+        self.received_bytes += 1
+        self._early_bytes, self._received_at = self._early_bytes + 1, time.monotonic()
+
     def data_received(self, data: bytes) -> None:
-        self.received_bytes += len(data)
+        self.received_bytes += max(len(data) - self._early_bytes, 1)
+        self._early_bytes, self._received_at = 0, time.monotonic()
         try:
             for payload in self.splitter.split_frames(data):
                 if not self.is_open:
@@ -172,6 +194,11 @@ class Connection(asyncio.Protocol):
             return self.decoder.decode(content)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             raise FrameError(f"malformed frame: {error}") from error
+
+
+def report_partial_record(protocol: asyncio.Protocol) -> None:
+    if isinstance(protocol, Connection) and protocol.is_open:
+        protocol.count_partial_record()
 
 
 async def attach_local_socket(local_socket: socket.socket, connection: Connection) -> Connection:

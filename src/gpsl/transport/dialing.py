@@ -12,6 +12,7 @@ from concurrent.futures import Future
 from aiohappyeyeballs import AddrInfoType, start_connection
 
 from gpsl.transport.bandwidth import BandwidthLimiter
+from gpsl.transport.connection import report_partial_record
 from gpsl.transport.proxy import is_proxy_bypassed, load_proxy, request_tunnel
 
 Address = tuple[str, int]
@@ -53,7 +54,7 @@ class Connector:
                     stream.close()
                     raise
                 if self._limiter:
-                    stream = self._limiter.relay_socket(stream)
+                    stream = self._limiter.relay_socket(stream, lambda: report_partial_record(protocol))
                 await asyncio.get_running_loop().create_connection(
                     lambda: protocol, sock=stream, ssl=context, server_hostname=address[0]
                 )

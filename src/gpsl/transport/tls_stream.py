@@ -10,6 +10,8 @@ import contextlib
 import ssl
 from typing import Any, cast
 
+from gpsl.transport.connection import report_partial_record
+
 MAX_PLAINTEXT_BYTES = 2**14
 MAX_RECORD_BYTES = 5 + MAX_PLAINTEXT_BYTES + 256
 """RFC 8446, section 5.2."""
@@ -43,6 +45,7 @@ class TlsServerStream(asyncio.Protocol, asyncio.Transport):
 
     def data_received(self, data: bytes) -> None:
         view, parts, has_ended = memoryview(data), [], False
+        was_established = self._is_established
         while (view or self._incoming.pending) and not has_ended and not self.is_closing():
             if view:
                 view = view[self._incoming.write(view[: MAX_RECORD_BYTES - self._incoming.pending]) :]
@@ -59,6 +62,8 @@ class TlsServerStream(asyncio.Protocol, asyncio.Transport):
         self._flush_records()
         if not self.is_closing() and (plaintext := b"".join(parts)):
             self._protocol.data_received(plaintext)
+        elif was_established:
+            report_partial_record(self._protocol)
         if has_ended:
             self.close()
             self._tcp.close()
