@@ -33,11 +33,17 @@ The ledger now knows which sums are readable: `SealWindow` commits first (`coord
 
 A boundary step drops only its tail, because the next epoch's order is independent of its head.
 
+The trainer now reports a failed step only after the updates of the earlier windows. Otherwise those would stay sealed during the pause, and a
+continuation at a lower rate would discard them.
+
+The simulation found three defects in the first version. Status kept showing a loss that the operator had accepted, while its drop waited for a sealed window.
+A key holder whose connection the leader had closed was deferred before it could reconnect. So was a restarted client between two refused attempts to join.
+
 ## Tests
 
 `tests/cluster_simulation/test_seals.py` fails a key holder before and after its key. The simulation refuses any `SkipBackward`, and any two
 different sums that share a sample, also in different windows, after disk losses too. Three planted bugs show that it can.
-`tests/compatibility/test_skipped_backward.py` continues a stored run.
+`tests/end_to_end/test_sealed_windows.py` kills a real leader at a seal, and `tests/compatibility/test_skipped_backward.py` continues a stored run.
 
 ## Cost
 

@@ -158,6 +158,7 @@ class SampleReports:
             self._head_error = VoidOpening(client, event.detail)
         else:
             self._membership.timers.record_progress(client)
+            self._held.pop((client, window.spec.window), None)  # The drop may wait for a sealed window.
             self.errors |= samples
 
     def process_errors(self) -> None:
