@@ -6,7 +6,9 @@ from fractions import Fraction
 class StoppingChecker:
     def __init__(self, max_unimproved_count):
         self._max_unimproved_count = max_unimproved_count
-        self._best_results = None
+        self._history = []
+        self._best_by_clients = {}
+        """The earlier best results that no result of the same clients has beaten. The last is the best."""
         self.restart_count(0)
 
     @property
@@ -17,12 +19,22 @@ class StoppingChecker:
         self._unimproved_count, self._restart_step = 0, step
 
     def add_evaluation(self, evaluation):
-        results, best = {result.client: result for result in evaluation.clients}, self._best_results
-        clients = results.keys() & (best or {}).keys()
-        if best is None or _compute_mean(results, clients or results) < _compute_mean(best, clients or best):
-            self._best_results, self._unimproved_count = results, 0
+        results = {result.client: result for result in evaluation.clients}
+        clients, best = frozenset(results), self._best_by_clients
+        is_record = all(_is_better(results, other) for other in self._history if other.keys() == clients)
+        has_best_clients = [clients] == list(best)[-1:]
+        self._history.append(results)
+        if is_record:
+            best.pop(clients, None)
+        if is_record and (has_best_clients or all(_is_better(results, other) for other in best.values())):
+            best[clients], self._unimproved_count = results, 0
         elif evaluation.step > self._restart_step:
             self._unimproved_count += 1
+
+
+def _is_better(results, other):
+    clients = results.keys() & other.keys()
+    return _compute_mean(results, clients or results) < _compute_mean(other, clients or other)
 
 
 def _compute_mean(results, clients):

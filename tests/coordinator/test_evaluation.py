@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from gpsl.coordinator.evaluation import DISCONNECTED_TIMEOUT_S, Evaluation
+from gpsl.coordinator.evaluation import DISCONNECTED_TIMEOUT_S, Evaluation, select_checkpoint
 from gpsl.ledger import commands
 from gpsl.ledger.early_stopping import EarlyStopping
 from gpsl.protocol import client_messages as wire
@@ -65,6 +65,15 @@ def test_required_evaluation_waits_until_the_client_departs():
     assert result.missing_clients == [1] and not result.is_partial and not evaluation.is_outdated(result)
     leader.run.apply_command(result, b"")
     assert leader.run.early_stopping.best_evaluation.missing_clients == [1]
+
+
+def test_committed_checkpoint_is_evaluated_while_later_windows_replicate():
+    committed = Leader(depth=1).run
+    committed.checkpoints.append(checkpoint := committed.latest_checkpoint)
+    proposed = replace(committed, step_count=1)
+    assert select_checkpoint(committed, proposed, are_equal=False) == checkpoint
+    for change in ({"checkpoints": []}, {"evaluation": commands.RecordEvaluation(0, 0, {}, [], [])}):
+        assert select_checkpoint(committed, replace(proposed, **change), are_equal=False) is None
 
 
 def test_pause_suspends_the_timeout_of_a_burst():

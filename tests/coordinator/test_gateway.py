@@ -91,6 +91,14 @@ def send_weights(gateway, window, byte_count):
     gateway.handle_command(local.ForwardBatch(spec, memoryview(bytes(byte_count)), assignments, span, True))
 
 
+def test_only_an_unfinished_upload_is_no_lack_of_progress(gateway, events):
+    channel = connect_client(gateway, build_join())
+    for byte_count, expected_clients in ((5000, []), (5000, [0]), (30, [])):
+        channel.received_bytes += byte_count
+        gateway.handle_heartbeat_timer()
+        assert events[-1].queued_clients == expected_clients
+
+
 @pytest.mark.parametrize("link_count", [1, LINK_COUNT])
 def test_client_with_a_prefix_of_the_chain_gets_a_session_and_the_rest(gateway, events, link_count):
     channel = connect_client(gateway, build_join(link_count))

@@ -92,6 +92,12 @@ def test_modality_lookup_table_is_applied(pixels, table, bits):
     assert_dicom_decodes(build_dicom(pixels, bits=8 * pixels.itemsize, ModalityLUTSequence=table), bits)
 
 
+def test_inverted_32_bit_pixels_keep_their_precision():
+    dataset = build_dicom(PIXELS_12, "MONOCHROME1", 12, BitsAllocated=32)
+    dataset.PixelData = (4095 - PIXELS_12).astype("<u4").tobytes()
+    assert_dicom_decodes(dataset)
+
+
 def test_palette_with_8_bit_entries_serves_16_bit_pixels():
     dataset = build_dicom(PIXELS_12, "PALETTE COLOR", 12)
     for colour in ("Red", "Green", "Blue"):

@@ -188,7 +188,7 @@ def test_a_foreign_certificate_behind_a_proxy_names_the_proxy(credentials, tmp_p
 def test_an_unusable_proxy_setting_is_named_without_its_password(url, monkeypatch):
     monkeypatch.setenv("HTTPS_PROXY", url)
     with pytest.raises(ConfigurationError, match="HTTPS_PROXY must have the form") as error:
-        Connector(uses_proxy=True)
+        Connector(uses_proxy=True).select_proxy(("replica.test", 7400))
     assert "secret" not in str(error.value)
 
 

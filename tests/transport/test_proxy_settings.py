@@ -3,6 +3,7 @@
 import pytest
 
 from gpsl.errors import ConfigurationError
+from gpsl.transport.dialing import Connector
 from gpsl.transport.proxy import is_proxy_bypassed, load_proxy
 
 
@@ -33,6 +34,14 @@ def test_no_proxy_matches_only_its_hosts(monkeypatch, value, matching_host, othe
 def test_password_keeps_its_bytes(monkeypatch, password, expected):
     monkeypatch.setenv("https_proxy", f"http://user:{password}@proxy.test:3128/")
     assert load_proxy() == (("proxy.test", 3128), b"user:" + expected)
+
+
+def test_unsupported_proxy_is_an_error_only_if_it_would_be_used(monkeypatch):
+    monkeypatch.setenv("https_proxy", "socks5://proxy.test:1080")
+    monkeypatch.setenv("no_proxy", "a.test")
+    assert Connector(uses_proxy=True).select_proxy(("a.test", 7400)) is None
+    with pytest.raises(ConfigurationError, match="must have the form"):
+        Connector(uses_proxy=True).select_proxy(("b.test", 7400))
 
 
 @pytest.mark.parametrize("password", ["2031#secret", "2031?secret", "a@secret/b"])

@@ -143,7 +143,10 @@ def _start_runner(config: ClientConfig, device: torch.device, stack: ExitStack) 
             f"{config.context.client_id!r}; give each client its own --state-dir and --records-dir"
         )
     limiter = BandwidthLimiter(config.max_mbit_per_s) if config.max_mbit_per_s else None
-    dialer = Dialer(Connector(uses_proxy=True, limiter=limiter))
+    connector = Connector(uses_proxy=True, limiter=limiter)
+    for address in config.replicas.get_client_addresses().values():
+        connector.select_proxy(address)  # An invalid setting ends the client before it dials.
+    dialer = Dialer(connector)
     runner = _LoggingRunner(config, ComputeResources(device, has_own_host=True), dialer)
     stack.callback(runner.stop)
     stack.callback(asyncio.create_task(runner.report_outages()).cancel)

@@ -106,6 +106,10 @@ class Evaluation:
             )
             self._sessions.send_request(client, request, reply_bytes)
 
+    def record_transfer(self, client: int) -> None:
+        if self._is_awaited(client):
+            self._last_progress_at = self._environment.get_time()
+
     def expects_reply(self, client: int, reply: ValidationReply) -> bool:
         return reply.evaluation_id == self.evaluation_id and reply.first_row == self._next_rows.get(client)
 
@@ -278,6 +282,16 @@ class Evaluation:
         if self._next_rows.get(client, 0) >= self._total_rows[client]:
             self._next_rows.pop(client, None)
         self.request_rows(client)
+
+
+def select_checkpoint(committed: RunState, proposed: RunState, are_equal: bool) -> Checkpoint | None:
+    """Return the committed checkpoint to evaluate. While replication is the bottleneck, the states differ."""
+    checkpoint = find_unevaluated_checkpoint(committed)
+    if are_equal:
+        return checkpoint
+    is_training = not (committed.is_finished or proposed.is_finished or proposed.early_stopping)
+    is_current = checkpoint in proposed.checkpoints and committed.evaluation == proposed.evaluation
+    return checkpoint if is_training and is_current else None
 
 
 def find_unevaluated_checkpoint(run: RunState) -> Checkpoint | None:

@@ -16,7 +16,7 @@ from gpsl.coordinator.blocks import propose_blocks
 from gpsl.coordinator.deferrals import Deferrals
 from gpsl.coordinator.environment import Environment, broadcast_command
 from gpsl.coordinator.epoch_opener import EpochOpener
-from gpsl.coordinator.evaluation import Evaluation, find_unevaluated_checkpoint
+from gpsl.coordinator.evaluation import Evaluation, select_checkpoint
 from gpsl.coordinator.membership import Membership
 from gpsl.coordinator.pipeline import Pipeline
 from gpsl.coordinator.proposer import Proposer
@@ -191,6 +191,8 @@ class RunLeader:
                     timers.record_contact(client)
                 for client in event.queued_clients:
                     timers.exclude_wait(client, event.interval_s)
+                    if self.evaluation and not self.pipeline:
+                        self.evaluation.record_transfer(client)
             case local.ClientTraffic():
                 self.activity.handle_traffic(event)
             case local.SessionOpened():
@@ -368,9 +370,8 @@ class RunLeader:
             self.evaluation.check_completion()
         elif (
             self._prepared.has_validation
-            and self._proposer.is_idle
             and (now >= self._next_evaluation_at or run.awaits_evaluation or self.phase is LeaderPhase.IDLE)
-            and (checkpoint := find_unevaluated_checkpoint(run))
+            and (checkpoint := select_checkpoint(self._committed, run, self._proposer.is_idle))
         ):
             interval_count = max(1, len(run.holdings) / CLIENTS_PER_EVALUATION_INTERVAL)
             self._next_evaluation_at = now + interval_count * MIN_EVALUATION_INTERVAL_S

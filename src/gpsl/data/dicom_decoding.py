@@ -50,7 +50,8 @@ def decode_dicom(dataset: pydicom.Dataset) -> Pixels:
     elif _get_number(dataset, "RescaleSlope", 1) < 0:
         is_inverted = not is_inverted  # Scaling to [0, 1] cancels all of a rescale but its sign.
     if is_inverted:
-        pixels = -pixels if pixels.dtype.kind == "f" else ~pixels
+        kind = pixels.dtype.kind  # Near 2**32, float32 would not resolve the values of `~pixels`.
+        pixels = -pixels if kind == "f" else pixels.max() - pixels if kind == "u" else ~pixels
     return _fill_padding(pixels, stored_values, dataset)
 
 

@@ -90,6 +90,7 @@ class Gateway:
     def handle_heartbeat_timer(self) -> None:
         contacts, queued_clients = [], []
         for peer in list(self._peers.values()):
+            is_uploading = peer.measure_upload()
             silent_intervals = peer.silence.update_counter(peer.channel.received_bytes)
             if silent_intervals * self.heartbeat_interval_s > self._roster.departure_timeout_s:
                 self._abort_peer(peer)
@@ -97,7 +98,7 @@ class Gateway:
                 has_session = self._sessions.get(peer.client) is peer
                 if has_session and not silent_intervals:
                     contacts.append(peer.client)
-                    if peer.flow and peer.flow.is_waiting_for_budget:
+                    if is_uploading or (peer.flow and peer.flow.is_waiting_for_budget):
                         queued_clients.append(peer.client)
                 if not peer.is_silent and not peer.channel.get_unsent_bytes():
                     peer.channel.send(
@@ -117,6 +118,9 @@ class Gateway:
             self._emit(local.CertificateInUse(peer.client, peer.identity.serial, peer.expires_at))
         if isinstance(message, wire.Heartbeat):
             return
+        peer.has_complete_message |= not isinstance(
+            message, wire.ActivationRows | wire.Pong | wire.UploadOffer
+        )
         if not peer.has_sent_hello:
             self._handle_hello(peer, message)
         elif peer.client is None:

@@ -16,6 +16,9 @@ from gpsl.transport.key_agreement import MaskingKey
 from gpsl.transport.silence import SilenceTimer
 from gpsl.transport.tls import Identity
 
+MIN_UPLOAD_BYTES = 1024
+"""In a heartbeat interval. Heartbeats alone take fewer."""
+
 
 class Channel(ByteCounters, Protocol):
     def send(self, *messages: msgspec.Struct) -> None: ...
@@ -58,6 +61,9 @@ class Peer:
     """In heartbeat intervals."""
     observed_bytes: int = 0
     """The received bytes at the last `ObserveClients` that named this client."""
+    has_complete_message: bool = False
+    """Whether a whole reply or report has arrived since the last `measure_upload`."""
+    _measured_bytes: int = 0
     _lazy_messages: deque[Iterator[msgspec.Struct]] = dataclasses.field(default_factory=deque)
     """What the channel has yet to take, in order."""
 
@@ -65,6 +71,18 @@ class Peer:
     def is_silent(self) -> bool:
         """Sending to such a peer would keep it from noticing a one-way failure and reconnecting."""
         return self.silence.get_duration(self.channel.received_bytes) >= wire.SILENT_HEARTBEAT_LIMIT
+
+    def measure_upload(self) -> bool:
+        """Return whether one reply has been arriving ever since the last call.
+
+        An interval in which a message ends does not count, so a client that repeats invalid ones times out.
+        """
+        byte_count, has_message = (
+            self.channel.received_bytes - self._measured_bytes,
+            self.has_complete_message,
+        )
+        self._measured_bytes, self.has_complete_message = self.channel.received_bytes, False
+        return byte_count >= MIN_UPLOAD_BYTES and not has_message
 
     def get_download_flow(self, is_paced: bool) -> Flow | None:
         """A request that is not paced still follows the earlier ones."""

@@ -169,7 +169,7 @@ class Contact(Message):
 
     clients: list[int]
     queued_clients: list[int]
-    """Those of them whose transfers wait for the gateway's budget, which is no lack of progress."""
+    """Those that upload a reply or wait for the gateway's budget, which is no lack of progress."""
     interval_s: float
 
 

@@ -13,7 +13,7 @@ from aiohappyeyeballs import AddrInfoType, start_connection
 
 from gpsl.transport.bandwidth import BandwidthLimiter
 from gpsl.transport.connection import report_partial_record
-from gpsl.transport.proxy import is_proxy_bypassed, load_proxy, request_tunnel
+from gpsl.transport.proxy import Proxy, is_proxy_bypassed, load_proxy, request_tunnel
 
 Address = tuple[str, int]
 
@@ -30,7 +30,7 @@ class Connector:
 
     def __init__(self, uses_proxy: bool = False, limiter: BandwidthLimiter | None = None) -> None:
         """With `uses_proxy`, the environment variables `HTTPS_PROXY` and `NO_PROXY` apply."""
-        self._proxy = load_proxy() if uses_proxy else None
+        self._uses_proxy = uses_proxy
         self._limiter = limiter
         self._lookups: dict[Address, Future[list[AddrInfoType]]] = {}
         self._known_addresses: dict[Address, list[AddrInfoType]] = {}
@@ -40,7 +40,7 @@ class Connector:
         self, address: Address, protocol: asyncio.Protocol, context: ssl.SSLContext, timeout_s: float
     ) -> None:
         """Connect `protocol`, or raise `OSError`. `timeout_s` starts after the name lookup."""
-        proxy = None if self._proxy is None or is_proxy_bypassed(*address) else self._proxy
+        proxy = self.select_proxy(address)
         candidates = await self._resolve_address(proxy.address if proxy else address)
         # An address may accept connections and then not serve, so another one goes first after a failure.
         shift = self._failure_counts.get(address, 0) % len(candidates)
@@ -66,6 +66,10 @@ class Connector:
                     f"proxy intercepts TLS and must exempt {address[0]}, or the bundle is of another cluster"
                 ) from error
             raise
+
+    def select_proxy(self, address: Address) -> Proxy | None:
+        """Raise `ConfigurationError` for an invalid `HTTPS_PROXY`, unless `NO_PROXY` exempts `address`."""
+        return load_proxy() if self._uses_proxy and not is_proxy_bypassed(*address) else None
 
     def is_waiting_for_lookup(self) -> bool:
         return any(
