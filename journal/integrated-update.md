@@ -1,5 +1,7 @@
 # Integrating the Task's optimizer over a window
 
+Independent Tasks later broke several of these constants. [That entry](high-adam-rate.md) has what replaced them.
+
 ## The problem
 
 The [natural gradient](client-update.md) is another optimizer than the user's, so more rounds did not bring it closer to exact training. It

@@ -1,5 +1,7 @@
 # A staleness ramp for every model, and a trial that loses no step
 
+Independent Tasks later broke several of these constants. [That entry](high-adam-rate.md) has what replaced them.
+
 ## The problem
 
 The [earlier schedule](automatic-schedule.md) had a cliff: 19 rounds, some hundreds, or exact training. Its failed trial also discarded committed steps.

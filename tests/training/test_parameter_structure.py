@@ -4,6 +4,7 @@ import random
 
 import pytest
 import torch
+from msgspec.structs import replace
 from torch import nn
 
 import gpsl
@@ -185,6 +186,10 @@ def test_state_without_names_keeps_its_parameter_order(source):
 class HorizonTask(ConfigurableTask):
     """Without `has_scheduler`, a hook lowers the rate."""
 
+    def __init__(self):
+        super().__init__()
+        self.epoch_count, self.unseeded = self.training_settings.epochs, random.SystemRandom().random()
+
     def build_optimizer(self, parameters):
         def lower_rate(optimizer, *_):
             optimizer.param_groups[0]["lr"] /= 2
@@ -210,11 +215,15 @@ class HorizonTask(ConfigurableTask):
 def test_continuation_takes_the_new_horizon_and_keeps_what_the_steps_changed(has_scheduler, expected_rate):
     run = SplitRun({"has_scheduler": has_scheduler}, task_name=f"{__name__}:HorizonTask")
     run.train_windows()
+    unseeded = run.trainer._engine.model.task.unseeded
+    run.settings = replace(run.settings, training=replace(run.settings.training, epochs=2))
+    run.replace_trainer()
     change = RateChange(STEP_COUNT, STEP_COUNT, 1.0)
     plan = messages.RunPlan(run.pipeline, 24, run.layout, learning_rate_factor=3.0, rate_change=change)
     run.send_request(messages.Restore(run.attempt, plan, DIGEST))
     run.train_window(run.batches[:1])
     model = run.trainer._engine.model
     assert (model.task.total_steps, model.task.step) == (24, 13)
+    assert (model.task.epoch_count, model.task.unseeded) == (2, unseeded)
     for half in (model.client, model.server):
         assert half.optimizer.param_groups[0]["lr"] == pytest.approx(expected_rate)

@@ -36,6 +36,7 @@ class Window(NamedTuple):
 
 class TrainingEngine:
     def __init__(self, settings: RunSettings, device: torch.device) -> None:
+        self._settings = settings
         self._training, self._device = settings.training, device
         self._set_threads(PipelineSettings())
         self.model = SplitModel(load_task(settings), self._training.seed, device)
@@ -62,6 +63,8 @@ class TrainingEngine:
         self.plan, model, change, trees = plan, self.model, plan.rate_change, decode_state(state)
         self._set_threads(plan.pipeline)
         if change:
+            with model.preserve_shared_state():
+                model.task_state.remove_limit_values(trees, lambda: load_task(self._settings))
             model.remove_horizon_values(trees, plan.pipeline, change.previous_total_steps, plan.total_steps)
         model.prepare_restore(trees, plan.pipeline, plan.total_steps, plan.layout)
         if change:
