@@ -85,7 +85,7 @@ def _check_current_epoch(
     holdings = {
         client: count
         for client, count in enumerate(epoch.holdings.tolist())
-        if client in run.holdings and (count or epoch.allocations[client])
+        if client in run.holdings and (count or epoch.allocations[client] or not run.holdings[client])
     }
     absent_clients = (absent_clients & holdings.keys()).union(departing_clients) - admitted_counts.keys()
     total_counts = Counter(unreadable_counts)
