@@ -8,6 +8,7 @@ from gpsl.ledger import commands
 from gpsl.ledger.early_stopping import EarlyStopping
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import trainer_messages as trainer
+from gpsl.settings import RunSettings, TrainingSettings
 from tests.coordinator.test_pipeline import CLIENTS, STEP_COUNT, Leader
 
 
@@ -74,6 +75,20 @@ def test_committed_checkpoint_is_evaluated_while_later_windows_replicate():
     assert select_checkpoint(committed, proposed, are_equal=False) == checkpoint
     for change in ({"checkpoints": []}, {"evaluation": commands.RecordEvaluation(0, 0, {}, [], [])}):
         assert select_checkpoint(committed, replace(proposed, **change), are_equal=False) is None
+
+
+def test_requests_with_large_weights_wait_for_earlier_ones():
+    leader = Leader(depth=1, weights_bytes=2**25)
+    leader.run.settings = RunSettings(TrainingSettings(2, max_in_flight_bytes=2**26))
+    leader.send_to_gateway = lambda gateway, command: None
+    for client in CLIENTS:
+        leader.sessions.open_session(client, 0)
+    evaluation = Evaluation(7, leader.run, leader.run.latest_checkpoint, leader, leader.sessions)
+    evaluation.handle_trainer_reply(trainer.EvaluationBegun(7, memoryview(leader.weights)))
+    for client in CLIENTS:
+        assert finish_evaluation(leader, evaluation) is None and evaluation.get_awaited_clients() == {client}
+        send_reply(evaluation, client)
+    assert finish_evaluation(leader, evaluation).missing_clients == []
 
 
 def test_pause_suspends_the_timeout_of_a_burst():

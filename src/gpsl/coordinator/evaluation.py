@@ -66,6 +66,9 @@ class Evaluation:
         self._unreadable_counts: Counter[int] = Counter()
         self._emptied_clients: set[int] = set()
         self._omitted_clients: set[int] = set()
+        self._requested_clients: set[int] = set()
+        self._queued_clients: set[int] = set()
+        """They wait for their request, because each request in flight holds a copy of the weights."""
         self._total_rows: dict[int, int] = {}
         self._clients_at_trainer: set[int] = set()
         self._weights: memoryview | None = None
@@ -91,10 +94,16 @@ class Evaluation:
 
     def get_awaited_clients(self) -> set[int]:
         """Return the clients that owe a reply."""
-        return set(filter(self._is_awaited, self._next_rows))
+        return set(filter(self._is_awaited, self._next_rows)) - self._queued_clients
 
     def request_rows(self, client: int) -> None:
+        self._queued_clients.discard(client)
         if self._weights is not None and self._is_awaited(client):
+            self._requested_clients.discard(client)
+            if client in self._sessions and not self._has_request_capacity():
+                self._queued_clients.add(client)
+                return
+            self._requested_clients.add(client)
             client_count, reply_bytes = len(self._next_rows), self._max_rows * self._row_bytes
             request = ValidationRequest(
                 self.evaluation_id,
@@ -189,6 +198,8 @@ class Evaluation:
         if self._run.is_paused and not self._run.is_finished:
             self._last_progress_at = self._environment.get_time()
             self._burst_start_times.clear()
+        while self._queued_clients and self._has_request_capacity():
+            self.request_rows(min(self._queued_clients))
         if self.is_required:
             self._repeat_failed_requests()
         if next(self._iterate_pending_clients(), None) is None or self._is_expired():
@@ -201,6 +212,14 @@ class Evaluation:
             self._environment.send_to_trainer(
                 trainer.FinishEvaluation(self.evaluation_id, self.checkpoint.step, missing_clients)
             )
+
+    def _has_request_capacity(self) -> bool:
+        assert self._weights is not None
+        limit_bytes = max(self._run.settings.training.max_in_flight_bytes * MEMORY_FRACTION, MAX_REPLY_BYTES)
+        if len(self._requested_clients) * len(self._weights) > limit_bytes:
+            clients = self._requested_clients - self._failure_times.keys()
+            self._requested_clients = {c for c in clients if c in self._sessions and self._is_awaited(c)}
+        return len(self._requested_clients) * len(self._weights) <= limit_bytes
 
     def _get_departed_clients(self) -> Set[int]:
         """Without early stopping, training goes on, and later departures do not concern the checkpoint."""
