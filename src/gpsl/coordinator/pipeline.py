@@ -34,6 +34,8 @@ from gpsl.sampling.deferral import is_within_deferral_limits
 from gpsl.sampling.schedule import Cursor, Selection
 from gpsl.schedule.windows import PlannedWindow
 
+MAX_OPENING_S = 0.5
+"""Further windows open in the next call. Hundreds with substitutes would look like a hung leader."""
 MAX_UNANSWERED_WEIGHTS_BYTES = 16 * 2**20
 MIN_REQUEST_BYTES = 2**12
 """What a request without weights counts for: the gateways' and the clients' work on it."""
@@ -269,7 +271,8 @@ class Pipeline:
                 )
             )
             self._next_to_train += 1
-        while self._open_window():
+        deadline = self._environment.get_time() + MAX_OPENING_S
+        while self._open_window() and self._environment.get_time() < deadline:
             pass
 
     def _restore_trainer(self) -> None:
