@@ -12,6 +12,9 @@ free one, so the last hole alone took 1.4 million rounds.
 most candidates are void, so listing them costs about as much as the void set itself. Each `CommitWindow` has its limit
 of rounds, and older entries have none, so stored runs replay to the same rows. The audit has its own copy.
 
+Opening all 458 windows still took 18 s of CPU time in one call, and on an overloaded machine the leader counted as hung.
+It now opens windows for half a second at a time. A departure while all of them are open still selects them anew in one call.
+
 **Rejected.** Drawing by rank among the free samples: one more unreadable sample would shift every substitute, so the
 time at which a file is found would change the result. Vectorizing the rounds keeps the rows, but still needs a round
 for each void sample.

@@ -215,6 +215,7 @@ class ReferenceEpoch:
             missed_count = self.skipped_counts[client] + planned.count(client)
             if missed_count <= scenario.max_return_fraction * len(later):
                 break
+        self.end_deferral(client, sum(window_row_counts))
         for offset in draw_return_offsets(len(later), missed_count, self._seed, step, client).tolist():
             later.insert(offset, client)
         self.slots = [
@@ -223,7 +224,6 @@ class ReferenceEpoch:
             if owner != client or i in dict(slots)
         ] + later
         self._planned_rows[client] = self._kept_rows[client] = len(self.used_samples) + sum(window_row_counts)
-        self.end_deferral(client, sum(window_row_counts))
         self.skipped_counts[client] = 0
         self.departed_clients.discard(client)
         return window_row_counts is planned_row_counts
