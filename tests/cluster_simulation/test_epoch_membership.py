@@ -154,3 +154,17 @@ def test_each_session_repeats_all_withdrawals_of_its_client(monkeypatch):
         *[(match_command(commands.DrawBlock, epoch=epoch), leave_briefly) for epoch in (0, 2)], epochs=5
     )
     assert len(set(withdrawals[-2:])) == 2
+
+
+def test_client_whose_dataset_was_empty_enters_when_its_data_is_back():
+    def restart_without_data(faults, clients):
+        faults._pause_client(clients[0], 9.0)
+        clients[2].sample_count = 0
+        clients[2].start()
+        faults._scheduler.schedule(3.0, setattr, clients[2], "sample_count", 16)
+
+    simulation = run_with_triggers(
+        (match_command(commands.CommitWindow), lambda f, clients: f._announce_departure(clients[2], 1000.0)),
+        (match_command(commands.DrawBlock, epoch=1), restart_without_data),
+    )
+    assert 0 in simulation.clients[2].saved_sample_counts and list_dropped_counts(simulation)[1] == 0

@@ -1,7 +1,7 @@
 """Admits a departed client that is back to the epoch whose opening it has missed.
 
 It takes its inventory alone, becomes an absent member, and then returns like any other. A client with other
-tensor types, or with a shortfall that the drop guard refuses, waits for the next epoch.
+tensor types, or with a shortfall that the drop guard refuses, is asked again after a while.
 """
 
 import sys
@@ -9,6 +9,7 @@ from collections.abc import Callable
 
 from gpsl.consensus.interface import MAX_PAYLOAD_BYTES
 from gpsl.coordinator.drop_guard import check_admission
+from gpsl.coordinator.epoch_opener import RECOUNT_HEARTBEATS
 from gpsl.coordinator.inventory import build_allocation, describe_layout_mismatch
 from gpsl.coordinator.membership import Membership, is_excluded_by_operator
 from gpsl.coordinator.proposer import Proposer
@@ -16,7 +17,7 @@ from gpsl.coordinator.readmission import plan_admission
 from gpsl.coordinator.row_changes import RowChanges
 from gpsl.coordinator.session_arbiter import SessionArbiter
 from gpsl.coordinator.sessions import Sessions
-from gpsl.protocol.client_messages import Inventory, InventoryRequest
+from gpsl.protocol.client_messages import Inventory, InventoryRequest, get_heartbeat_interval_s
 from gpsl.sampling.draws import MAX_POOL_SAMPLES
 
 MAX_ADMITTED_SAMPLES = MAX_PAYLOAD_BYTES // 5
@@ -41,6 +42,8 @@ class Admissions:
         self._membership = membership
         self._requests: dict[int, InventoryRequest] = {}
         self._inventories: dict[int, Inventory] = {}
+        self._retry_times: dict[int, float] = {}
+        self._now = 0.0
 
     def handle_session_opened(self, client: int) -> None:
         """A repeated request keeps its id, since a slow load can outlast its connection."""
@@ -50,7 +53,11 @@ class Admissions:
         else:
             self._request_inventory(client)
 
-    def handle_tick(self) -> None:
+    def handle_tick(self, now: float) -> None:
+        self._now = now
+        for client in [client for client, time in self._retry_times.items() if time <= now]:
+            del self._retry_times[client]
+            self._requests.pop(client, None)  # With a new id, the client loads its dataset again.
         for client in self._run.departures:
             if client in self._sessions and not self._has_current_request(client):
                 self._request_inventory(client)
@@ -62,7 +69,8 @@ class Admissions:
     def admit_clients(self, on_committed: Callable[[], None]) -> None:
         for client in sorted(self._inventories):
             if not self._has_current_request(client):
-                del self._inventories[client], self._requests[client]
+                del self._inventories[client]
+                self._requests.pop(client, None)
             elif self._changes.is_idle and client not in self._arbiter.get_conflicting_clients():
                 self._admit_client(client, self._inventories.pop(client), on_committed)
 
@@ -70,7 +78,9 @@ class Admissions:
         run = self._run
         assert run.epoch
         if problem := self._check_inventory(client, inventory):
-            self._membership.report_problem(client, f"{problem}; it waits for the next epoch")
+            self._membership.report_problem(client, f"{problem}; retrying")
+            interval_s = get_heartbeat_interval_s(run.settings.cluster.departure_timeout_s)
+            self._retry_times[client] = self._now + RECOUNT_HEARTBEATS * interval_s
             return
         members = list(filter(None, run.epoch.allocations))
         input_limit = next(filter(None, (member.max_input_magnitude for member in members)), None)

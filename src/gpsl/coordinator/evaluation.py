@@ -60,7 +60,7 @@ class Evaluation:
         self.started_at = self._last_progress_at = environment.get_time()
         members = [client for client, allocation in enumerate(run.epoch.allocations) if allocation]
         self._initial_departures = set(run.departures)
-        self._next_rows = dict.fromkeys(members, 0)
+        self._next_rows = dict.fromkeys([*members, *run.departures], 0)  # A departed one may be admitted.
         self._failure_times: dict[int, float] = {}
         self._burst_start_times: dict[int, float] = {}
         self._unreadable_counts: Counter[int] = Counter()

@@ -266,7 +266,7 @@ class RunLeader:
         windows = self.pipeline.windows.values() if self.pipeline else ()
         is_trainer_busy = any(window.phase in (Phase.TRAINING, Phase.UPDATING) for window in windows)
         self.activity.handle_tick(() if is_trainer_busy else self.find_awaited_clients()[0])
-        self._admissions.handle_tick()
+        self._admissions.handle_tick(now)
         self.membership.timers.propose_record(self._proposer, self.membership.presence.offline_clients)
         if self._run.is_finished or self._run.is_paused or self.resumes_at:
             self.speed_meter.discard_round()
