@@ -8,10 +8,13 @@ import uvloop
 from gpsl.cli.run import _wait_for_run
 from gpsl.deployment.operator import NoLeaderError, Operator
 from gpsl.errors import GpslError
+from gpsl.ledger.epoch_loss import EpochLoss
 from gpsl.ledger.run_state import Checkpoint
 from gpsl.ledger.state import PastRun
 from gpsl.protocol import operator_messages as api
 from gpsl.settings import RunSettings
+
+LOSS = EpochLoss(0, [10] * 10, [1] * 10)
 
 
 def build_status(run_id):
@@ -29,13 +32,22 @@ def build_operator(statuses, replies):
 
 
 def wait_for_past_run(is_interrupted):
-    run = PastRun(b"\x01", RunSettings(), 1, [Checkpoint(9, 9, b"")], None, is_interrupted=is_interrupted)
+    run = PastRun(
+        b"\x01",
+        RunSettings(),
+        1,
+        [Checkpoint(9, 9, b"")],
+        None,
+        is_interrupted=is_interrupted,
+        epoch_losses=[LOSS],
+    )
     _wait_for_run(build_operator([build_status("02")] * 2, [api.RunList([run])]), "01", None)
 
 
 def test_wait_reports_a_run_that_ended_before_the_next_one_started(capsys):
     wait_for_past_run(is_interrupted=False)
-    assert "Run 01 ended after step 9" in capsys.readouterr().out
+    output = capsys.readouterr().out
+    assert "Run 01 ended after step 9" in output and str(LOSS) in output
     with pytest.raises(GpslError, match="stopped after step 9"):
         wait_for_past_run(is_interrupted=True)
 

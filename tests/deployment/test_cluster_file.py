@@ -17,7 +17,9 @@ def test_replica_tables_determine_ports_and_replica_count(tmp_path):
     text = '[task]\ncut = "a"\n[[replicas]]\nhost = "a.example"\n[[replicas]]\nhost = "::1"\npeer_port = 9\n'
     cluster_file = load_cluster_file(write_file(tmp_path, text), ["training.epochs=4"])
     assert cluster_file.replicas == [ReplicaAddress("a.example", 7400, 7401), ReplicaAddress("::1", 7400, 9)]
-    expected = RunSettings(TrainingSettings(epochs=4), ClusterSettings(replicas=2), {"cut": "a"})
+    expected = RunSettings(
+        TrainingSettings(epochs=4), ClusterSettings(replicas=2), {"cut": "a"}, has_independent_seeds=True
+    )
     assert cluster_file.get_run_settings() == expected
 
 

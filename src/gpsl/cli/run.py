@@ -18,7 +18,7 @@ from gpsl.cli.common import (
     print_lines,
 )
 from gpsl.cli.metrics import show_metrics
-from gpsl.cli.status import describe_loss, format_delay, format_losses, format_progress
+from gpsl.cli.status import describe_loss, format_delay, format_epoch_losses, format_losses, format_progress
 from gpsl.errors import ConfigurationError, GpslError, TaskError
 
 if TYPE_CHECKING:
@@ -266,7 +266,10 @@ def _report_past_run(operator: "Operator", run_id: str, step: int | None) -> Non
     step_count = run.checkpoints[-1].step if run.checkpoints else 0
     if run.is_interrupted and (step is None or step_count < step):
         raise GpslError(f"the run was stopped after step {step_count}")
-    print_lines(f"Run {run.run_id.hex()} ended after step {step_count:,}, and another run has started.")
+    print_lines(
+        f"Run {run.run_id.hex()} ended after step {step_count:,}, and another run has started.",
+        *format_epoch_losses(run.epoch_losses),
+    )
 
 
 def _wait_for_run(operator: "Operator", run_id: str, step: int | None) -> None:

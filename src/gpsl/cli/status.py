@@ -16,6 +16,7 @@ from gpsl.cli.common import (
 )
 
 if TYPE_CHECKING:
+    from gpsl.ledger.epoch_loss import EpochLoss
     from gpsl.protocol.operator_messages import GuardedLoss, LeaderStatus, ReplicaStatus, RunStatus
 
 MAX_LISTED_ITEMS = 20
@@ -172,10 +173,14 @@ def describe_loss(loss: "GuardedLoss") -> list[str]:
     ]
 
 
-def format_losses(run: "RunStatus") -> Iterator[str]:
+def format_epoch_losses(epoch_losses: "list[EpochLoss]") -> Iterator[str]:
     """Yield what each incomplete epoch lacks, the latest epoch first."""
-    losses = [str(loss) for loss in reversed(run.epoch_losses) if not loss.is_complete]
+    losses = [str(loss) for loss in reversed(epoch_losses) if not loss.is_complete]
     yield from _format_items("Incomplete epochs", losses)
+
+
+def format_losses(run: "RunStatus") -> Iterator[str]:
+    yield from format_epoch_losses(run.epoch_losses)
     yield from _format_items("Clients that report no training samples", run.empty_clients)
 
 

@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 
 from gpsl.ledger import commands
+from gpsl.ledger.epoch_loss import EpochLoss
 from gpsl.ledger.run_state import Checkpoint, Effects, RunState
 from gpsl.settings import RunSettings
 
@@ -25,6 +26,7 @@ class PastRun(msgspec.Struct, frozen=True):
     evaluation: commands.RecordEvaluation | None
     abandonment: commands.AbandonedRun | None = None
     is_interrupted: bool = False
+    epoch_losses: list[EpochLoss] = []
 
 
 class ClusterState(msgspec.Struct):
@@ -117,7 +119,14 @@ def summarize_run(run: RunState) -> PastRun:
     if run.initialization and run.latest_checkpoint not in checkpoints:
         checkpoints.append(run.latest_checkpoint)
     return PastRun(
-        run.run_id, run.settings, run.first_log_index, checkpoints, run.evaluation, None, run.is_interrupted
+        run.run_id,
+        run.settings,
+        run.first_log_index,
+        checkpoints,
+        run.evaluation,
+        None,
+        run.is_interrupted,
+        run.get_epoch_losses(),
     )
 
 
