@@ -1,13 +1,14 @@
 """The automatic schedule on real processes: faults change neither it nor the weights."""
 
 import itertools
+import time
 
 import pytest
 
 from gpsl.ledger.commands import CommitWindow
 from gpsl.protocol import operator_messages as api
 from gpsl.settings import SYNTHETIC_TASK
-from tests.end_to_end.cluster import CLIENT_COUNT, Cluster, assert_same_result
+from tests.end_to_end.cluster import CLIENT_COUNT, POLL_INTERVAL_S, Cluster, assert_same_result
 from tests.end_to_end.command import Simulation
 
 STEP_COUNT = 100_000
@@ -45,6 +46,13 @@ def restart_processes(cluster, target):
         cluster.processes.kill_replica(replica)
     for replica in replicas:
         cluster.processes.start_replica(replica)
+
+
+def wait_for_run_step(cluster, step):
+    """A restarted replica answers for the previous run until it has caught up."""
+    while (run := cluster.run(cluster.operator.wait_for_step(step)).run).run_id != cluster.run_id.hex():
+        time.sleep(POLL_INTERVAL_S)
+    return run
 
 
 def stop_paused_run(cluster):
@@ -116,7 +124,7 @@ def test_faults_through_a_failed_trial_and_the_ramp_give_the_weights_of_a_run_wi
         disturbed.run_id = bytes.fromhex(run.run_id)
         disturbed.call_leader(api.PauseRun(last_step))
         for step, target in zip(expected_schedules, targets, strict=False):
-            assert disturbed.run(disturbed.operator.wait_for_step(step)).run.phase == "training"
+            assert wait_for_run_step(disturbed, step).phase == "training"
             restart_processes(disturbed, target)
         result, schedules = stop_paused_run(disturbed)
         assert get_last_checkpoint(disturbed) == expected_checkpoint

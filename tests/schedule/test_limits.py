@@ -178,7 +178,7 @@ def test_large_client_half_with_most_of_the_parameters_gets_the_least_staleness(
     assert choose_settings(sizes=replace(transformer, cut_value_count=96)).max_staleness_steps == 182
 
 
-@pytest.mark.parametrize(("rate", "staleness"), [(0, 1464), (1e-4, 160), (1e-3, 16), (2e-3, 8), (3e-3, 1)])
+@pytest.mark.parametrize(("rate", "staleness"), [(0, 1464), (1e-4, 160), (1e-3, 16), (2e-3, 1)])
 def test_rate_limits_the_staleness(rate, staleness):
     pipeline = choose_settings(sizes=replace(MLP_SIZES, client_learning_rate=rate), trial=False)
     schedule = ScheduleController(pipeline, 117_188).get_schedule(100_000)

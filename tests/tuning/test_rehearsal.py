@@ -49,7 +49,7 @@ def test_sequence_model_keeps_the_accuracy_that_a_fixed_staleness_loses():
 @pytest.mark.timeout(900)
 @pytest.mark.parametrize(
     ("index", "is_abandoned", "max_round_count"),
-    [(4040, False, 20), (513, True, 200)],
+    [(4040, False, 20), (513, True, 40_000)],  # The rate of Task 513 needs exact training.
     ids=["passed", "failed"],
 )
 def test_trial_keeps_the_accuracy_of_exact_training(index, is_abandoned, max_round_count):

@@ -16,7 +16,6 @@ from gpsl.schedule import trial
 from gpsl.schedule.controller import DEPTH, HIGH_RATE_REASON, OVERLAPPING_DEPTH, divide_staleness
 from gpsl.schedule.memory import TensorSizes, describe_memory_excess
 from gpsl.schedule.staleness import (
-    MIN_STALENESS,
     choose_round_factor,
     compute_max_staleness,
     compute_rate_limit,
@@ -28,8 +27,9 @@ MIN_ROUNDS_PER_EPOCH = 2
 """The pipeline drains after each epoch, so more staleness would save little time."""
 WIDE_STEP_BYTES = 2**20
 """From this many bytes of activations in a step, transfers take a relevant part of each round."""
+MIN_STALENESS = 8
 PARAMETERS_PER_STALE_STEP = 5000
-"""A staleness below MIN_STALENESS pays for the integrated update's state only with fewer parameters."""
+"""Below both limits, the staleness saves too little to pay for the integrated update and its state."""
 
 LONGEST_STALL_S = 30.0
 LEADER_BYTES_PER_S = 1.25e9

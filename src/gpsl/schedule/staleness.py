@@ -23,8 +23,8 @@ SMALL_CLIENT_SIZE = 200_000
 LEVELS_PER_DOUBLING = 4
 MAX_ROUND_RATE = 0.016
 """The limit on the staleness times Adam's rate, which is how far a weight can move without feedback."""
-MIN_STALENESS = 8
-"""Less saves too little time to pay for the integrated update, which loses accuracy at high rates."""
+MIN_RATE_LIMIT = 16
+"""A rate that allows less staleness trains exactly: deep client halves lose accuracy at any staleness."""
 SGD_RATE_PER_ADAM_RATE = 100
 """SGD at 0.01 with a momentum of 0.9 counts as Adam at 0.001."""
 
@@ -50,7 +50,7 @@ def choose_round_factor(total_steps: int, sizes: TensorSizes) -> float:
 def compute_rate_limit(adam_rate: float) -> float:
     """Return the largest staleness that a client-side learning rate allows."""
     limit = round(MAX_ROUND_RATE / adam_rate, 0) if adam_rate > 0 else math.inf
-    return limit if limit >= MIN_STALENESS else 1
+    return limit if limit >= MIN_RATE_LIMIT else 1
 
 
 def compute_max_staleness(total_steps: int, round_factor: float) -> int:
