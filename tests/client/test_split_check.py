@@ -67,6 +67,11 @@ class ExtraState(Plain):
         return torch.ones(2)
 
 
+class DictionaryState(Plain):
+    def get_extra_state(self):
+        return {"threshold": 0.5}
+
+
 class Detached(Plain):
     def forward(self, inputs):
         return self.head(self.body(inputs).detach())
@@ -114,6 +119,7 @@ def test_equal_halves_are_accepted(caplog, model_class):
         (MissingSkipConnection, "the halves fail, unlike the unsplit model: AttributeError"),
         (HiddenSharedWeight, "in step 1, the gradient of 'body.0.bias' differs"),
         (ExtraState, "the exported tensor '_extra_state' differs"),
+        (DictionaryState, "the state_dict entry '_extra_state' is a dict"),
         (CountingClient, "the code before 'body.1' depends on .*call_count"),
         (LateUnfreezing, "the code before 'body.1' depends on .*progress.step"),
         (PeriodicScale, "the code before 'body.1' depends on .*step"),

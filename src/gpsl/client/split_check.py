@@ -80,6 +80,18 @@ def _check_batch(settings: RunSettings, inputs: Any) -> None:
             assert isinstance(server, ModelPart)
             check_state_independence(task, client, part_inputs[0])
             _compare_training(task, client, server, part_inputs[0])
+            if client is model and type(task).export_state_dict is Task.export_state_dict:
+                _check_exportable_state(client.cut.model)
+
+
+def _check_exportable_state(model: nn.Module) -> None:
+    for key, value in model.state_dict().items():
+        if not isinstance(value, torch.Tensor):
+            raise CutError(
+                f"the state_dict entry {key!r} is a {type(value).__name__}, which a safetensors file cannot "
+                "hold, so the export would not load into the unsplit model; return a tensor from "
+                "get_extra_state, or override export_state_dict to export the tensors alone"
+            )
 
 
 def _record_inputs(model: nn.Module, part: ModelPart, inputs: Any) -> list[Any]:
