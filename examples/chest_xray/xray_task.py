@@ -178,6 +178,9 @@ class ChestXrayTask(gpsl.Task):
         return self._load_images(client, "validation.csv")
 
     def _build_halves(self) -> tuple[torch.nn.Module, torch.nn.Module]:
+        if self.settings.bottleneck_channels and self.settings.weights == "random":
+            # Each half is built from its own seed, but the decoder must fit the client half's encoder.
+            torch.manual_seed(self.training_settings.seed)
         suffix = ".encoder" if self.settings.bottleneck_channels else ""
         return gpsl.split_model(self.build_unsplit_model(), self.settings.cut + suffix)
 

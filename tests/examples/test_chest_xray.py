@@ -97,7 +97,11 @@ def test_simulation_writes_weights_that_load_into_the_unsplit_model(
 @pytest.mark.timm
 def test_exported_model_loads_as_initial_weights(tmp_path):
     task = load_task(load_settings())
-    source, target = (SplitModel(task, seed, CPU) for seed in (1, 2))
+    other_settings = load_cluster_file(
+        EXAMPLE_DIR / "cluster.toml", [*format_overrides({}), "training.seed=2"]
+    )
+    source, target = SplitModel(task, 1, CPU), SplitModel(load_task(other_settings), 2, CPU)
+    assert source.encode_client_weights() != target.encode_client_weights()
     snapshot = Snapshot()
     source.client.save_state(snapshot)
     source.server.save_state(snapshot)
@@ -181,6 +185,13 @@ def test_bottleneck_of_full_rank_starts_as_the_identity():
             load_task(load_settings(bottleneck_channels=channel_count)).build_unsplit_model()(images)
         )
     torch.testing.assert_close(*outputs, rtol=1e-3, atol=1e-4)
+
+
+@pytest.mark.timm
+def test_random_weights_give_the_halves_a_matching_encoder_and_decoder():
+    task = load_task(load_settings())
+    encoder = build_client_model(task, 1, CPU).state_dict()["layer1.encoder.weight"]
+    assert torch.equal(encoder, build_server_model(task, 1, CPU).state_dict()["layer1.decoder.weight"])
 
 
 @pytest.mark.timm
