@@ -31,3 +31,15 @@ def test_activations_count_in_every_epoch_with_new_weights():
 
 def test_run_shorter_than_an_epoch_counts_only_the_samples_that_it_uses():
     assert count_equations([WindowPlan(1, 0)], *SIZES) == Exposure(0.2, 0.25, 3)
+
+
+def test_short_first_windows_determine_the_inputs_in_the_first_epoch():
+    windows = [WindowPlan(1, 0)] * EPOCH_STEPS + [WindowPlan(EPOCH_STEPS, 0)] * 19
+    exposure = count_equations(windows, *SIZES[:-1], POOL_SIZE * INPUT_SIZE // EPOCH_STEPS)
+    assert exposure.determining_epochs == 1
+
+
+@pytest.mark.parametrize("epochs", [2, 10])
+def test_varying_activations_count_in_every_epoch_on_frozen_weights(epochs):
+    windows = [WindowPlan(1, 0, False)] * epochs * EPOCH_STEPS
+    assert count_equations(windows, *SIZES, has_varying_activations=True) == Exposure(epochs / 5, 0, 5)

@@ -1,3 +1,5 @@
+import re
+
 import pytest
 
 from gpsl.errors import ConfigurationError
@@ -27,6 +29,10 @@ def load_cluster_inputs(directory, table, *overrides):
         f"{HEADER}A;12.000;1.000\n;;\nB;300;2,5\nTotal;12.300;\n",
         f"{HEADER}A;12\N{NARROW NO-BREAK SPACE}000;1 Gbit/s\nB;300.0;2500kbps\n",
         f"{HEADER}A;12000.000;1'000\nB;300.000;2.50 Mbps\n",
+        "name,samples,Uplink (kbit/s),Download date\nA,12000,1 Gbit/s,x\nB,300,2500,y\n",
+        "name,samples,Upload speed [Mb/s]\nA,12000,1000\nB,300,2.5\n",
+        "name,samples,bandwidth Mbps,uplink\nA,12000,7,1000\nB,300,7,2.5\n",
+        "name,samples,UPLINK,UPLINK_MBPS\nA,12000,fibre,1000\nB,300,DSL,2.5\n",
         f"{HEADER}A;1.2E+04;1e3\nB;300;2.5\n",
     ],
 )
@@ -67,3 +73,15 @@ def test_cluster_file_gets_the_links_of_the_table_and_outages(tmp_path):
 def test_cluster_file_needs_clients(tmp_path):
     with pytest.raises(ConfigurationError, match="pass --clients FILE"):
         load_cluster_inputs(tmp_path, None)
+
+
+@pytest.mark.parametrize(("title", "expected"), [("Downlink (kbit/s)", 0.5), ("Download (Mb/s)", 500)])
+def test_downlink_has_the_unit_of_its_header(tmp_path, title, expected):
+    table = read_client_table(write_table(tmp_path, f"name,samples,{title}\nA,9,500\n"))
+    assert table.downlinks_mbit_s == [expected]
+
+
+@pytest.mark.parametrize("title", ["Download (MB/s)", "download MBps", "Max download Mbps", "uplink kbps"])
+def test_ambiguous_bandwidth_column_is_named(tmp_path, title):
+    with pytest.raises(ConfigurationError, match=re.escape(title)):
+        read_client_table(write_table(tmp_path, f"name,samples,uplink_mbit_s,{title}\nA,9,1,500\n"))

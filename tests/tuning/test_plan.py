@@ -18,6 +18,7 @@ from gpsl.tuning.cuts import list_cuts
 from gpsl.tuning.plan import WAITING, PlanRequest, build_plan
 from tests.cli.harness import run_gpsl
 from tests.training.tasks import ClientDataset, ConfigurableTask
+from tests.tuning.test_rehearsed_data import EpochTask, build_epoch_workload
 
 SAMPLE_CPU_S = 0.005
 CLIENTS = "name,samples,uplink_mbit_s,downlink_mbit_s\nNorth,48000,0.01,1\nSouth,16000,0.02,1\n"
@@ -178,3 +179,48 @@ def test_reconstruction_recovers_the_share_of_dimensions_that_a_cut_keeps():
 def test_tokens_are_not_reconstructed():
     [cut] = list_cuts(nn.Embedding(9, 4), nn.Linear(4, 2), torch.arange(8), 100)
     assert cut.recovered_variance is None
+
+
+def test_cuts_include_the_hooks_of_sequential_halves():
+    halves = nn.Sequential(nn.Linear(4, 6), nn.Linear(6, 8)), nn.Sequential(nn.Linear(10, 3), nn.Linear(3, 2))
+    for half in halves:
+        half.register_forward_pre_hook(lambda _, arguments: arguments[0].repeat(1, 2))
+    halves[0].register_forward_hook(lambda _, arguments, outputs: outputs[:, :5])
+    assert [cut.activation_shape for cut in list_cuts(*halves, torch.randn(4, 2), 0)] == [(6,), (5,), (3,)]
+
+
+def test_reconstruction_starts_from_the_quantized_activations():
+    model, inputs = (
+        nn.Linear(64, 64, bias=False),
+        torch.randn(16, 64, generator=torch.Generator().manual_seed(0)),
+    )
+    model.weight.data = torch.diag(torch.tensor([100.0, 1, 1, 1]).repeat(16))
+    [exact], [quantized] = (
+        list_cuts(model, nn.Linear(64, 2), inputs, 100, dtype) for dtype in ("float32", "qint4")
+    )
+    assert quantized.recovered_variance < 0.5 < 0.9 < exact.recovered_variance
+
+
+class FrozenTask(EpochTask):
+    def build_client_model(self):
+        return nn.Sequential(
+            super().build_client_model().requires_grad_(False), nn.Dropout(self.config.get("dropout", 0))
+        )
+
+
+@pytest.mark.usefixtures("short_measurements")
+@pytest.mark.parametrize(
+    ("config", "expected_epoch"),
+    [
+        ({}, None),
+        ({"damage": "nan"}, None),
+        ({"damage": "error"}, None),
+        ({"noise": 1}, 2),
+        ({"dropout": 0.1}, 2),
+        ({"epoch_offset": 1}, 2),
+    ],
+)
+def test_exposure_of_frozen_layers_follows_the_variation_of_readable_samples(config, expected_epoch):
+    workload = build_epoch_workload(config, task=f"{__name__}:FrozenTask")
+    plan = build_plan(PlanRequest(workload, [], "cpu", 1e4, None, ["a"], 1, False))
+    assert plan.exposure.determining_epochs == expected_epoch

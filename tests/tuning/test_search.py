@@ -45,13 +45,15 @@ def test_candidate_fails_on_the_other_seeds(deficits):
     assert [verdict.has_passed for verdict in search([deficits, [0] * 4])] == [False, True]
 
 
-@pytest.mark.parametrize("name", ["rmse", "validation_rmse", "f1", "kappa:max", "nrmse:min"])
+@pytest.mark.parametrize(
+    "name", ["rmse", "validation_rmse", "f1", "auroc_Volume loss", "kappa:max", "nrmse:min"]
+)
 def test_named_metric_is_judged_in_its_direction(name):
     verdicts = search([[0.02] * 4, [-0.02] * 4], name.partition(":")[0], [name])
     assert [verdict.has_passed for verdict in verdicts] == [False, True]
 
 
-@pytest.mark.parametrize("name", ["kappa", "error_recall"])
+@pytest.mark.parametrize("name", ["kappa", "error_recall", "neg_log_loss", "f1_Volume loss"])
 def test_metric_without_a_known_direction_is_refused(name):
     with pytest.raises(ConfigurationError, match=f"{name}:min"):
         parse_metric_goal(name)

@@ -1,4 +1,6 @@
 import tomllib
+from concurrent.futures import Future
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -7,12 +9,15 @@ from torch import nn
 from torch.utils.data import TensorDataset
 
 import gpsl
+from gpsl.cli.tune import _format_verdict
 from gpsl.schedule.memory import TensorSizes
+from gpsl.schedule.windows import WindowPlan
 from gpsl.settings import TrainingSettings
 from gpsl.tuning.candidates import apply_settings, build_candidate, list_candidates
-from gpsl.tuning.costs import Measurement
+from gpsl.tuning.costs import CostRequest, Measurement
 from gpsl.tuning.search import EXACT_SETTINGS
 from gpsl.tuning.timing import Costs
+from gpsl.tuning.tune import tune_schedule
 from tests.cli.harness import run_gpsl
 from tests.tuning.test_timing import build_workload
 
@@ -45,6 +50,39 @@ def test_schedule_of_the_workload_does_not_reach_a_rehearsal():
     assert apply_settings(workload, EXACT_SETTINGS, 7).training == TrainingSettings(
         10, seed=7, **EXACT_SETTINGS
     )
+
+
+def test_workload_without_delays_gets_exact_training_although_commits_take_time():
+    request = CostRequest(build_workload([5000]), [], "cpu", 1e4, None)
+    measurement = msgspec.structs.replace(MEASUREMENT, costs=Costs(step_s=0.001, commit_s=0.01))
+    [verdict] = tune_schedule(SimpleNamespace(job_count=1), request, measurement, 2, [], 0.005)
+    assert verdict.settings == EXACT_SETTINGS
+
+
+def test_disabled_trial_stays_disabled_in_rehearsals_and_verdicts():
+    def submit_call(_, request):
+        training, future = request.workload.training, Future()
+        assert not training.trial
+        metrics = {"loss": float(training.window_steps not in (None, 1))}
+        future.set_result(
+            SimpleNamespace(metrics=metrics, windows=[WindowPlan(2, 0)] * 250, abandoned_windows=[])
+        )
+        return future
+
+    workload = build_workload([5000], round_trip_ms=100)
+    workload = msgspec.structs.replace(workload, training=TrainingSettings(10, trial=False))
+    pool, request = (
+        SimpleNamespace(job_count=1, submit_call=submit_call),
+        CostRequest(workload, [], "cpu", 1e4, None),
+    )
+    *_, verdict = tune_schedule(pool, request, MEASUREMENT, 2, [], 0.005)
+    assert verdict.settings == {"trial": False}
+    assert "automatic, without a trial" in _format_verdict(verdict)
+
+
+def test_depth_of_four_is_a_candidate():
+    candidates = list_faster_candidates(build_workload([5000], round_trip_ms=100))
+    assert 4 in {candidate.settings["pipeline_depth"] for candidate in candidates}
 
 
 class UndampedSgd(torch.optim.SGD):

@@ -46,7 +46,7 @@ def run_tune(
     from gpsl.processes import count_usable_cores
     from gpsl.tuning.costs import CostRequest
     from gpsl.tuning.search import parse_metric_goal
-    from gpsl.tuning.tune import measure_tune_cost, tune_schedule
+    from gpsl.tuning.tune import has_delays, measure_tune_cost, tune_schedule
     from gpsl.tuning.workers import WorkerPool
 
     goals = list(map(parse_metric_goal, metrics or []))
@@ -56,7 +56,12 @@ def run_tune(
     job_count = jobs or (max(1, count_usable_cores() // thread_count) if device == "cpu" else 1)
     with WorkerPool() as pool:
         cost = pool.submit_call(measure_tune_cost, request).result()
-    print_lines(*_describe_cost(cost, workload.length, seeds, job_count), to_stderr=True)
+    if has_delays(workload):
+        print_lines(*_describe_cost(cost, workload.length, seeds, job_count), to_stderr=True)
+    else:
+        print_lines(
+            "No rehearsal is needed: the workload has no [network] delays and no [[stalls]].", to_stderr=True
+        )
     verdicts = []
     with WorkerPool(job_count) as pool, _show_progress(pool):
         for verdict in tune_schedule(pool, request, cost.measurement, seeds, goals, tolerance):
@@ -115,7 +120,11 @@ def _format_verdict(verdict: "Verdict") -> str:
     from gpsl.cli.plan_report import format_duration
 
     settings = verdict.settings
-    schedule = "{window_steps} x {pipeline_depth}".format_map(settings) if settings else "automatic"
+    schedule = (
+        "{window_steps} x {pipeline_depth}".format_map(settings)
+        if "window_steps" in settings
+        else "automatic"
+    )
     if "window_ramp_steps" in settings:
         schedule += ", ramp {window_ramp_steps}".format_map(settings)
     if "trial" in settings:

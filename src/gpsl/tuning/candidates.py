@@ -8,7 +8,6 @@ from collections.abc import Iterable, Sequence
 import msgspec
 
 from gpsl.errors import ConfigurationError
-from gpsl.schedule.controller import DEPTH, OVERLAPPING_DEPTH
 from gpsl.schedule.forecast import forecast_windows
 from gpsl.schedule.limits import choose_pipeline_settings
 from gpsl.schedule.staleness import RAMP_ROUND_COUNT, compute_max_staleness
@@ -28,10 +27,10 @@ SCHEDULE_KEYS = (
     "client_lr_power",
     "client_lr_gain",
     "client_training_fraction",
-    "trial",
 )
 ROUND_FACTORS = (256, 64, 16, 4, 2, 1, 1 / 2, 1 / 4, 1 / 8)
 """Each gives the automatic schedule's ramp with this many times the rounds of a small client half."""
+RAMP_DEPTHS = (2, 3, 4)
 UNDELAYED_WINDOW_STEPS = (2, 4, 8, 16, 32)
 """At a depth of 1, for a model that tolerates no delay. See journal/schedule-search.md."""
 MIN_SPEEDUP = 1.03
@@ -87,7 +86,7 @@ def list_candidates(workload: Workload, measurement: Measurement, exact_s: float
             "window_ramp_steps": round(depth * RAMP_ROUND_COUNT * math.sqrt(factor)),
         }
         for factor in ROUND_FACTORS
-        for depth in (DEPTH, OVERLAPPING_DEPTH)
+        for depth in RAMP_DEPTHS
         if (window_steps := compute_max_staleness(workload.length.total_steps, factor) // depth) > 1
     )
     undelayed = keep_faster({"window_steps": steps, "pipeline_depth": 1} for steps in UNDELAYED_WINDOW_STEPS)

@@ -1,7 +1,7 @@
 """Reads each client's sample count and bandwidth from the CSV file that `gpsl init` takes."""
 
-import contextlib
 import re
+import unicodedata
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -10,16 +10,15 @@ from gpsl.data.csv_table import Column, read_csv_header, read_csv_rows
 from gpsl.deployment.cluster_file import NAME_COLUMN, read_client_names
 from gpsl.errors import ConfigurationError
 
-
-def _list_bandwidth_names(*stems: str) -> list[str]:
-    units = ("_mbit_s", "mbit/s", "mbps", "(mbit/s)", "(mbps)", "[mbit/s]", "[mbps]", "")
-    return [stem + unit for unit in units for stem in stems]
-
-
 SAMPLES_COLUMN = ("samples", "sample_count", "images", "image_count", "size")
-UPLINK_COLUMN = _list_bandwidth_names("uplink", "upload", "bandwidth")
-DOWNLINK_COLUMN = _list_bandwidth_names("downlink", "download")
+UPLINK_NAMES = ("uplink", "upload", "bandwidth")
+DOWNLINK_NAMES = ("downlink", "download")
+"""Like `UPLINK_NAMES`, in order of preference."""
 
+_HEADER_SUFFIX = (
+    r"(?:speed|rate|bandwidth)?(?:(?:in)?([kmg])(?!(?-i:Bps))(?:bits?(?:/?s|/sec)?|bps|(?-i:b)/s))?"
+)
+_HEADER_RATE_UNIT = re.compile(r"bit|byte|bps|b/?s", re.IGNORECASE)
 _BANDWIDTH_UNIT = re.compile(r"\s*([kKmMgG])(?:b/s|bps|(?i:bit(?:/s)?))$")  # "MB/s" would be bytes.
 _MBIT_S_BY_PREFIX = {"k": 1e-3, "m": 1.0, "g": 1e3}
 _GROUP_SEPARATORS = r"\s_'\N{RIGHT SINGLE QUOTATION MARK}"
@@ -42,14 +41,38 @@ def read_client_table(path: Path) -> ClientTable:
     def read_cells(column: Column) -> list[_Cell]:
         return [(line_number, text) for line_number, (_, text) in read_csv_rows(path, [NAME_COLUMN, column])]
 
-    def read_bandwidths(column: Column) -> list[float | None]:
-        header = None
-        with contextlib.suppress(ConfigurationError):
-            header = read_csv_header(path, [NAME_COLUMN, column])
-        return _parse_bandwidths(path, read_cells(column)) if header else [None] * len(names)
+    def read_bandwidths(column_names: Sequence[str]) -> list[float | None]:
+        if not (column := _find_bandwidth_column(path, column_names)):
+            return [None] * len(names)
+        title, unit_prefix = column
+        return _parse_bandwidths(path, read_cells([title]), unit_prefix)
 
     sample_counts = _parse_counts(path, read_cells(SAMPLES_COLUMN))
-    return ClientTable(names, sample_counts, read_bandwidths(UPLINK_COLUMN), read_bandwidths(DOWNLINK_COLUMN))
+    return ClientTable(names, sample_counts, read_bandwidths(UPLINK_NAMES), read_bandwidths(DOWNLINK_NAMES))
+
+
+def _find_bandwidth_column(path: Path, column_names: Sequence[str]) -> tuple[str, str] | None:
+    """Return the column's title and the prefix of its unit. Of two with one name, that with a unit counts."""
+    keys = {
+        title: re.sub(r"[^\w/]|_", "", unicodedata.normalize("NFKC", title))
+        for title in read_csv_header(path, [NAME_COLUMN, SAMPLES_COLUMN])
+    }
+    pattern = re.compile(f"({'|'.join(UPLINK_NAMES + DOWNLINK_NAMES)}){_HEADER_SUFFIX}", re.IGNORECASE)
+    matches = {title: match for title, key in keys.items() if (match := pattern.fullmatch(key))}
+    for name in column_names:
+        titles = [title for title, match in matches.items() if match[1].lower() == name]
+        titles = [title for title in titles if matches[title][2]] or titles
+        if len(titles) > 1:
+            raise ConfigurationError(f"{path} has both {titles[0]!r} and {titles[1]!r}; remove one column")
+        if titles:
+            return titles[0], matches[titles[0]][2] or "m"
+        for title, key in keys.items():
+            if title not in matches and name in key.lower() and _HEADER_RATE_UNIT.search(key):
+                raise ConfigurationError(
+                    f"{path}: the column {title[:40]!r} has an unknown name or unit; "
+                    f"name it {name!r}, with kbit/s, Mbit/s or Gbit/s"
+                )
+    return None
 
 
 def _parse_counts(path: Path, cells: list[_Cell]) -> list[int]:
@@ -62,7 +85,7 @@ def _parse_counts(path: Path, cells: list[_Cell]) -> list[int]:
     return counts
 
 
-def _parse_bandwidths(path: Path, cells: list[_Cell]) -> list[float | None]:
+def _parse_bandwidths(path: Path, cells: list[_Cell], default_prefix: str) -> list[float | None]:
     bandwidths: list[float | None] = []
     readings = _list_readings([_BANDWIDTH_UNIT.sub("", text) for _, text in cells])
     for (line_number, text), values in zip(cells, readings, strict=True):
@@ -77,7 +100,8 @@ def _parse_bandwidths(path: Path, cells: list[_Cell]) -> list[float | None]:
                 f"{context} must be a positive number, of Mbit/s or with kbit/s or Gbit/s"
             )
         unit = _BANDWIDTH_UNIT.search(text)
-        bandwidths.append(max(values) * _MBIT_S_BY_PREFIX[unit[1].lower() if unit else "m"] if text else None)
+        prefix = unit[1] if unit else default_prefix
+        bandwidths.append(max(values) * _MBIT_S_BY_PREFIX[prefix.lower()] if text else None)
     return bandwidths
 
 

@@ -19,6 +19,7 @@ from gpsl.errors import DataError
 from gpsl.ledger.layout import Layout
 from gpsl.model.loading import convert_task_errors, select_device
 from gpsl.model.tensors import encode_tensor
+from gpsl.sampling.draws import Array
 from gpsl.schedule.memory import TensorSizes
 from gpsl.schedule.threads import choose_trainer_threads
 from gpsl.settings import PipelineSettings
@@ -28,6 +29,7 @@ from gpsl.simulation.workload_files import build_run_settings
 from gpsl.trainer.local_trainer import LocalTrainer, WindowCosts
 from gpsl.transport.compression import measure_compressed_bytes
 from gpsl.tuning.pooled_data import list_client_contexts
+from gpsl.tuning.readable_rows import select_probe_rows
 from gpsl.tuning.timing import Costs
 
 MEASUREMENT_S = 1.0
@@ -67,7 +69,7 @@ class _Batch(NamedTuple):
     weight_gradient: memoryview
 
 
-def open_dataset(request: CostRequest) -> tuple[ClientEngine, SampleLoader]:
+def open_dataset(request: CostRequest, epoch: int = 0) -> tuple[ClientEngine, SampleLoader]:
     """Load the dataset of the first client that has samples."""
     workload = request.workload
     engine = ClientEngine(build_run_settings(workload), select_device(request.device))
@@ -75,7 +77,7 @@ def open_dataset(request: CostRequest) -> tuple[ClientEngine, SampleLoader]:
     directories = list(map(Path, request.data_directories))
     for index, context in enumerate(list_client_contexts(sample_counts, directories)):
         with convert_task_errors("load_dataset"):
-            loader = SampleLoader(DatasetSource(engine, context, index).load_training_dataset(0), engine)
+            loader = SampleLoader(DatasetSource(engine, context, index).load_training_dataset(epoch), engine)
         if loader.layout:
             return engine, loader
     raise DataError("no client has a readable sample")
@@ -92,8 +94,9 @@ def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoad
     trainer = LocalTrainer(settings, PipelineSettings(), TOTAL_STEPS, layout, engine.device)
     torch.set_num_threads(settings.training.client_threads)
     with convert_task_errors("running the client model"):
+        distinct_rows = select_probe_rows(loader, min(settings.training.batch_size, loader.chunk_size))
         batch, forward_s, backward_s = _measure_client(
-            engine, loader, layout, trainer.initialized.weights.content
+            engine, loader, distinct_rows, layout, trainer.initialized.weights.content
         )
     sizes, batch_size = trainer.prepared.get_tensor_sizes(layout), settings.training.batch_size
     pipeline = PipelineSettings(automatic_trainer_threads=choose_trainer_threads(batch_size, sizes))
@@ -114,7 +117,7 @@ def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoad
 
     def count_row_bytes(*batches: bytes) -> int:
         """The rows after the distinct ones repeat them, and would compress too well."""
-        row_count = min(batch_size, loader.chunk_size, loader.row_count)
+        row_count = len(distinct_rows)
         payload = b"".join(rows[: len(rows) // batch_size * row_count] for rows in batches)
         return count_bytes(payload) // row_count
 
@@ -144,11 +147,11 @@ def _measure_windows(trainer: LocalTrainer, batch: _Batch, step_count: int) -> W
 
 
 def _measure_client(
-    engine: ClientEngine, loader: SampleLoader, layout: Layout, weights: memoryview
+    engine: ClientEngine, loader: SampleLoader, distinct_rows: Array, layout: Layout, weights: memoryview
 ) -> tuple[_Batch, float, float]:
     """Return one step's rows, and the seconds that one sample's forward and backward phases take."""
     batch_size, key = engine.training.batch_size, (0, 0, 0)
-    rows = np.arange(min(batch_size, loader.chunk_size)) % loader.row_count
+    rows = np.resize(distinct_rows, min(batch_size, loader.chunk_size))
 
     def run_forward() -> tuple[Any, torch.Tensor, memoryview]:
         inputs, labels = loader.load_rows(rows, "probe")

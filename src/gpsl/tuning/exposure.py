@@ -7,6 +7,7 @@ Independent equations determine the inputs once there are as many as input value
 
 import math
 from collections.abc import Sequence
+from fractions import Fraction
 
 import msgspec
 
@@ -29,18 +30,30 @@ def count_equations(
     input_size: int,
     activation_size: int,
     parameter_count: int,
+    has_varying_activations: bool = False,
 ) -> Exposure:
-    """The sizes count one sample's values. `parameter_count` covers the trainable client-side parameters."""
-    row_count = batch_size * sum(window.step_count for window in windows)
-    training_windows = [window for window in windows if window.trains_client]
-    training_rows = batch_size * sum(window.step_count for window in training_windows)
-    sample_count = min(pool_size, row_count)
-    # With final weights, every further epoch repeats the same activations.
-    pass_count = (training_rows + min(sample_count, row_count - training_rows)) / sample_count
-    activation_equations = pass_count * activation_size / input_size
-    gradient_equations = len(training_windows) * parameter_count / (sample_count * input_size)
-    epoch_equations = (activation_equations + gradient_equations) / pass_count
-    is_reached = training_windows or epoch_equations >= 1
-    return Exposure(
-        activation_equations, gradient_equations, math.ceil(1 / epoch_equations) if is_reached else None
-    )
+    """The sizes count one sample's values. `parameter_count` covers the trainable client-side parameters.
+
+    Without `has_varying_activations`, every further epoch on the final weights repeats the same activations.
+    """
+    sample_count = min(pool_size, batch_size * sum(window.step_count for window in windows))
+    value_count = sample_count * input_size
+    remaining_final_rows = sample_count
+    completed_rows = distinct_rows = gradient_count = equation_count = 0
+    epoch = None
+    for window in windows:
+        new_rows = window_rows = batch_size * window.step_count
+        if window.trains_client:
+            gradient_count += parameter_count
+        elif not has_varying_activations:
+            new_rows = min(new_rows, remaining_final_rows)
+            remaining_final_rows -= new_rows
+        distinct_rows += new_rows
+        previous_count, equation_count = equation_count, distinct_rows * activation_size + gradient_count
+        if previous_count < value_count <= equation_count:  # The window may span two epochs.
+            share = Fraction(value_count - previous_count, equation_count - previous_count)
+            epoch = math.ceil((completed_rows + share * new_rows) / sample_count)
+        completed_rows += window_rows
+    if epoch is None and (gradient_count or has_varying_activations):  # At the run's mean rate.
+        epoch = math.ceil(Fraction(distinct_rows * input_size, equation_count))
+    return Exposure(distinct_rows * activation_size / value_count, gradient_count / value_count, epoch)

@@ -5,7 +5,6 @@ import math
 from pathlib import Path
 
 import msgspec
-import numpy as np
 import torch
 from msgspec.structs import replace
 
@@ -13,11 +12,12 @@ from gpsl.client.engine import ClientEngine
 from gpsl.client.inputs import iterate_tensors
 from gpsl.client.sample_loader import SampleLoader
 from gpsl.model.loading import build_client_model, build_server_model, convert_task_errors
+from gpsl.model.tensors import WeightsCodec
 from gpsl.schedule.forecast import forecast_windows
 from gpsl.schedule.limits import choose_pipeline_settings
 from gpsl.schedule.memory import TensorSizes, estimate_in_flight_bytes
 from gpsl.schedule.trial import Trial
-from gpsl.schedule.windows import RunLength, WindowPlan
+from gpsl.schedule.windows import WindowPlan
 from gpsl.settings import PipelineSettings
 from gpsl.simulation.cluster import LaunchOptions
 from gpsl.simulation.population import build_population
@@ -28,9 +28,13 @@ from gpsl.tuning.costs import CostRequest, Measurement, measure_costs, open_data
 from gpsl.tuning.cuts import Cut, list_cuts
 from gpsl.tuning.exposure import Exposure, count_equations
 from gpsl.tuning.link_upgrades import ClientLoad, LinkUpgrade, list_client_loads, list_link_upgrades
+from gpsl.tuning.readable_rows import load_readable_rows, select_probe_rows
 from gpsl.tuning.timing import Costs, SharedMachine, estimate_timing
 
 RECONSTRUCTION_SAMPLE_COUNT = 16
+VARIATION_PASS_COUNT = 8
+MAX_COLOR_CHANNELS = 4
+CHANNEL_RANK_TOLERANCE = 1e-4
 MAX_CALIBRATION_WINDOW_BYTES = 2**31
 MAX_CALIBRATION_WINDOW_S = 4.0
 WAITING = "round trips and stalls"
@@ -131,7 +135,7 @@ def build_plan(request: PlanRequest) -> Plan:
         trainer_threads=measurement.thread_count,
         clients=clients,
         cuts=_measure_cuts(engine, loader, request.reconstruction_iterations),
-        exposure=_measure_exposure(length, windows, loader, sizes.client_gradient_bytes // 4),
+        exposure=_measure_exposure(request, windows, loader, sizes.client_gradient_bytes // 4),
     )
 
 
@@ -179,29 +183,62 @@ def _calibrate_machine(
 
 
 def count_input_values(sample: torch.Tensor) -> int:
-    """`sample` is a batch of one. A grey image that is repeated over the colour channels counts once."""
-    is_grey = sample.ndim >= 4 and bool((sample == sample[:, :1]).all())
-    return sample[:, :1].numel() if is_grey else sample.numel()
+    """`sample` is a batch of one. A channel that is an affine function of the others does not count."""
+    if sample.ndim < 4 or not sample.numel():
+        return sample.numel()
+    is_channels_last = 1 < sample.shape[-1] <= MAX_COLOR_CHANNELS < sample.shape[1]
+    channels = sample.movedim(-1 if is_channels_last else 1, 0).flatten(1).double()
+    if channels.shape[1] <= len(channels):  # The pixel count would limit the rank.
+        return sample.numel()
+    channels = torch.nn.functional.normalize(channels - channels.mean(1, keepdim=True))
+    epsilon = torch.finfo(sample.dtype).eps if sample.is_floating_point() else 0.0
+    rank = int(torch.linalg.matrix_rank(channels, rtol=max(CHANNEL_RANK_TOLERANCE, epsilon)))
+    return max(rank, 1) * channels.shape[1]
 
 
 def _measure_exposure(
-    length: RunLength, windows: list[WindowPlan], loader: SampleLoader, parameter_count: int
+    request: PlanRequest, windows: list[WindowPlan], loader: SampleLoader, parameter_count: int
 ) -> Exposure | None:
     assert loader.layout
-    inputs, _ = loader.load_rows(np.array([0]), "probe")
+    inputs, _ = loader.load_rows(select_probe_rows(loader, 1), "probe")
     sizes = sum(map(count_input_values, iterate_tensors(inputs))), math.prod(loader.layout.activation.shape)
     if not all(sizes):
         return None
-    return count_equations(windows, length.batch_size, length.pool_size, *sizes, parameter_count)
+    batch_size, pool_size, _ = request.workload.length
+    final_rows = batch_size * sum(window.step_count for window in windows if not window.trains_client)
+    with convert_task_errors("comparing the activations of two epochs"):
+        is_varying = (final_rows > pool_size or not parameter_count) and _has_varying_activations(
+            request, loader
+        )
+    return count_equations(windows, batch_size, pool_size, *sizes, parameter_count, is_varying)
+
+
+def _has_varying_activations(request: PlanRequest, loader: SampleLoader) -> bool:
+    """Return whether the dataset, its next epoch or the client model changes a row at constant weights."""
+    engine, rows = loader.engine, select_probe_rows(loader, RECONSTRUCTION_SAMPLE_COUNT)
+    model = build_client_model(engine.task, engine.training.seed, engine.device)
+    weights = memoryview(WeightsCodec(model).encode_weights())
+
+    def compute_activations(source: SampleLoader, index: int) -> bytes:
+        _, batch = load_readable_rows(source, rows[rows < source.row_count], "variation", index)
+        return bytes(engine.run_forward(weights, batch[0], (index, 0, 0))) if batch else b""
+
+    expected = compute_activations(loader, 0)
+    return any(
+        compute_activations(loader, index) != expected for index in range(1, VARIATION_PASS_COUNT)
+    ) or (
+        engine.training.epochs > 1 and compute_activations(open_dataset(request, epoch=1)[1], 0) != expected
+    )
 
 
 def _measure_cuts(engine: ClientEngine, loader: SampleLoader, iteration_count: int) -> list[Cut]:
     cpu, seed = torch.device("cpu"), engine.training.seed
-    rows = np.linspace(0, loader.row_count - 1, min(loader.row_count, RECONSTRUCTION_SAMPLE_COUNT), dtype=int)
+    rows = select_probe_rows(loader, RECONSTRUCTION_SAMPLE_COUNT)
     with convert_task_errors("reconstructing an input"):
         return list_cuts(
             build_client_model(engine.task, seed, cpu),
             build_server_model(engine.task, seed, cpu),
             loader.load_rows(rows, "probe")[0],
             iteration_count,
+            engine.training.activation_dtype,
         )

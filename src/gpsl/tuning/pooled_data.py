@@ -1,9 +1,9 @@
 """The samples of all clients of a workload in one process, in the batches that a cluster would draw."""
 
 import itertools
+import sys
 from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import Any
 
 import numpy as np
 import torch
@@ -21,11 +21,13 @@ from gpsl.sampling import iterate_batches
 from gpsl.sampling.draws import Array
 from gpsl.simulation.population import build_population
 from gpsl.simulation.workload import Workload
+from gpsl.tuning.readable_rows import Batch, load_readable_rows
 
 MAX_BLOCK_BYTES = 2**26
 """Consecutive batches load together, because a batch has only a few samples of each client."""
 
-Batch = tuple[Any, torch.Tensor]
+_Draw = tuple[int, Array, Array]
+"""A pass over the data, and the clients and indices of one batch's samples in that pass."""
 
 
 def list_client_contexts(sample_counts: Array, data_directories: Sequence[Path]) -> list[ClientContext]:
@@ -41,44 +43,27 @@ def list_client_contexts(sample_counts: Array, data_directories: Sequence[Path])
 class PooledData:
     def __init__(self, workload: Workload, data_directories: Sequence[Path], engine: ClientEngine) -> None:
         self._training = workload.training
-        self._total_steps = workload.length.total_steps
+        self._length = workload.length
         self._engine = engine
         self.sample_counts = build_population(workload.population, workload.training.seed).sample_counts
         """The population's. Rehearsal data may have other clients and fewer samples."""
         contexts = list_client_contexts(self.sample_counts, data_directories)
         self._sources = [DatasetSource(engine, context, client) for client, context in enumerate(contexts)]
-        with convert_task_errors("load_dataset"):
-            self._loaders = [
-                SampleLoader(source.load_training_dataset(0), engine) for source in self._sources
-            ]
-        self.row_counts = [loader.row_count for loader in self._loaders]
+        self._load_datasets(epoch=0)
         if not (layouts := [loader.layout for loader in self._loaders if loader.layout]):
             raise DataError("no client has a readable sample")
         self.layout: Layout = layouts[0]
 
     def iterate_training_batches(self) -> Iterator[Batch]:
         """Yield a batch for each of the run's steps, from as many epochs of the data as that takes."""
-        training, row_counts = self._training, np.array(self.row_counts)
-        if row_counts.sum() < training.batch_size:
-            raise DataError(
-                f"the data has {row_counts.sum()} samples, fewer than batch_size = {training.batch_size}"
-            )
-        epoch_count = -(-self._total_steps * training.batch_size // int(row_counts.sum()))
-        batches = itertools.islice(
-            iterate_batches(row_counts, training.batch_size, epoch_count, training.get_order_seed()),
-            self._total_steps,
-        )
-        block_steps = 1
-        for block_index in itertools.count():
-            if not (block := list(itertools.islice(batches, block_steps))):
-                return
-            clients, indices, _ = map(np.concatenate, zip(*block, strict=True))
-            with convert_task_errors("loading a batch"), preserve_generators():
-                rows = self._load_rows(clients, indices, block_index)
-            for start in range(0, len(clients), training.batch_size):
-                yield _select_rows(rows, slice(start, start + training.batch_size))
-            block_bytes = sum(leaf.nbytes for leaf in tree_leaves(rows) if isinstance(leaf, torch.Tensor))
-            block_steps = min(max(MAX_BLOCK_BYTES * len(block) // block_bytes, 1), 1024)
+        batch_size, blocks = self._training.batch_size, self._iterate_blocks()
+        rows, start = next(blocks), 0
+        for _ in range(self._length.total_steps):
+            while (remaining_count := len(rows[1]) - start) < batch_size:
+                parts = [_select_rows(rows, slice(start, None))] if remaining_count else []
+                rows, start = _concatenate_batches([*parts, next(blocks)]), 0
+            yield _select_rows(rows, slice(start, start + batch_size))
+            start += batch_size
 
     def iterate_validation_batches(self) -> Iterator[Batch]:
         with convert_task_errors("load_validation_dataset"):
@@ -87,17 +72,68 @@ class PooledData:
                     loader = SampleLoader(dataset, self._engine)
                     for start in range(0, loader.row_count, loader.chunk_size):
                         rows = np.arange(start, min(start + loader.chunk_size, loader.row_count))
-                        yield loader.load_rows(rows, "validation", start)
+                        if batch := load_readable_rows(loader, rows, "validation", start)[1]:
+                            yield batch
 
-    def _load_rows(self, clients: Array, indices: Array, block_index: int) -> Batch:
+    def _load_datasets(self, epoch: int) -> None:
+        self._epoch, self._loaders = epoch, list[SampleLoader]()
+        with convert_task_errors("load_dataset"), preserve_generators():
+            for source in self._sources:
+                self._loaders.append(SampleLoader(source.load_training_dataset(epoch), self._engine))
+                self._loaders[-1].copy_order()
+        self.row_counts = [loader.row_count for loader in self._loaders]
+
+    def _iterate_blocks(self) -> Iterator[Batch]:
+        """Yield the readable samples of endless passes. An epoch of a larger population takes several."""
+        pool_size = self._length.pool_size
+        pass_size = min(sum(self.row_counts), pool_size)
+        row_counts, block_steps, block_indices = None, 1, itertools.count()
+        for pass_index in itertools.count():
+            if (epoch := min(pass_index * pass_size // pool_size, self._training.epochs)) != self._epoch:
+                self._load_datasets(epoch)
+            if row_counts != self.row_counts:
+                row_counts = self.row_counts
+                passes = itertools.groupby(self._iterate_draws(pass_index), key=lambda draw: draw[0])
+            draws, has_rows = next(passes)[1], False
+            while block := [draw[1:] for draw in itertools.islice(draws, block_steps)]:
+                clients, indices = map(np.concatenate, zip(*block, strict=True))
+                with convert_task_errors("loading a batch"), preserve_generators():
+                    rows = self._load_rows(clients, indices, next(block_indices))
+                if rows:
+                    has_rows = True
+                    yield rows
+                    block_bytes = sum(leaf.nbytes for leaf in tree_leaves(rows))
+                    step_bytes = block_bytes * self._training.batch_size // len(rows[1])
+                    block_steps = min(max(MAX_BLOCK_BYTES // step_bytes, 1), 1024)
+            if not has_rows:
+                raise DataError(f"no client has a readable sample in epoch {epoch}")
+
+    def _iterate_draws(self, first_pass_index: int) -> Iterator[_Draw]:
+        batch_size, seed = self._training.batch_size, self._training.get_order_seed() + first_pass_index
+        if (row_count := sum(self.row_counts)) < batch_size:
+            raise DataError(f"the data has {row_count} samples, fewer than batch_size = {batch_size}")
+        for clients, indices, passes in iterate_batches(self.row_counts, batch_size, sys.maxsize, seed):
+            for pass_index in range(passes[0], passes[-1] + 1):
+                mask = passes == pass_index
+                yield pass_index, clients[mask], indices[mask]
+
+    def _load_rows(self, clients: Array, indices: Array, block_index: int) -> Batch | None:
         order = np.argsort(clients, kind="stable")
-        parts = []
+        parts, loaded_rows = [], []
         for rows in np.split(order, np.flatnonzero(np.diff(clients[order])) + 1):
             client = int(clients[rows[0]])
-            with self._loaders[client].prefetch_rows(indices[rows]):
-                parts.append(self._loaders[client].load_rows(indices[rows], block_index, client))
-        grouped = tree_map(lambda *tensors: torch.cat(tensors), *parts)
-        return _select_rows(grouped, torch.from_numpy(np.argsort(order)))
+            readable, batch = load_readable_rows(self._loaders[client], indices[rows], block_index, client)
+            if batch:
+                parts.append(batch)
+                loaded_rows.append(rows[readable])
+        if not parts:
+            return None
+        inverse_order = torch.from_numpy(np.argsort(np.concatenate(loaded_rows)))
+        return _select_rows(_concatenate_batches(parts), inverse_order)
+
+
+def _concatenate_batches(parts: list[Batch]) -> Batch:
+    return tree_map(lambda *tensors: torch.cat(tensors), *parts) if len(parts) > 1 else parts[0]
 
 
 def _select_rows(batch: Batch, rows: slice | torch.Tensor) -> Batch:

@@ -14,7 +14,10 @@ from torch.utils._pytree import tree_map_only
 
 from gpsl.client.engine import ClientEngine
 from gpsl.errors import DivergenceError
+from gpsl.ledger.commands import RecordEvaluation
+from gpsl.ledger.early_stopping import EarlyStopping
 from gpsl.ledger.layout import Layout, RowType
+from gpsl.ledger.metric_goal import MetricGoal
 from gpsl.model.export import read_state_dicts
 from gpsl.model.loading import (
     build_client_model,
@@ -39,7 +42,8 @@ from gpsl.trainer.evaluator import Evaluator
 from gpsl.trainer.model_description import describe_model
 from gpsl.trainer.row_transfers import RowSource
 from gpsl.trainer.server_step import WindowBatches
-from gpsl.tuning.pooled_data import Batch, PooledData
+from gpsl.tuning.pooled_data import PooledData
+from gpsl.tuning.readable_rows import Batch
 
 CPU = torch.device("cpu")
 
@@ -99,6 +103,7 @@ class LocalRun:
         pipeline = choose_pipeline_settings(settings.training, total_steps, data.sample_counts, sizes)
         engine.initialize_state(pipeline, total_steps)
         engine.restore_state(engine.encode_state(), RunPlan(pipeline, total_steps, data.layout))
+        self._evaluator = Evaluator(settings, engine.model, device)
 
     def get_schedule(self, completed_steps: int) -> WindowSchedule:
         pipeline = self.engine.plan.pipeline
@@ -106,7 +111,9 @@ class LocalRun:
         return self.engine.client_updater.get_schedule(completed_steps) or frozen_schedule
 
     def train_windows(self) -> Iterator[WindowPlan]:
-        """Yield each window after its client-side update, until the run ends or is abandoned."""
+        """Yield each window after its client-side update, until the run ends, stops early or is abandoned."""
+        early_stopping = EarlyStopping.from_settings(self._settings.training)
+        interval = self._settings.training.checkpoint_interval_steps
         engine, data = self.engine, self._data
         client = _PooledClient(self._settings, data.layout, data.iterate_training_batches(), self._device)
         versions, completed_steps = {0: engine.model.encode_client_weights()}, 0
@@ -134,17 +141,33 @@ class LocalRun:
             versions[index + 1] = engine.model.encode_client_weights()
             completed_steps += plan.step_count
             yield plan
+            if early_stopping and completed_steps % interval < plan.step_count:
+                early_stopping.add_evaluation(
+                    self._evaluate_checkpoint(completed_steps, early_stopping.metric)
+                )
+                if early_stopping.is_triggered:
+                    return
 
     def compute_metrics(self) -> dict[str, float]:
         """Return the metrics of a simulation's summary, or else those of a cluster's last validation."""
-        task, state, layout = load_task(self._settings), self.engine.encode_state(), self._data.layout
+        task, state = load_task(self._settings), self.engine.encode_state()
         if isinstance(task, SyntheticTask):
             models = [build_model(task, 0, CPU) for build_model in (build_client_model, build_server_model)]
             for model, state_dict in zip(models, read_state_dicts(state), strict=True):
                 model.load_state_dict(state_dict)
             return evaluate_accuracy(task, *models)
-        evaluator = Evaluator(self._settings, self.engine.model, self._device)
-        weights, _ = evaluator.load_state(state, layout)
+        return self._run_validation(state)
+
+    def _evaluate_checkpoint(self, step: int, metric: str) -> RecordEvaluation:
+        state = self.engine.encode_state()
+        with self.engine.model.preserve_shared_state(), convert_task_errors("validation"):
+            metrics = self._run_validation(state)
+        non_finite_names = list({MetricGoal.parse(metric).name} - metrics.keys())
+        return RecordEvaluation(step, 0, metrics, [], [], non_finite_metrics=non_finite_names, is_ranked=True)
+
+    def _run_validation(self, state: bytes | memoryview) -> dict[str, float]:
+        evaluator = self._evaluator
+        weights, _ = evaluator.load_state(state, self._data.layout)
         for inputs, labels in self._data.iterate_validation_batches():
             evaluator.add_rows(0, self._client_engine.run_validation(weights, inputs), encode_tensor(labels))
         return evaluator.compute_metrics([0])[1]

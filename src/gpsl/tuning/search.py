@@ -4,6 +4,7 @@ Candidates are screened in order of speed on one seed. One that passes is judged
 luck which selected it is no part of its verdict. Each seed is compared with exact training on the same seed.
 """
 
+import contextlib
 import math
 import re
 import statistics
@@ -25,6 +26,7 @@ SCREENING_FACTOR = 1.5
 """One seed is noisy, so screening rejects only a deficit of this many tolerances."""
 MINIMIZED_WORDS = {"loss", "error", "mse", "rmse", "mae", "mape", "nll", "perplexity", "brier"}
 MAXIMIZED_WORDS = {"accuracy", "auroc", "auc", "f1", "precision", "recall", "dice", "iou", "r2"}
+NEGATING_WORDS = {"neg", "negative", "negated", "minus", "inv", "inverse"}
 
 
 class Candidate(NamedTuple):
@@ -47,12 +49,13 @@ class Verdict(msgspec.Struct, frozen=True):
 
 def parse_metric_goal(text: str) -> MetricGoal:
     """Without `:min` or `:max`, the direction follows from a word of the name, as in `validation_rmse`."""
-    words = set(re.split(r"[^a-z0-9]+", text.lower()))
-    is_minimized, is_maximized = bool(words & MINIMIZED_WORDS), bool(words & MAXIMIZED_WORDS)
-    if text.endswith(("loss", "error")):
-        return MetricGoal(text, True)
-    if is_minimized == is_maximized or text.endswith((":min", ":max")):
+    with contextlib.suppress(ConfigurationError):  # Early stopping and `export --best` have the same rule.
         return MetricGoal.parse(text)
+    words = set(re.split(r"[^a-z0-9]+", re.sub(r"(dice|iou)_loss$", "loss", text.lower())))
+    is_minimized, is_maximized = bool(words & MINIMIZED_WORDS), bool(words & MAXIMIZED_WORDS)
+    is_minimized |= text.endswith(("loss", "error"))
+    if is_minimized == is_maximized or words & NEGATING_WORDS:
+        raise ConfigurationError(f"--metric {text!r} needs a direction; write '{text}:min' or '{text}:max'")
     return MetricGoal(text, is_minimized)
 
 
@@ -91,7 +94,10 @@ def _select_goals(metrics: dict[str, float], goals: Sequence[MetricGoal]) -> lis
         MetricGoal(name, False) for name in metrics if name.endswith("accuracy") or name == "auroc_mean"
     ]
     if not (goals or defaults or "loss" in metrics):
-        raise ConfigurationError("the Task has no validation samples; define load_validation_dataset")
+        raise ConfigurationError(
+            "exact training has no validation loss: load_validation_dataset returns no readable sample, "
+            "or the loss is not finite"
+        )
     return list(goals) or defaults or [MetricGoal("loss", True)]
 
 

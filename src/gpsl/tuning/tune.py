@@ -67,6 +67,13 @@ def measure_tune_cost(request: CostRequest) -> TuneCost:
     return TuneCost(measurement, rehearsal_s, sample_count)
 
 
+def has_delays(workload: Workload) -> bool:
+    network = workload.network
+    bandwidths = network.bandwidth_mbit_s, *(network.uplinks_mbit_s or ()), *(network.downlinks_mbit_s or ())
+    has_stalls = any(stall.fraction for stall in workload.stalls)
+    return network.round_trip_ms not in (0, [0, 0]) or any(bandwidths) or has_stalls
+
+
 def tune_schedule(
     pool: WorkerPool,
     request: CostRequest,
@@ -78,6 +85,11 @@ def tune_schedule(
     """Yield the verdicts, the fastest first. The last one passes; it is exact training if no other does."""
     costs, job_count = measurement.costs, pool.job_count
     workload = request.workload
+    exact = build_candidate(workload, EXACT_SETTINGS, measurement)
+    exact_verdict = Verdict(*exact, has_passed=True, seed_count=0)
+    if not has_delays(workload):
+        yield exact_verdict
+        return
     seeds = range(workload.training.seed, workload.training.seed + 1 + seed_count)
     futures: dict[str, Future[Rehearsal]] = {}
 
@@ -89,18 +101,21 @@ def tune_schedule(
             )
         return futures[key]
 
-    automatic = submit_rehearsal({}, seeds[0])
+    automatic_settings: Settings = {} if workload.training.trial else {"trial": False}
+    automatic = submit_rehearsal(automatic_settings, seeds[0])
     for seed in seeds:
         submit_rehearsal(EXACT_SETTINGS, seed)
-    exact = build_candidate(workload, EXACT_SETTINGS, measurement)
     candidates = list_candidates(workload, measurement, exact.train_s)
     for candidate in candidates[: max(0, job_count - len(futures))]:
         submit_rehearsal(candidate.settings, seeds[0])
     with contextlib.suppress(GpslError):  # The automatic schedule's time is known only after a rehearsal.
         rehearsal = automatic.result()
-        automatic_s = estimate_train_s(workload, rehearsal.abandoned_windows + rehearsal.windows, costs)
-        candidates.append(Candidate({}, automatic_s))
-        if (no_trial := build_candidate(workload, {"trial": False}, measurement)).train_s != automatic_s:
+        no_trial = build_candidate(workload, {"trial": False}, measurement)
+        automatic_s = no_trial.train_s  # Every candidate's time covers all planned steps.
+        if sum(window.step_count for window in rehearsal.windows) == workload.length.total_steps:
+            automatic_s = estimate_train_s(workload, rehearsal.abandoned_windows + rehearsal.windows, costs)
+        candidates.append(Candidate(automatic_settings, automatic_s))
+        if workload.training.trial and no_trial.train_s != automatic_s:
             candidates.append(no_trial)
     candidates = [candidate for candidate in candidates if candidate.train_s * MIN_SPEEDUP < exact.train_s]
     candidates.sort(key=lambda candidate: candidate.train_s)
@@ -108,4 +123,4 @@ def tune_schedule(
         yield verdict
         if verdict.has_passed:
             return
-    yield Verdict(*exact, has_passed=True, seed_count=0)
+    yield exact_verdict

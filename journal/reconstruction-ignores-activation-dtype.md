@@ -1,0 +1,13 @@
+# The reconstruction ignored activation_dtype
+
+Found by an independent test of the operator's tools.
+
+**Symptom.** `gpsl plan` gave the same figure for `qint4` as for `float32`, so it was no lower bound on what the leader
+can recover.
+
+**Cause.** The search started from unrounded activations.
+
+**Fix.** They pass through the wire encoding first. With a quantized type, a later cut's figure no longer raises an
+earlier one's. It has no cost.
+
+**Test.** `test_reconstruction_starts_from_the_quantized_activations` in `tests/tuning/test_plan.py`.
