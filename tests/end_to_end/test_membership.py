@@ -62,17 +62,18 @@ def test_return_within_one_percent_restores_every_sample(cluster):
     assert_complete(result, 0, range(CLIENT_COUNT), sample_counts)
 
 
-def test_return_beyond_one_percent_waits_for_the_next_epoch(cluster):
+def test_return_beyond_one_percent_drops_only_the_missed_samples(cluster):
     cluster.start_run(pause_step=4, epochs=2)
     departure = depart_client(cluster, 1)
     cluster.resume_run(20)
     cluster.act_on_clients("start", [1])
-    cluster.wait_until(lambda status: status.leader.connected_clients == CLIENT_COUNT)
+    cluster.wait_until(lambda status: not status.run.departures)
     cluster.resume_run()
     result = cluster.finish_run()
-    assert not result.list_commands(commands.ReadmitClient)
-    assert result.audit.dropped_samples == departure.dropped_samples
-    assert len(result.list_indices(0, 1)) == SAMPLE_COUNTS[1] - departure.dropped_samples
+    (drop,), (readmission,) = map(result.list_commands, (commands.DropMissedSamples, commands.ReadmitClient))
+    assert not readmission.offsets
+    assert 0 < result.audit.dropped_samples == drop.sample_count < departure.dropped_samples
+    assert len(result.list_indices(0, 1)) == SAMPLE_COUNTS[1] - drop.sample_count
     assert_complete(result, 1, range(CLIENT_COUNT))
 
 
