@@ -13,8 +13,8 @@ import pytest
 from gpsl.consensus.log_segments import read_entries
 from gpsl.ledger.chain import ChainFile
 from gpsl.protocol import operator_messages as api
-from gpsl.storage.blobs import get_blob_path, read_blob
-from gpsl.storage.files import StorageError
+from gpsl.storage.blobs import find_blob, get_blob_path, read_blob
+from gpsl.storage.files import LocalFileSystem, StorageError
 from tests.end_to_end.cluster import CLIENT_COUNT, Cluster, assert_same_result
 from tests.end_to_end.command import wait_until
 
@@ -212,8 +212,7 @@ def test_corrupt_data_that_only_an_operator_reads_is_repaired(replicated):
     leader, *_ = get_roles(cluster)
     digest = cluster.call_leader(api.ListRuns(), api.RunList).runs[-1].checkpoints[0].state_digest
     directory = cluster.directory.get_replica_state(leader) / "consensus"
-    cluster.poll_until((directory / get_blob_path(digest)).exists)
-    cluster.poll_until(lambda: not list(directory.glob("blobs/pack-*")))
+    cluster.poll_until(lambda: find_blob(LocalFileSystem(directory), digest)[0] is None)
     requests = {api.LedgerPage: api.ReadLedger(1), api.Blob: api.ReadBlob(digest)}
 
     def read_local_copies():
@@ -223,6 +222,11 @@ def test_corrupt_data_that_only_an_operator_reads_is_repaired(replicated):
     expected_entries, expected_blob = read_local_copies()
     corrupt_file(list_replica_files(cluster, leader, "consensus/log/*")[0], 0.3)
     corrupt_file(directory / get_blob_path(digest))
+    for path in directory.glob("blobs/pack-*"):  # The blob's former pack still has a copy.
+        with contextlib.suppress(FileNotFoundError), path.open("r+b") as pack:
+            pack_content = pack.read()
+            pack.seek(0)
+            pack.write(pack_content.replace(expected_blob, bytes(len(expected_blob))))
     page, blob = (cluster.call_leader(request, reply_type) for reply_type, request in requests.items())
     assert (page.entries[:20], blob.content) == (expected_entries, expected_blob)
     assert cluster.poll_until(read_local_copies) == (expected_entries, expected_blob)
