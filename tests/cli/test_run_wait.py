@@ -14,7 +14,7 @@ from gpsl.ledger.state import PastRun
 from gpsl.protocol import operator_messages as api
 from gpsl.settings import RunSettings
 
-LOSS = EpochLoss(0, [10] * 10, [1] * 10)
+LOSS = EpochLoss(0, [10] * 10, [1] * 10, 0)
 
 
 def build_status(run_id):
