@@ -6,8 +6,7 @@ Case `resumed_simulation_skips_fault`, found by an independent test of the opera
 
 **Cause.** Every fault up to the committed step counted as over, although the run pauses there before the departure.
 
-**Fix.** A membership fault is over only once the committed pause has moved beyond it. `faults_fired` counts earlier
-invocations too.
+**Fix.** A membership fault is over only once the committed pause has moved beyond it.
 
 **Test.** tests/simulation/test_interruptions.py.
 

@@ -92,6 +92,11 @@ def test_modality_lookup_table_is_applied(pixels, table, bits):
     assert_dicom_decodes(build_dicom(pixels, bits=8 * pixels.itemsize, ModalityLUTSequence=table), bits)
 
 
+def test_overshoot_of_a_lossy_frame_stays_bright():
+    frame = imagecodecs.jpeg2k_encode(PIXELS_12 + (PIXELS_12 == 4095))
+    assert_dicom_decodes(build_dicom(PIXELS_12, bits=12, compression=uid.JPEG2000, frame=frame))
+
+
 def test_inverted_32_bit_pixels_keep_their_precision():
     dataset = build_dicom(PIXELS_12, "MONOCHROME1", 12, BitsAllocated=32)
     dataset.PixelData = (4095 - PIXELS_12).astype("<u4").tobytes()

@@ -80,6 +80,13 @@ def test_no_finding_of_chest_xray_14_resembles_another(tmp_path):
         assert load_labels(tmp_path, f"path,findings\na,{cell}\nb,No Finding", [name]) == [[1], [0]]
 
 
+def test_class_may_be_short_or_named_like_a_reserved_word(tmp_path):
+    text, classes = "path,findings\na,No Finding\nb,Missing\nc,TB", ["Normal", "Missing", "TB"]
+    assert load_labels(tmp_path, text, classes) == [[1, 0, 0], [0, 1, 0], [0, 0, 1]]
+    with pytest.raises(ConfigurationError, match="line 5: the finding 'Active TB' resembles"):
+        load_labels(tmp_path, text + "\nd,Active TB", classes)
+
+
 def test_blank_no_finding_is_no_evidence_of_negatives(tmp_path):
     with pytest.raises(ConfigurationError, match="no negative"):
         load_labels(tmp_path, TICKED_ROWS.replace("Pleural Effusion", "No Finding"), ["Edema", "No Finding"])

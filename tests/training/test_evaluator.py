@@ -1,5 +1,7 @@
 """The metrics are those of a plain validation loop, and validation leaves the trainer unchanged."""
 
+from unittest.mock import Mock
+
 import pytest
 import torch
 
@@ -8,6 +10,7 @@ from gpsl.client.engine import ClientEngine
 from gpsl.model.tensors import encode_tensor
 from gpsl.protocol import trainer_messages as messages
 from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings
+from gpsl.trainer.core import Trainer
 from gpsl.trainer.engine import TrainingEngine
 from gpsl.trainer.evaluator import Evaluator
 from tests.training.test_trainer import CPU
@@ -40,6 +43,8 @@ class RegressionTask(gpsl.Task):
         return torch.optim.SGD(parameters, 0.1)
 
     def compute_loss(self, outputs, labels):
+        if labels.max() == -2:
+            return torch.tensor(torch.nan)
         return (outputs - labels.clamp_(min=0)).abs().mean() + self.server.penalty
 
     def compute_metrics(self, outputs, labels):
@@ -72,6 +77,19 @@ def test_each_batch_has_its_own_auxiliary_loss_and_may_have_one_row():
     result = run_evaluation([([1, 3, 5], [1, 1, 1]), ([11], [1])])
     assert result.metrics["loss"] == pytest.approx(4 + 5)
     assert [client.metrics["loss"] for client in result.clients] == pytest.approx([2 + 3, 10 + 11])
+
+
+def test_batch_without_a_defined_loss_leaves_the_pooled_loss():
+    assert run_evaluation([([1, 3], [1, 1]), ([5, 5], [-2, -2])]).metrics["loss"] == 1 + 2
+
+
+def test_any_exception_of_a_task_is_reported(monkeypatch):
+    monkeypatch.setattr(
+        RegressionTask, "build_server_model", Mock(side_effect=type("CustomExit", (BaseException,), {}))
+    )
+    replies, settings = [], RunSettings(TrainingSettings(task=f"{__name__}:RegressionTask"))
+    Trainer(CPU, replies.append, None, None).handle_request(messages.Prepare(b"run", settings))
+    assert "CustomExit" in replies[0].detail
 
 
 def test_metrics_get_the_original_labels_and_valid_names():

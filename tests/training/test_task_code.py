@@ -1,6 +1,7 @@
 """Each run gets the Task's current code and a new model, and hosts with other code are told apart."""
 
 import pytest
+import torch
 from msgspec.structs import replace
 
 from gpsl.client.engine import ClientEngine
@@ -11,16 +12,20 @@ from gpsl.trainer.fresh_engine import build_fresh_engine
 from gpsl.trainer.model_description import describe_model
 from tests.training.test_trainer import CPU
 
+CONSTANT = torch.zeros(1)
 SETTINGS = RunSettings(TrainingSettings(task="edited_task:EditedTask"))
 SOURCE = """
 import torch
 import gpsl
 from edited_constants import RATE
+from tests.training.test_task_code import CONSTANT
 
 class Scale(torch.nn.Module):
     def __init__(self):
         super().__init__()
         self.factor = 2.0
+        self.function = torch.relu
+        self.register_buffer("constant", CONSTANT)
         self.register_buffer("mean", torch.tensor([0.485]), persistent=False)
 
     def forward(self, inputs):
@@ -75,6 +80,7 @@ def test_next_run_does_not_start_from_the_weights_of_a_global_model(engine):
         ("return []", "return [0]", True),
         ("LeakyReLU(0.1)", "LeakyReLU(0.25)", False),
         ("factor = 2.0", "factor = 2.25", False),
+        ("torch.relu", "torch.sigmoid", False),
         ("0.485", "0.5", False),
         ("inputs - self.mean", "inputs", False),
     ],

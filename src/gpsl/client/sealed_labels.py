@@ -1,11 +1,13 @@
 """The labels with which a window was sealed. Its repetition uses them, so that it gives the same sum."""
 
+from collections.abc import Iterable
 from pathlib import Path
 
 import numpy as np
 
 from gpsl.client.records import SampleRecord, merge_revisions, read_sample_records
 from gpsl.protocol.client_messages import ForwardRequest
+from gpsl.sampling.draws import Array
 from gpsl.sampling.permutation import INDEX_DTYPE
 
 
@@ -23,8 +25,13 @@ class SealedLabels:
             del self._records[oldest_window]
         self._records.setdefault(record.window, []).append(record)
 
-    def restore_labels(self, request: ForwardRequest, labels: memoryview) -> memoryview:
-        """`labels` and the result cover the rows of `request` from its `first_row` on."""
+    def restore_labels(
+        self, request: ForwardRequest, labels: memoryview, samples: Iterable[tuple[int, Array]]
+    ) -> memoryview:
+        """`labels` and the result cover the rows of `request` from its `first_row` on.
+
+        So do `samples`, as pairs of epoch and indices. In an unsealed window, a row may get another sample.
+        """
         spec = request.spec
         record = self._find_record(spec.sealed_attempt, spec.window) if spec.sealed_attempt else None
         if not (record and record.labels and labels):
@@ -34,8 +41,12 @@ class SealedLabels:
         rows = np.frombuffer(labels, np.uint8).reshape(len(offsets), -1).copy()
         sealed_rows = np.frombuffer(record.labels, np.uint8).reshape(len(sealed_offsets), -1)
         if rows.shape[1] == sealed_rows.shape[1]:
-            is_sealed = np.isin(offsets, sealed_offsets)
-            rows[is_sealed] = sealed_rows[np.searchsorted(sealed_offsets, offsets[is_sealed])]
+            epochs = (epoch for epoch, _, row_count in record.segments for _ in range(row_count))
+            sealed_indices = np.frombuffer(record.indices, INDEX_DTYPE).tolist()
+            sealed_labels = dict(zip(zip(epochs, sealed_indices, strict=True), sealed_rows, strict=True))
+            keys = ((epoch, index) for epoch, indices in samples for index in indices.tolist())
+            for row, key in zip(rows, keys, strict=True):
+                row[:] = sealed_labels.get(key, row)
         return rows.reshape(-1).data
 
     def _find_record(self, attempt: int, window: int) -> SampleRecord | None:

@@ -263,7 +263,8 @@ class ClientWorker:
             return error.build_report(request.spec)
         except _UnreadableChunkError as error:
             return self._report_unreadable(job, chunks[len(activation_parts) :], error)
-        label_bytes = self._sealed_labels.restore_labels(request, _join_parts(label_parts))
+        samples = ((chunk.data.allocation.epoch, chunk.indices) for chunk in chunks if chunk.data.allocation)
+        label_bytes = self._sealed_labels.restore_labels(request, _join_parts(label_parts), samples)
         if request.head_allocation:
             self._save_borrowed_samples(request.head_allocation)
         self._record_samples(job, chunks, label_bytes, request.first_row)

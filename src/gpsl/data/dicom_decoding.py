@@ -19,6 +19,13 @@ _TRANSFER_SYNTAX_BY_ENCODING = {  # The key is (is implicit VR, is little endian
     (False, True): uid.ExplicitVRLittleEndian,
     (False, False): uid.ExplicitVRBigEndian,
 }
+_LOSSY_TRANSFER_SYNTAXES = {
+    uid.JPEGBaseline8Bit,
+    uid.JPEGExtended12Bit,
+    uid.JPEGLSNearLossless,
+    uid.JPEG2000,
+    uid.HTJ2K,
+}
 
 
 def read_dicom(contents: bytes) -> pydicom.Dataset:
@@ -96,7 +103,9 @@ def _clear_unused_bits(pixels: Pixels, dataset: pydicom.Dataset) -> tuple[Pixels
         return pixels, pixels
     allocated_bits, stored_bits = 8 * pixels.itemsize, int(dataset.BitsStored)
     used_bits = min(max(int(_get_number(dataset, "HighBit", 0)) + 1, stored_bits), allocated_bits)
-    if unused_bits := allocated_bits - used_bits:
+    if pixels.dtype.kind == "u" and dataset.file_meta.TransferSyntaxUID in _LOSSY_TRANSFER_SYNTAXES:
+        pixels = pixels.clip(0, 2**used_bits - 1)  # A lossy decoder overshoots, and no overlay survives it.
+    elif unused_bits := allocated_bits - used_bits:
         pixels = pixels << unused_bits
         pixels >>= unused_bits
     if pixels.dtype.kind == "u" and is_compressed and not is_rle:

@@ -27,13 +27,19 @@ _UNKNOWN_SYMBOL = re.compile(r"-1(\.0)?|\?+|\\N|#\S+[!?]|#NV")
 
 
 @functools.lru_cache(maxsize=4096)
-def parse_findings(text: str) -> tuple[frozenset[str], bool]:
+def parse_findings(text: str, class_keys: frozenset[str]) -> tuple[frozenset[str], bool]:
     """Return the folded names in `text`, and whether it marks the other classes as unknown."""
     parts = re.split(r"[|,;\t]|['\"] +['\"]", "|".join(text.splitlines()))
     names = {part.strip("[]{}'\" ") for part in parts}
-    unknown_names = set(filter(_is_unknown, names))
+    other_names = {name for name in names if fold_column_name(name) not in class_keys}
+    unknown_names = set(filter(_is_unknown, other_names))
+    for name in sorted(other_names - unknown_names):
+        for word in map(fold_column_name, re.findall(r"[^\W_]+", name)):
+            if word in class_keys and len(word) < MIN_FRAGMENT_LENGTH:  # `check_findings` covers longer ones.
+                raise ValueError(_describe_resemblance(name, word))
     keys = frozenset(map(fold_column_name, names - unknown_names)) - {""}
-    return keys | NO_FINDING_KEYS if keys & _NORMAL_KEYS else keys, bool(unknown_names)
+    is_synonym = keys & _NORMAL_KEYS and not keys & _NORMAL_KEYS & class_keys
+    return keys | _NORMAL_KEYS if is_synonym else keys, bool(unknown_names)
 
 
 def check_findings(csv_path: Path, class_names: Sequence[str], line_numbers: dict[str, int]) -> None:
@@ -65,11 +71,14 @@ def check_findings(csv_path: Path, class_names: Sequence[str], line_numbers: dic
         logger.warning("%s: no list of findings names %r, so it has no positive", csv_path, name)
     for name in class_names:
         if similar := next(filter(functools.partial(_is_similar, fold_column_name(name)), sorted_keys), None):
-            raise build_error(
-                similar,
-                f"the finding {similar[:400]!r} resembles the class {name!r}; write the class's name if it "
-                "means that class, and otherwise rename it or use one column for each class",
-            )
+            raise build_error(similar, _describe_resemblance(similar, name))
+
+
+def _describe_resemblance(finding: str, class_name: str) -> str:
+    return (
+        f"the finding {finding[:400]!r} resembles the class {class_name!r}; write the class's name if it "
+        "means that class, and otherwise rename it or use one column for each class"
+    )
 
 
 def _is_unknown(name: str) -> bool:

@@ -60,7 +60,7 @@ def read_labels(
         try:
             path = _normalize_path(path_text, directory_prefix)
             if is_list:
-                keys, is_unknown = parse_findings(label_texts[0])
+                keys, is_unknown = parse_findings(label_texts[0], frozenset(class_keys))
                 for key in keys:
                     finding_line_numbers.setdefault(key, line_number)
                 other_label = MASKED_LABEL if is_unknown else 0 if label_texts[0] else _BLANK

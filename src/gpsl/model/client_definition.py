@@ -63,6 +63,8 @@ def _iterate_arguments(module: torch.nn.Module, task: Task) -> Iterator[tuple[st
         types = (
             (int, float, bool, str) if name in _LAYER_ARGUMENTS else (int, float, bool) if is_custom else ()
         )
+        if inspect.isroutine(value) and not name.startswith("_") and (is_custom or name == "activation"):
+            yield name, getattr(value, "__name__", "")
         items = value if isinstance(value, tuple | list) else [value]
         if items and not name.startswith("_") and all(type(item) in types for item in items):
             yield name, value

@@ -1,5 +1,6 @@
 """Imports a Task, builds its models, and turns its exceptions into short errors."""
 
+import asyncio
 import functools
 import hashlib
 import os
@@ -50,7 +51,7 @@ def convert_task_errors(action: str) -> Iterator[None]:
         yield
     except TaskError:
         raise
-    except (Exception, SystemExit) as error:
+    except (Exception, SystemExit, asyncio.CancelledError) as error:
         raise TaskError(f"{action} failed: {describe_exception(error)}") from error
 
 

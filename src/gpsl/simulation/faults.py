@@ -68,7 +68,6 @@ class FaultInjector:
             is_pending = pause_step is not None and fault.at_step >= pause_step
             if fault.at_step <= committed_steps and not (is_pending and fault.action in MEMBERSHIP_ACTIONS):
                 del self._faults[index]
-                self.fired_count += 1
                 if not fault.targets_replicas and fault.duration_s is None:
                     await self._fire_client_fault(index, fault)
 

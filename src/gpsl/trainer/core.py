@@ -115,7 +115,7 @@ class Trainer:
             assert self._attempt is not None
             self._send(messages.GradientOutOfRange(self._attempt, error.exponents))
             self._begin_attempt(None)
-        except (Exception, SystemExit) as error:
+        except BaseException as error:
             self._fail_attempt(error)
 
     def run_next_step(self) -> None:
@@ -124,7 +124,7 @@ class Trainer:
                 next(self._jobs[0])
         except StopIteration:
             self._jobs.popleft()
-        except (Exception, SystemExit) as error:
+        except BaseException as error:
             self._handle_step_error(error)
 
     def _handle_step_error(self, error: BaseException) -> None:

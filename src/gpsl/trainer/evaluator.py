@@ -106,7 +106,7 @@ class Evaluator:
                         return self._finish_evaluation(request)
         except BlobError as error:
             return messages.StateUnreadable(request.evaluation_id, str(error))
-        except (Exception, SystemExit) as error:
+        except BaseException as error:
             return messages.EvaluationFailed(request.evaluation_id, describe_exception(error))
 
     @torch.no_grad()
@@ -245,12 +245,10 @@ class Evaluator:
             return 0, {}
         self._load_variables()
         parts = [(batch.outputs, batch.labels) for batch in batches]
-        loss: float | torch.Tensor
-        if self._has_auxiliary_loss():
-            row_counts = [len(batch.labels) for batch in batches]
-            loss = statistics.fmean([batch.loss for batch in batches], row_counts)
-        else:
-            loss = self._task.compute_loss(*_concatenate_rows(parts))  # It may change this copy in place.
+        loss = float(self._task.compute_loss(*_concatenate_rows(parts)))  # It may change this copy in place.
+        defined = [batch for batch in batches if not math.isnan(batch.loss)]
+        if defined and math.isfinite(loss) and self._has_auxiliary_loss():
+            loss = statistics.fmean([b.loss for b in defined], [len(b.labels) for b in defined])
         outputs, labels = _concatenate_rows(parts)
         metrics: dict[str, float | torch.Tensor] = {
             "loss": loss,

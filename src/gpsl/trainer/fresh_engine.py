@@ -17,12 +17,19 @@ def build_fresh_engine(
     if previous and _find_reused_tensor(engine, previous):  # The Task's module holds the model.
         TASK_MODULES.unload_modules()
         engine = TrainingEngine(settings, device)
-        if name := _find_reused_tensor(engine, previous):
+        if name := _find_trained_parameter(engine, previous):
             raise TaskError(
                 f"the Task returned the tensor {name!r} of the previous run's model; build new layers in "
                 "each call of build_client_model and build_server_model"
             )
     return engine
+
+
+def _find_trained_parameter(engine: TrainingEngine, previous: TrainingEngine) -> str | None:
+    """A library may share a constant between all its models."""
+    trained = {*previous.model.client.parameters, *previous.model.server.parameters}
+    models = engine.model.client.model, engine.model.server.model
+    return next((name for m in models for name, tensor in m.named_parameters() if tensor in trained), None)
 
 
 def _find_reused_tensor(*engines: TrainingEngine) -> str | None:
