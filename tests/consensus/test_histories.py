@@ -3,8 +3,10 @@
 import pytest
 
 from gpsl.consensus import replica_set
-from gpsl.consensus.interface import OverrideRecovery
+from gpsl.consensus.interface import OverrideRecovery, Subscribe
 from gpsl.consensus.log import ReplicatedLog
+from gpsl.storage.files import StorageError
+from tests.consensus.replica_sets import build_addresses, build_set, complete_change
 from tests.consensus.test_replica_changes import ChangingScenario
 from tests.deterministic.histories import (
     back_up_cluster,
@@ -120,6 +122,36 @@ def test_a_replica_that_was_paused_during_an_override_stays_out(was_leader, elec
     assert b"stale" not in cluster.get_payloads(2)
     cluster.wipe_and_restart(2)
     cluster.wait_for_payloads(payloads)
+
+
+@pytest.mark.parametrize("subscribes_late", [False, True])
+def test_a_lost_entry_whose_commit_only_the_snapshot_records_is_detected(subscribes_late):
+    cluster = Scenario(3)
+    backup = back_up_cluster(cluster)
+    cluster.get_replica(0).log.write_checkpoint = lambda: None
+    cluster.commit(b"lost")
+    node, entry = cluster.nodes[0], cluster.checker.committed_entries[-1]
+    directory, subscription = node.file_system.take_snapshot(), Subscribe(entry.index, entry.term_id)
+    restore_cluster(cluster, backup)
+    commit_payloads(cluster, b"kept", 3)
+    node.replace_disk(directory)
+    cluster.checker.check_output = lambda process, output: None
+    node.start()
+    if subscribes_late:
+        cluster.run_for(5)
+        with pytest.raises(StorageError, match="snapshot contains log entry"):
+            node.process.replica.handle_application_message(subscription)
+    else:
+        node.process.send_message(subscription)
+        cluster.run_for(5)
+        assert cluster.get_status(0).has_diverged
+
+
+def test_a_former_single_replica_does_not_prevent_abandoning_a_change(monkeypatch):
+    with monkeypatch.context() as context:
+        context.setattr(replica_set, "_check_growth", lambda *_: None)
+        replicas = complete_change(build_set("a"), "ab")
+    assert complete_change(replicas.plan_change(build_addresses("xby")), "ab").voter_ids == (0, 1)
 
 
 def test_a_former_single_replica_on_an_empty_disk_recovers_from_the_added_one(monkeypatch):

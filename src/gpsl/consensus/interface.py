@@ -41,6 +41,8 @@ class Subscribe(Message):
     """The application's first message: deliver the committed entries after `applied_index`."""
 
     applied_index: int
+    applied_term: TermId | None = None
+    """That of the entry at `applied_index`, whose commit the consensus directory may not have recorded."""
 
 
 class Propose(Message):

@@ -39,6 +39,7 @@ from gpsl.consensus.messages import (
     BlobChunk,
     BlobRequest,
     BlobUnavailable,
+    LogPosition,
     LogReply,
     LogRequest,
     PeerMessage,
@@ -53,7 +54,7 @@ from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.consensus.stored_state import StoredState
 from gpsl.consensus.transfer import BlobReceiver, Outbox
 from gpsl.errors import GpslError
-from gpsl.storage.files import FileSystem
+from gpsl.storage.files import FileSystem, StorageError
 from gpsl.transport.silence import ProcessWatchdog, SilenceTimer
 
 logger = logging.getLogger(__name__)
@@ -107,6 +108,8 @@ class Replica:
         self._log_requests: dict[int, int] = {}
         self._is_repair_requested = False
         self._delivered_index: int | None = None
+        self._applied_position: LogPosition | None = None
+        """From `Subscribe`, until the log has it."""
         self._status: ConsensusStatus | None = None
         self._health = ReportHealth(is_ready=True)
         self._recovered_index = 0
@@ -196,6 +199,9 @@ class Replica:
                 self._network.send_control(message.peer_id, ApplicationPayload(message.payload))
             case Subscribe():
                 self._delivered_index = message.applied_index
+                if term_id := message.applied_term:
+                    self._applied_position = term_id[0], message.applied_index, term_id[1]
+                    self._commit_applied_entries()
                 self._status, self._reported_version = None, 0
                 self._update_health()
             case ReportHealth():
@@ -341,7 +347,21 @@ class Replica:
             )
         return ""
 
+    def _commit_applied_entries(self) -> None:
+        """No other history may replace an entry that the application's snapshot contains."""
+        if (position := self._applied_position) is None:
+            return
+        if self.log.has_position(position):
+            self.log.commit_through(position[1])
+            self._applied_position = None
+        elif self.raft.recovery is None or self.log.stable_index >= position[1]:
+            raise StorageError(
+                f"the snapshot contains log entry {position[1]}, which has been discarded; start the replica "
+                "again, so that it rebuilds its state from the log"
+            )
+
     def _deliver_entries(self) -> None:
+        self._commit_applied_entries()
         index, stable_index = self._delivered_index, self.log.stable_index
         while index is not None and index < stable_index and self._application.can_send_output():
             if (entries := self.log.poll_batch(index + 1, stable_index)) is None:

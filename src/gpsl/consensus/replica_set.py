@@ -111,7 +111,8 @@ class ReplicaSet(msgspec.Struct, frozen=True):
         target_ids = tuple(i for i in map(known._find_id, addresses) if i is not None)
         earlier_sets = dict.fromkeys([*self.earlier_voter_ids, tuple(sorted(self.voter_ids))])
         earlier_voter_ids = tuple(ids for ids in earlier_sets if set(ids) <= set(self.voter_ids))
-        _check_growth(earlier_voter_ids, target_ids)
+        if len(target_ids) > len(self.voter_ids):
+            _check_growth(earlier_voter_ids, target_ids)
         return replace(
             self,
             version=self.version + 1,

@@ -87,11 +87,11 @@ class Coordinator:
         self._is_roster_stale = True
         self._certificate_expiries: dict[int, datetime] = {}
         self._serials_in_use: dict[int, int] = {}
-        self._term_nonce = 0
         self._read_retry_time: float | None = None
         self._handover_deadline: float | None = None
         self._report_health()
-        environment.send_to_consensus(consensus.Subscribe(state.applied_index))
+        term_id = state.applied_term, state.applied_term_nonce
+        environment.send_to_consensus(consensus.Subscribe(state.applied_index, term_id))
 
     def handle_consensus_output(self, output: consensus.ConsensusOutput) -> None:
         self.health.consensus.message_count += 1
@@ -355,7 +355,9 @@ class Coordinator:
         if self._proposer and (output.role != "leader" or output.term != self._proposer.term):
             self._resign()
         if output.role == "leader" and self._proposer is None:
-            self._proposer = Proposer(output.term, self.state, self._environment, self._term_nonce)
+            self._proposer = Proposer(
+                output.term, self.state, self._environment, self.state.applied_term_nonce
+            )
             if not self.state.clients and self._initial_roster:
                 self._proposer.propose(commands.RegisterClients(self._initial_roster))
             exclude_revoked_clients(self._proposer, None)
@@ -367,7 +369,7 @@ class Coordinator:
         assert entry.index == state.applied_index + 1, "committed entries arrive in order"
         if self._proposer and entry.term != self._proposer.term:
             self._resign()
-        state.applied_index, state.applied_term, self._term_nonce = entry.index, entry.term, entry.term_nonce
+        state.applied_index, (state.applied_term, state.applied_term_nonce) = entry.index, entry.term_id
         command = commands.decode_record(entry.payload).command if entry.payload else None
         if not isinstance(
             command, commands.RecordTimers | commands.RecordActivity

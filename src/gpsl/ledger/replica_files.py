@@ -74,8 +74,8 @@ class ReplicaFiles:
         else:
             state = ClusterState.decode_snapshot(payload[1:])
         entry = next(read_entries(self.consensus_directory, state.applied_index, state.applied_index))
-        if entry.term != state.applied_term:
-            raise GpslError(f"log entry {entry.index} has term {entry.term}, not {state.applied_term}")
+        if entry.term_id != (term_id := (state.applied_term, state.applied_term_nonce)):
+            raise GpslError(f"log entry {entry.index} has term and nonce {entry.term_id}, not {term_id}")
         if (run := state.run) and run.link_count:
             chain = ChainFile(self.get_chain_path(run.run_id), is_writable=True)
             chain.truncate_invalid_suffix(run.run_id)

@@ -36,6 +36,7 @@ class ClusterState(msgspec.Struct):
     """A client's index in this list never changes."""
     run: RunState | None = None
     past_runs: list[PastRun] = []
+    applied_term_nonce: int = 0
 
     def apply_command(self, command: commands.Command, payload: bytes) -> Effects:
         match command:
