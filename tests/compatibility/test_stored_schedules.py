@@ -41,3 +41,8 @@ def test_exact_training_stays_exact(build_optimizer, state):
         updater.load_state(state)
         assert str(updater.get_schedule(50_000)).startswith("1 x 1 (exact training")
         state = updater.save_state()
+
+
+def test_stored_run_with_a_large_client_half_becomes_exact():
+    pipeline = PipelineSettings(32, 2, is_automatic=True, client_update="integrated", round_factor=22.89)
+    assert str(build_updater(optim.Adam, pipeline, 117_188)[1].get_schedule(50_000)).startswith("1 x 1")

@@ -104,15 +104,10 @@ def test_larger_client_half_gets_more_rounds_unless_the_server_half_dominates():
         )
         return choose_settings(sizes=sizes).round_factor
 
+    assert choose_factor(32, 10**4) == 1 < choose_factor(64, 40_000) < choose_factor(128, 40_000)
     assert (
-        choose_factor(32, 10**4)
-        == 1
-        < choose_factor(32, 100)
-        < choose_factor(64, 100)
-        < choose_factor(512, 100)
-        <= 8
+        choose_factor(10**5, 10**7) == 3.5 < choose_factor(10**5, 40_000) < choose_factor(10**5, 30_000) < 8
     )
-    assert choose_factor(10**5, 10**7) == 3.5 < choose_factor(10**5, 40_000) < choose_factor(10**5, 100)
 
 
 @pytest.mark.parametrize(
@@ -164,18 +159,16 @@ def test_exact_training_needs_no_memory_for_the_integrated_update():
 
 
 def test_large_client_half_trains_exactly_where_little_staleness_is_safe():
-    sizes = replace(MLP_SIZES, client_gradient_bytes=10**6)
-    assert "too short" in choose_settings(4000, sizes).limit_reason
-    assert choose_settings(8000, sizes).max_staleness_steps == 12
+    sizes = replace(MLP_SIZES, client_gradient_bytes=10**6, server_parameter_count=10**7)
+    assert "too short" in choose_settings(2000, sizes).limit_reason
+    assert choose_settings(3400, sizes).max_staleness_steps == 12
 
 
-def test_large_client_half_with_most_of_the_parameters_gets_the_least_staleness():
-    transformer = TensorSizes(3080, 164_000, 164_000, 10**6, 19_500, cut_value_count=768)
-    stalenesses = [
-        choose_settings(steps, transformer).max_staleness_steps for steps in (8000, 40_000, 117_188)
-    ]
-    assert stalenesses == [12, 62, 64]
-    assert choose_settings(sizes=replace(transformer, cut_value_count=96)).max_staleness_steps == 182
+@pytest.mark.parametrize("server_parameter_count", [19_500, 240_000])
+def test_large_client_half_with_a_seventh_of_the_parameters_trains_exactly(server_parameter_count):
+    transformer = TensorSizes(3080, 164_000, 164_000, 10**6, server_parameter_count, cut_value_count=768)
+    settings = choose_settings(sizes=transformer)
+    assert (settings.max_staleness_steps, settings.is_integrated) == (1, False)
 
 
 @pytest.mark.parametrize(("rate", "staleness"), [(0, 1464), (1e-4, 160), (1e-3, 16), (2e-3, 1)])

@@ -11,7 +11,7 @@ from gpsl.settings import PipelineSettings
 from tests.training.tasks import ConfigurableTask
 from tests.training.test_trainer import SplitRun, TrainerFailedError
 
-TRIAL = PipelineSettings(6, 2, is_automatic=True, client_update="integrated", trial=True)
+TRIAL = PipelineSettings(6, 2, is_automatic=True, client_update="integrated", trial=True, round_factor=1)
 
 
 class DivergingTask(ConfigurableTask):

@@ -16,6 +16,7 @@ from gpsl.schedule import trial
 from gpsl.schedule.controller import DEPTH, HIGH_RATE_REASON, OVERLAPPING_DEPTH, divide_staleness
 from gpsl.schedule.memory import TensorSizes, describe_memory_excess
 from gpsl.schedule.staleness import (
+    MAX_ROUND_FACTOR,
     choose_round_factor,
     compute_max_staleness,
     compute_rate_limit,
@@ -36,6 +37,7 @@ LEADER_BYTES_PER_S = 1.25e9
 LEADER_OPERATIONS_PER_S = 1e14
 """Steps in flight beyond what even a fast leader runs during a long stall would buy no time."""
 
+LARGE_CLIENT_REASON = "exact training, because the client half is a large part of the model"
 MODIFIED_OPTIMIZER_OBSTACLE = "the client-side optimizer is not a plain Adam, AdamW or SGD"
 
 MAX_FROZEN_WINDOW_STEPS = 256
@@ -123,7 +125,9 @@ def _choose_automatic_limits(
     sizes: TensorSizes,
     is_within_limit: Callable[[int, int], bool],
 ) -> PipelineSettings:
-    round_factor = choose_round_factor(total_steps, sizes)
+    round_factor = choose_round_factor(sizes)
+    if round_factor >= MAX_ROUND_FACTOR:
+        return PipelineSettings(is_automatic=True, limit_reason=LARGE_CLIENT_REASON)
     useful_staleness, useful_reason = min(
         (epoch_steps // MIN_ROUNDS_PER_EPOCH, "the length of an epoch limits the staleness"),
         (

@@ -16,8 +16,7 @@ INITIAL_ROUND_COUNT = 2500
 ROUND_FACTOR_PER_SHARE = 56.0
 SMALL_SHARE_ROUND_FACTOR = 3.5
 MAX_ROUND_FACTOR = 8.0
-LARGE_CLIENT_STALENESS = 64
-"""A size factor above the square of MAX_ROUND_FACTOR exceeds that limit, down to this staleness."""
+"""A client half with this factor trains exactly: the damping slows it too much at any staleness."""
 SMALL_CLIENT_SIZE = 200_000
 """In trainable parameters times values at the cut."""
 LEVELS_PER_DOUBLING = 4
@@ -35,16 +34,16 @@ def compute_size_factor(sizes: TensorSizes) -> float:
     return weight * sizes.client_parameter_count * sizes.cut_value_count / SMALL_CLIENT_SIZE
 
 
-def choose_round_factor(total_steps: int, sizes: TensorSizes) -> float:
+def choose_round_factor(sizes: TensorSizes) -> float:
     """Return how many times more rounds than a small client half this one gets.
 
     A larger one has more features to learn, but a much larger server half makes up for its lag.
     """
     size_factor, share = compute_size_factor(sizes), sizes.client_parameter_share
     share_factor = max(SMALL_SHARE_ROUND_FACTOR, ROUND_FACTOR_PER_SHARE * share)
-    long_run_factor = min(size_factor / MAX_ROUND_FACTOR, total_steps / ROUND_COUNT / LARGE_CLIENT_STALENESS)
-    max_factor = max(MAX_ROUND_FACTOR, long_run_factor)
-    return round(max(1.0, min(size_factor, share_factor, max_factor)), 2)
+    if size_factor > 1 and share_factor >= MAX_ROUND_FACTOR:
+        return MAX_ROUND_FACTOR
+    return round(max(1.0, min(size_factor, share_factor)), 2)
 
 
 def compute_rate_limit(adam_rate: float) -> float:

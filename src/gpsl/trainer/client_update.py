@@ -11,7 +11,8 @@ import torch
 
 from gpsl.errors import TaskError
 from gpsl.schedule.controller import ControllerState, ScheduleController
-from gpsl.schedule.limits import MODIFIED_OPTIMIZER_OBSTACLE
+from gpsl.schedule.limits import LARGE_CLIENT_REASON, MODIFIED_OPTIMIZER_OBSTACLE
+from gpsl.schedule.staleness import MAX_ROUND_FACTOR
 from gpsl.settings import PipelineSettings, RateChange, TrainingSettings, WindowSchedule
 from gpsl.trainer.convergence_meter import ConvergenceMeter
 from gpsl.trainer.halves import ModelHalf
@@ -144,6 +145,8 @@ class ClientUpdater:
             state.client_training_steps = None
         if self._pipeline.is_integrated and not self._half.has_plain_optimizer:
             state.exact_reason = f"exact training, because {MODIFIED_OPTIMIZER_OBSTACLE}"
+        if self._pipeline.client_update == "integrated" and self._pipeline.round_factor >= MAX_ROUND_FACTOR:
+            state.exact_reason = LARGE_CLIENT_REASON  # Release 0.3.0 gave such a half stale windows.
         if state.exact_reason:
             state.trial = self._integrator = None
 
