@@ -7,7 +7,7 @@ import shutil
 import numpy as np
 import pytest
 import torch
-from torch.utils.data import ConcatDataset, Dataset, Subset, random_split
+from torch.utils.data import ConcatDataset, Dataset, Subset, TensorDataset, random_split
 
 import gpsl
 from gpsl.client.boundary_samples import BORROWED_SAMPLES_DIRECTORY_NAME
@@ -181,6 +181,110 @@ def test_first_validation_data_must_not_have_been_trained_on(tmp_path, has_ids, 
 def test_equal_indices_of_separate_datasets_are_no_overlap(tmp_path):
     datasets = [Subset(NumberedSamples(range(start, start + 50)), range(30)) for start in (0, 100)]
     assert run_validation(start_split_worker(tmp_path, lambda: datasets)).total_rows == 30
+
+
+@pytest.mark.parametrize(("noise", "is_initial"), [(0.1, True), (100, False)])
+def test_augmentation_does_not_hide_an_overlap(tmp_path, noise, is_initial):
+    datasets = [Augmented(NumberedSamples(range(100)), noise), NumberedSamples(range(100, 120), True)]
+    datasets[0].sample_ids = list(range(100))
+    worker = start_split_worker(tmp_path, lambda: datasets)
+    if not is_initial:
+        open_epoch(worker, 0)
+    datasets[1] = NumberedSamples(range(80, 120), True)
+    for epoch in (1, 2):
+        with pytest.raises(DataError, match="20 samples are in its training"):
+            run_validation(worker)
+        open_epoch(worker, epoch)
+
+
+def test_row_numbers_as_ids_are_no_overlap_although_labels_are_equal(tmp_path):
+    def build_table(row_count, seed):
+        inputs = torch.randn(row_count, IMAGE_SIZE**2, generator=torch.Generator().manual_seed(seed))
+        dataset = TensorDataset(inputs, torch.arange(row_count) % 2)
+        dataset.sample_ids = list(range(row_count))
+        return dataset
+
+    datasets = [build_table(100, seed=0), build_table(20, seed=1)]
+    open_epoch(worker := start_split_worker(tmp_path, lambda: datasets), 0)
+    datasets[1] = build_table(40, seed=1)
+    assert run_validation(worker).total_rows == 40
+
+
+@pytest.mark.parametrize("is_trained", [False, True])
+def test_restored_data_is_refused_only_if_an_epoch_loaded_the_overlap(tmp_path, is_trained):
+    numbers = [range(100), range(100, 120)]
+    worker = start_split_worker(tmp_path, lambda: [NumberedSamples(part, True) for part in numbers])
+    open_epoch(worker, 0)
+    numbers[:] = range(121), range(100, 121)
+    with pytest.raises(DataError, match="21 samples are in its training"):
+        run_validation(worker)
+    if is_trained:
+        open_epoch(worker, 1)
+    numbers[:] = range(100), range(100, 120)
+    if is_trained:
+        with pytest.raises(DataError, match="samples moved between"):
+            run_validation(worker)
+    else:
+        assert (open_epoch(worker, 1).sample_count, run_validation(worker).total_rows) == (100, 20)
+
+
+@pytest.mark.parametrize("training_rows", [slice(500), slice(20, 550)])
+@pytest.mark.parametrize("validation_rows", [slice(610, 700), slice(700, 800)])
+def test_equal_categorical_rows_are_not_moved_samples(tmp_path, training_rows, validation_rows):
+    numbers, slices = np.random.default_rng(0).integers(256, size=800), [slice(500), slice(600, 700)]
+    worker = start_split_worker(tmp_path, lambda: [NumberedSamples(numbers[rows]) for rows in slices])
+    open_epoch(worker, 0)
+    slices[:] = training_rows, validation_rows
+    assert run_validation(worker).total_rows == len(numbers[validation_rows])
+    assert open_epoch(worker, 1).sample_count == len(numbers[training_rows])
+
+
+class SharedRows:
+    """Refers to `rows` without copying them, and has no base class."""
+
+    def __init__(self, rows, has_ids=False):
+        self.rows = rows
+        self.sample_ids = [int(row[0]) for row in rows] if has_ids else None
+
+    def __len__(self):
+        return len(self.rows)
+
+    def __getitem__(self, index):
+        return torch.tensor(self.rows[index]), int(self.rows[index][0])
+
+
+@pytest.mark.parametrize(
+    ("container", "build_dataset"),
+    [
+        (list, SharedRows),
+        (list, functools.partial(SharedRows, has_ids=True)),
+        (np.array, SharedRows),
+        (list, lambda rows: ConcatDataset([Subset(SharedRows(rows), range(300))])),
+    ],
+)
+def test_later_in_place_shuffles_keep_the_order_of_loaded_epochs(tmp_path, container, build_dataset):
+    rows = container(np.arange(300, dtype=np.float32)[:, None].repeat(IMAGE_SIZE**2, 1))
+    validation_numbers, orders = list(range(500, 520)), {}
+
+    def load_dataset(client):
+        np.random.shuffle(rows)
+        orders.setdefault(client.epoch, [int(row[0]) for row in rows])
+        return build_dataset(rows)
+
+    worker = start_worker(
+        tmp_path,
+        epochs=2,
+        load_dataset=load_dataset,
+        load_validation_dataset=lambda _: NumberedSamples(validation_numbers),
+    )
+    first = open_epoch(worker, 0)
+    second = open_epoch(worker, 1, first, [0])
+    validation_numbers.append(520)
+    assert run_validation(worker).total_rows == 21
+    for allocation in (first, second):
+        data = worker._open_allocation(allocation)
+        expected = [orders[allocation.epoch][row] for row in data.committed_list.get_rows(data.order[:100])]
+        assert get_numbers(request_rows(worker, allocation, range(100))) == expected
 
 
 def shuffle_in_place(indices, client):

@@ -128,3 +128,31 @@ def test_split_with_a_generator_of_the_task_keeps_its_seed_in_every_epoch():
     for epoch in range(3):
         assert source.load_training_dataset(epoch).indices == training.indices
         assert source.load_validation_dataset().indices == validation.indices
+
+
+class UnseededShuffleTask(ConfigurableTask):
+    def __init__(self):
+        super().__init__()
+        self.generators = [np.random.default_rng(), np.random.RandomState(), random.Random()]
+        self.generators.append(np.random.default_rng(2**100))
+
+    def load_dataset(self, client):
+        return [generator.random() for generator in self.generators]
+
+
+def test_first_epoch_seeds_only_the_generators_that_the_task_has_not_seeded():
+    training = TrainingSettings(task=f"{__name__}:UnseededShuffleTask")
+    settings = RunSettings(training, has_independent_seeds=True)
+    first, second = (
+        DatasetSource(
+            ClientEngine(settings, torch.device("cpu")), ClientContext("0"), 0
+        ).load_training_dataset(0)
+        for _ in range(2)
+    )
+    assert first == second
+    assert first[-1] == np.random.default_rng(2**100).random()
+
+
+def test_shared_numpy_generators_with_system_entropy_are_unseeded():
+    owner = [build(seed) for seed in (None, 7) for build in (np.random.default_rng, np.random.RandomState)]
+    assert PrivateGenerators(owner).find_unseeded_paths(lambda: owner) == ["/0", "/1"]

@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import weakref
 from typing import Any
 
 from torch.utils.data import Dataset
@@ -20,6 +21,10 @@ class DatasetSource:
     client_index: int
     is_split_random: bool = False
     """Whether the validation set depends on the random state, which every epoch must then repeat."""
+    open_readers: weakref.WeakSet[RowReader] = dataclasses.field(default_factory=weakref.WeakSet)
+    """The readers whose order must survive each later call of `load_dataset`."""
+    _deterministic_epoch: int | None = None
+    """The epoch that was loaded last, if loading it drew no random numbers."""
 
     @property
     def has_validation(self) -> bool:
@@ -30,6 +35,7 @@ class DatasetSource:
         validation = self._try_load_validation_dataset() if epoch and not self.is_split_random else None
         seed_epoch = 0 if self.is_split_random else epoch
         dataset, is_random = self.call_load_dataset(epoch, seed_epoch)
+        self._deterministic_epoch = None if is_random else epoch
         # `load_dataset` may store the rest of a `random_split` for `load_validation_dataset`.
         if seed_epoch and is_random and validation is not None and self._is_validation_changed(validation):
             self.is_split_random = True
@@ -38,7 +44,7 @@ class DatasetSource:
 
     def load_in_previous_order(self, epoch: int) -> Dataset[Any] | None:
         """Load `epoch` from the previous epoch's random state. Return None if that makes no difference."""
-        if self.is_split_random:
+        if self.is_split_random or epoch == self._deterministic_epoch:
             return None
         dataset, is_random = self.call_load_dataset(epoch, epoch - 1)
         return dataset if is_random else None
@@ -59,6 +65,8 @@ class DatasetSource:
 
     def call_load_dataset(self, epoch: int, seed_epoch: int) -> tuple[Dataset[Any], bool]:
         """Return the dataset, and whether loading it drew random numbers."""
+        for reader in self.open_readers:
+            reader.copy_order()
         task, initial_states = self.engine.task, self._seed_construction(seed_epoch)
         attributes = dict(vars(task))
         dataset = task.load_dataset(dataclasses.replace(self.context, epoch=epoch))
@@ -75,6 +83,7 @@ class DatasetSource:
             self.engine.task_generators.seed_all(*keys)
         else:  # A seed that the Task chose, such as that of a published split, stays in effect.
             self.engine.task_generators.reset_all()
+            self.engine.task_generators.seed_paths(self.engine.unseeded_generator_paths, *keys)
         return self._encode_states()
 
     def _try_load_validation_dataset(self) -> Dataset[Any] | None:

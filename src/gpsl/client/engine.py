@@ -98,6 +98,11 @@ class ClientEngine:
         order_cpu_kernels(self.training.client_threads, device)
         self.task = load_task(settings)
         self.task_generators = PrivateGenerators(self.task)
+        self.unseeded_generator_paths: list[str] = []
+        if self.has_independent_seeds:
+            self.unseeded_generator_paths = self.task_generators.find_unseeded_paths(
+                lambda: load_task(settings)
+            )
         self.loaded_clients: set[int] = set()
         """The clients whose `load_dataset` has run on `task`, with no attribute overwritten since."""
         self.output_shape: tuple[int, ...] = ()

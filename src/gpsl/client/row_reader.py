@@ -1,14 +1,13 @@
 """Loads rows of a Task's dataset from a keyed random state."""
 
 import contextlib
-import copy
 from collections.abc import Iterable, Iterator, Sized
 from typing import Any
 
-import numpy as np
 import torch
 from torch.utils.data import Dataset, Subset, default_collate
 
+from gpsl.client.dataset_copy import copy_dataset
 from gpsl.client.engine import ClientEngine
 from gpsl.errors import TaskError
 from gpsl.model.loading import convert_task_errors
@@ -28,8 +27,9 @@ class RowReader:
         self._generators = PrivateGenerators(dataset)
 
     def copy_order(self) -> None:
-        """Keep the rows' order although a later `load_dataset` may shuffle a shared list in place."""
-        self._dataset = _copy_sequences(self._dataset, frozenset())
+        """Keep the rows' order although a later `load_dataset` may shuffle shared data in place."""
+        if self._dataset is self._original_dataset:
+            self._dataset = copy_dataset(self._dataset)
 
     @property
     def can_prefetch(self) -> bool:
@@ -68,16 +68,3 @@ class RowReader:
                 "a dataset item must be a pair (input, label) whose label is a number or a tensor"
             )
         return batch[0], batch[1]
-
-
-def _copy_sequences(value: Any, owner_ids: frozenset[int]) -> Any:
-    """Copy a dataset, the datasets that it wraps, and their lists and vectors, but no sample."""
-    if type(value) is list or (type(value) is np.ndarray and value.ndim == 1):
-        return value.copy()
-    if not isinstance(value, Dataset) or id(value) in owner_ids or hasattr(type(value), "__del__"):
-        return value
-    with contextlib.suppress(Exception):  # A dataset may refuse to be copied.
-        result, owner_ids = copy.copy(value), owner_ids | {id(value)}
-        vars(result).update({name: _copy_sequences(item, owner_ids) for name, item in vars(value).items()})
-        return result
-    return value

@@ -4,6 +4,7 @@ A fingerprint hashes a sample's input and label, loaded from a fixed random stat
 """
 
 import hashlib
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 import msgspec
@@ -17,6 +18,7 @@ from gpsl.model.tensors import encode_tensor
 
 MAX_SEARCHED_ROWS = 4096
 SIGNATURE_GROUP_ROWS = 6
+MAX_CONTROL_ROWS = 512
 _HASH_BYTES = 8
 
 
@@ -44,10 +46,8 @@ def find_samples(
     """Map the former row of each sample that is found to its row in `reader`.
 
     The former rows are tried first, and `other_rows` are read only while a sample is missing.
-    Labels, which a client may correct, are compared only if the inputs do not distinguish the samples.
     """
-    input_count = len({fingerprint[:_HASH_BYTES] for fingerprint in fingerprints.values()})
-    compared = slice(_HASH_BYTES if input_count == len(fingerprints) > 1 else None)
+    compared = _select_compared_bytes(fingerprints)
     current = compute_fingerprints(reader, list(fingerprints))
     found_rows, missing_rows = {}, dict[bytes, list[int]]()
     for row, fingerprint in fingerprints.items():
@@ -65,6 +65,19 @@ def find_samples(
     return found_rows
 
 
+def estimate_match_probability(
+    fingerprints: Mapping[int, bytes], control_reader: RowReader, reader: RowReader, rows: Sequence[int]
+) -> float:
+    """Return the fraction of `control_reader`'s samples that a search like that for `fingerprints` finds."""
+    compared = _select_compared_bytes(fingerprints)
+    control_rows = range(0, control_reader.row_count, control_reader.row_count // MAX_CONTROL_ROWS + 1)
+    controls = compute_fingerprints(control_reader, control_rows).values()
+    counts = Counter(fingerprint[compared] for fingerprint in compute_fingerprints(reader, rows).values())
+    if not controls:  # Each row of `reader` is a control for the others.
+        return sum(count for count in counts.values() if count > 1) / max(counts.total(), 1)
+    return sum(fingerprint[compared] in counts for fingerprint in controls) / len(controls)
+
+
 def iterate_nearby_rows(
     former_rows: Iterable[int], former_count: int, row_count: int, max_rows: int = MAX_SEARCHED_ROWS
 ) -> Iterator[int]:
@@ -77,6 +90,12 @@ def iterate_nearby_rows(
         successors = np.searchsorted(centers, rows)
         neighbors = centers.take([successors - 1, successors], mode="clip")
         yield from np.argsort(np.abs(neighbors - rows).min(axis=0), kind="stable")[:max_rows].tolist()
+
+
+def _select_compared_bytes(fingerprints: Mapping[int, bytes]) -> slice:
+    """Labels, which a client may correct, are compared only if the inputs do not distinguish the samples."""
+    input_count = len({fingerprint[:_HASH_BYTES] for fingerprint in fingerprints.values()})
+    return slice(_HASH_BYTES if input_count == len(fingerprints) > 1 else None)
 
 
 def _iterate_fingerprints(reader: RowReader, rows: Sequence[int]) -> Iterator[tuple[int, bytes]]:

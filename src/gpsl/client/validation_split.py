@@ -7,13 +7,13 @@ directory. Format 2 is `_Split` in MessagePack. Format 1 lacks its last three fi
 
 import contextlib
 import copy
+import math
 from collections.abc import Sized
 from pathlib import Path
 from typing import Any, Literal, cast
 
 import msgspec
 import torch
-from msgspec.structs import replace
 from torch.overrides import TorchFunctionMode
 from torch.utils.data import ConcatDataset, Dataset, Subset
 
@@ -21,18 +21,19 @@ from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.engine import ClientEngine
 from gpsl.client.row_reader import RowReader
 from gpsl.client.sample_search import (
-    SIGNATURE_GROUP_ROWS,
     Signature,
-    compute_fingerprints,
     compute_signature,
+    estimate_match_probability,
     find_samples,
     iterate_nearby_rows,
 )
+from gpsl.client.sample_similarity import are_same_samples
 from gpsl.client.state_file import StateFile
 from gpsl.errors import DataError, TaskError
 
 MIN_MOVED_SAMPLES = 2
 """A single sample whose content appears in the other dataset may be a duplicate."""
+SIGNIFICANCE_LEVEL = 1e-3
 SPLITS_DIRECTORY_NAME = "validation-splits"
 
 
@@ -99,7 +100,7 @@ class CheckedDatasets:
             counts = [len(cast(Sized, dataset)) for dataset in (training, validation)]
             if all(counts) and not {*sizes, sum(counts)}.isdisjoint(recorder.sizes):
                 raise SplitChangedError  # Both datasets are parts of one permutation.
-        self._check_split(training, validation, sizes)
+        self._check_split(training, validation, sizes, is_trained=True)
         return training
 
     def load_validation_dataset(self) -> Dataset[Any] | None:
@@ -119,12 +120,7 @@ class CheckedDatasets:
                 if saved:
                     raise
                 return validation  # No training sample is known.
-            self._check_split(training, validation, sizes)
-            if shared_keys := find_shared_samples(self._source.engine, training, validation):
-                if saved := self._file.read_value():
-                    self._file.write_value(
-                        replace(saved, training_keys=saved.training_keys.union(shared_keys))
-                    )
+            if shared_keys := self._check_split(training, validation, sizes, is_trained=saved is None):
                 raise SplitOverlapError(len(shared_keys))
         return validation
 
@@ -133,8 +129,13 @@ class CheckedDatasets:
         with _PermutationRecorder() as recorder:
             return self._source.load_validation_dataset(), recorder.sizes
 
-    def _check_split(self, training: Dataset[Any], validation: Dataset[Any] | None, sizes: list[int]) -> None:
-        """A key in both datasets may name two samples, such as equal paths in different directories."""
+    def _check_split(
+        self, training: Dataset[Any], validation: Dataset[Any] | None, sizes: list[int], is_trained: bool
+    ) -> list[str]:
+        """Return the keys of the samples that are in both datasets.
+
+        `training` is recorded only if `is_trained`, since data that no epoch has loaded may be restored.
+        """
         validation = Subset(training, []) if validation is None else validation
         saved = self._file.read_value() or _Split(2, frozenset(), frozenset(), [])
         all_training_keys, all_validation_keys = (
@@ -147,16 +148,23 @@ class CheckedDatasets:
         has_moved = training_keys & saved.validation_keys or validation_keys & saved.training_keys
         if has_moved or (any(sizes) and any(saved.permutation_sizes) and sizes != saved.permutation_sizes):
             raise SplitChangedError
+        training_signature, validation_signature = self._check_content(training, validation, saved)
+        exclusive_keys = frozenset[str]()
+        if saved.training_keys and saved.validation_keys:  # Row numbers as ids leave one of them empty.
+            exclusive_keys = saved.training_keys | saved.validation_keys
+        shared_keys = find_shared_samples(self._source.engine, training, validation, exclusive_keys)
         split = _Split(
             2,
-            saved.training_keys | training_keys,
+            saved.training_keys.union(training_keys, shared_keys) if is_trained else saved.training_keys,
             (saved.validation_keys | validation_keys).difference(all_training_keys),
             sizes if any(sizes) else saved.permutation_sizes,
-            *self._check_content(training, validation, saved),
+            training_signature if is_trained else saved.training_signature,
+            validation_signature,
             self._source.is_split_random or saved.is_random,
         )
-        if split != saved:
+        if split != saved and (is_trained or not shared_keys):
             self._file.write_value(split)
+        return shared_keys
 
     def _check_content(
         self, training: Dataset[Any], validation: Dataset[Any], saved: _Split
@@ -164,19 +172,21 @@ class CheckedDatasets:
         """Refuse moved samples that lack stable ids. Return the signatures to store."""
         training_reader = self._open_reader(_apply_validation_transform(training, validation))
         validation_reader = self._open_reader(validation)
-        validation_signature = compute_signature(validation_reader)
+        signature, validation_signature = map(compute_signature, (training_reader, validation_reader))
         if not validation_signature.fingerprints:  # The validation data may return.
             validation_signature = saved.validation_signature
         if (
             validation_signature != saved.validation_signature
             and not (self._has_stable_ids(training) and self._has_stable_ids(validation))
             and (
-                _has_moved_samples(saved.validation_signature, validation_reader, training_reader)
+                (
+                    signature != saved.training_signature
+                    and _has_moved_samples(saved.validation_signature, validation_reader, training_reader)
+                )
                 or _has_moved_samples(saved.training_signature, training_reader, validation_reader)
             )
         ):
             raise SplitChangedError
-        signature = compute_signature(training_reader)
         return signature if signature.fingerprints else saved.training_signature, validation_signature
 
     def _has_stable_ids(self, dataset: Dataset[Any]) -> bool:
@@ -190,20 +200,29 @@ class CheckedDatasets:
         return RowReader(dataset, self._source.engine)
 
 
-def find_shared_samples(engine: ClientEngine, training: Dataset[Any], validation: Dataset[Any]) -> list[str]:
-    """A key in both datasets names one sample if they have one directory, or if the content is equal."""
+def find_shared_samples(
+    engine: ClientEngine,
+    training: Dataset[Any],
+    validation: Dataset[Any],
+    exclusive_keys: frozenset[str] = frozenset(),
+) -> list[str]:
+    """A key in both datasets names one sample if they have one directory, or if the content is similar.
+
+    `exclusive_keys` were in only one of the datasets earlier in the run. For them, equal labels suffice.
+    """
     training_rows, validation_rows = _list_keys(engine, training), _list_keys(engine, validation)
     if not (shared_keys := sorted(training_rows.keys() & validation_rows.keys())):
         return []
     directory, other = (getattr(_list_layers(d)[-1], "directory", None) for d in (training, validation))
-    if isinstance(directory, Path) and directory == other and (directory / shared_keys[0]).is_file():
-        return shared_keys
-    compared_keys = shared_keys[:: len(shared_keys) // SIGNATURE_GROUP_ROWS + 1]
-    first, second = (
-        [*compute_fingerprints(RowReader(dataset, engine), [rows[key] for key in compared_keys]).values()]
-        for dataset, rows in ((training, training_rows), (validation, validation_rows))
-    )
-    return shared_keys if first and first == second else []
+    if isinstance(directory, Path):
+        if directory != other:
+            exclusive_keys = frozenset()
+        elif (directory / shared_keys[0]).is_file():
+            return shared_keys
+    row_pairs = [(training_rows[key], validation_rows[key]) for key in shared_keys]
+    labels_suffice = len(shared_keys) >= MIN_MOVED_SAMPLES and exclusive_keys.issuperset(shared_keys)
+    readers = RowReader(training, engine), RowReader(validation, engine)
+    return shared_keys if are_same_samples(*readers, row_pairs, labels_suffice) else []
 
 
 def _list_keys(engine: ClientEngine, dataset: Dataset[Any]) -> dict[str, int]:
@@ -220,13 +239,20 @@ def _has_moved_samples(saved: Signature, own_reader: RowReader, other_reader: Ro
     """Return whether samples of `saved` have left their own dataset, and are in the other one."""
     missing = dict(saved.fingerprints)
     for reader in (own_reader, other_reader):
-        if (missing_count := len(missing)) < MIN_MOVED_SAMPLES:
+        if len(searched := missing) < MIN_MOVED_SAMPLES:
             return False
-        for row in find_samples(
-            missing, reader, iterate_nearby_rows(missing, saved.row_count, reader.row_count)
-        ):
-            del missing[row]
-    return missing_count - len(missing) >= MIN_MOVED_SAMPLES
+        rows = list(iterate_nearby_rows(searched, saved.row_count, reader.row_count))
+        found_rows = find_samples(searched, reader, rows)
+        missing = {row: fingerprint for row, fingerprint in searched.items() if row not in found_rows}
+    if len(found_rows) < MIN_MOVED_SAMPLES:
+        return False
+    # A binomial test, because different samples with categorical features often have equal content.
+    probability, count = estimate_match_probability(searched, own_reader, other_reader, rows), len(searched)
+    p_value = sum(
+        math.comb(count, k) * probability**k * (1 - probability) ** (count - k)
+        for k in range(len(found_rows), count + 1)
+    )
+    return p_value < SIGNIFICANCE_LEVEL
 
 
 def _apply_validation_transform(training: Dataset[Any], validation: Dataset[Any]) -> Dataset[Any]:

@@ -167,6 +167,7 @@ class ClientWorker:
             self._epochs = previous._epochs
             for data in self._epochs.values():
                 data.loader.engine = self._engine
+                self._source.open_readers.add(data.loader)
 
     def take_inventory(self, request: wire.InventoryRequest) -> wire.Inventory:
         # A slow load can outlast its connection, and the request is then repeated.
@@ -350,11 +351,10 @@ class ClientWorker:
             return None if dataset is None else SampleLoader(dataset, self._engine)
 
     def _load_epoch(self, epoch: int, previous_count: int = 0) -> _EpochData:
-        if (previous := self._epochs.get(epoch - 1)) and previous.current_list.ids is None:
-            previous.loader.copy_order()
         with convert_task_errors("load_dataset"):
             dataset = self._datasets.load_training_dataset(epoch, previous_count)
             loader = SampleLoader(dataset, self._engine)
+        self._source.open_readers.add(loader)
         with convert_task_errors("get_sample_ids"):
             sample_ids = self._engine.task.get_sample_ids(dataset)
             samples = SampleList.from_dataset(loader.row_count, sample_ids, self._salt)

@@ -13,7 +13,7 @@ import logging
 import random
 import types
 from collections import Counter, deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, cast
 
 import msgspec
@@ -27,6 +27,8 @@ MAX_VISITED_ITEMS = 10_000
 """Of one container. A longer one holds samples, not transforms."""
 MAX_LIBRARY_OBJECTS = 10_000
 """Below one global variable of an installed package. More are a session or a registry, not a transform."""
+MIN_SYSTEM_ENTROPY = 2**80
+"""NumPy takes 128 bits from the operating system. A seed that a program chooses is usually below 2**64."""
 
 _Generator = np.random.Generator | np.random.RandomState | random.Random | torch.Generator
 _LEAF_TYPES = (str, bytes, int, float, type(None), np.ndarray, torch.Tensor, random.SystemRandom)
@@ -45,8 +47,28 @@ class PrivateGenerators:
         self._initial_states = list(map(_get_state, self._generators.values()))
 
     def seed_all(self, *keys: int | str) -> None:
-        for path, generator in self._generators.items():
-            _seed_generator(generator, derive_seed(*keys, path))
+        self.seed_paths(self._generators, *keys)
+
+    def seed_paths(self, paths: Iterable[str], *keys: int | str) -> None:
+        for path in paths:
+            _seed_generator(self._generators[path], derive_seed(*keys, path))
+
+    def find_unseeded_paths(self, build_owner: Callable[[], object]) -> list[str]:
+        """Return the paths of the generators whose initial state differs between processes.
+
+        `build_owner` returns a second instance of the owner. Of a generator that both instances share,
+        only NumPy records the seed's origin.
+        """
+        other_generators = dict(_find_generators(build_owner())) if self._generators else {}
+        paths = []
+        for (path, generator), state in zip(self._generators.items(), self._initial_states, strict=True):
+            if (other := other_generators.get(path, generator)) is generator:
+                is_unseeded = _has_system_entropy(generator)
+            else:
+                is_unseeded = _encode_state(state) != _encode_state(_get_state(other))
+            if is_unseeded:
+                paths.append(path)
+        return paths
 
     def reset_all(self) -> None:
         """Return each generator to the state in which it was found."""
@@ -66,8 +88,7 @@ class PrivateGenerators:
 
     def encode_states(self) -> bytes:
         """Return a value that changes with every draw from a generator."""
-        states = list(map(_get_state, self._generators.values()))
-        return msgspec.json.encode(states, enc_hook=lambda array: array.tolist())
+        return _encode_state(list(map(_get_state, self._generators.values())))
 
 
 def _find_generators(owner: object) -> Iterator[tuple[str, _Generator]]:
@@ -146,6 +167,16 @@ def _seed_generator(generator: _Generator, seed: int) -> None:
         generator.manual_seed(seed)
     else:
         generator.seed(seed)
+
+
+def _has_system_entropy(generator: _Generator) -> bool:
+    seed_sequence = getattr(getattr(generator, "_bit_generator", None), "seed_seq", None)
+    entropy = getattr(seed_sequence, "entropy", None)
+    return isinstance(entropy, int) and entropy >= MIN_SYSTEM_ENTROPY
+
+
+def _encode_state(state: object) -> bytes:
+    return msgspec.json.encode(state, enc_hook=lambda array: array.tolist())
 
 
 def _get_state(generator: _Generator) -> Any:
