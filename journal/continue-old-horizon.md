@@ -4,6 +4,7 @@
 
 - **How it showed:** The added steps trained at a rate of 0.
 - **Cause:** The saved attributes overwrote the `total_steps` that `build_scheduler` had just stored.
-- **Fix:** A continuation runs the builders with the old and the new total, and does not restore a value that differs between them, unless a step has changed it. The same holds for a number that the Task's constructor derives from the limits.
+- **Fix:** A continuation builds a second instance of the Task, its models and its schedulers with the old limits, which the ledger keeps. A saved value that equals that instance's, and differs from the new one's, is not restored.
 - **Test:** `tests/training/test_parameter_structure.py`.
-- **Limit:** a number that a model's constructor derives from the limits keeps its old value.
+- **Failed attempt:** storing the Task's initial numbers in each state missed [nested objects](continue-old-horizon-in-object.md) and [older states](upgrade-continues-old-horizon.md).
+- **Cost:** one more construction of the model for each continuation.

@@ -126,6 +126,7 @@ class RateChange(Table, frozen=True):
     completed_steps: int
     previous_total_steps: int
     previous_factor: float
+    previous_training: TrainingSettings | None = None
 
 
 class WindowSchedule(Table, frozen=True):

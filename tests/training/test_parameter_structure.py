@@ -1,6 +1,7 @@
 """Optimizer groups, frozen parameters and hooks that a Task sets up or changes, against plain PyTorch."""
 
 import random
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -188,7 +189,8 @@ class HorizonTask(ConfigurableTask):
 
     def __init__(self):
         super().__init__()
-        self.epoch_count, self.unseeded = self.training_settings.epochs, random.SystemRandom().random()
+        self.limits = SimpleNamespace(epochs=self.training_settings.epochs)
+        self.unseeded = random.SystemRandom().random()
 
     def build_optimizer(self, parameters):
         def lower_rate(optimizer, *_):
@@ -218,12 +220,35 @@ def test_continuation_takes_the_new_horizon_and_keeps_what_the_steps_changed(has
     unseeded = run.trainer._engine.model.task.unseeded
     run.settings = replace(run.settings, training=replace(run.settings.training, epochs=2))
     run.replace_trainer()
-    change = RateChange(STEP_COUNT, STEP_COUNT, 1.0)
+    change = RateChange(STEP_COUNT, STEP_COUNT, 1.0, replace(run.settings.training, epochs=1))
     plan = messages.RunPlan(run.pipeline, 24, run.layout, learning_rate_factor=3.0, rate_change=change)
     run.send_request(messages.Restore(run.attempt, plan, DIGEST))
     run.train_window(run.batches[:1])
     model = run.trainer._engine.model
     assert (model.task.total_steps, model.task.step) == (24, 13)
-    assert (model.task.epoch_count, model.task.unseeded) == (2, unseeded)
+    assert (model.task.limits.epochs, model.task.unseeded) == (2, unseeded)
     for half in (model.client, model.server):
         assert half.optimizer.param_groups[0]["lr"] == pytest.approx(expected_rate)
+
+
+class ScheduledGroupTask(ChangingTask):
+    def build_scheduler(self, optimizer, total_steps):
+        self.scheduler = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: 1 - step / total_steps)
+        return self.scheduler
+
+    def compute_loss(self, outputs, labels):
+        loss = super().compute_loss(outputs, labels)
+        if self.step == CHANGE_STEP:
+            self.scheduler.base_lrs.append(0.002)
+            self.scheduler.lr_lambdas.append(self.scheduler.lr_lambdas[0])
+        return loss
+
+
+def test_added_group_follows_its_scheduler_through_restores_and_a_continuation():
+    run = SplitRun({"change": "add_group", "selection": "head"}, task_name=f"{__name__}:ScheduledGroupTask")
+    run.train_windows(before_window=fail_over)
+    plan = messages.RunPlan(run.pipeline, 24, run.layout, 1.0, RateChange(STEP_COUNT, STEP_COUNT, 1.0))
+    run.send_request(messages.Restore(run.attempt, plan, DIGEST))
+    run.train_window(run.batches[:1])
+    rates = [group["lr"] for group in run.trainer._engine.model.server.optimizer.param_groups]
+    assert rates == pytest.approx([0.01 * 11 / 24, 0.002 * 11 / 24])

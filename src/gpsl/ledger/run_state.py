@@ -354,7 +354,7 @@ class RunState(msgspec.Struct):
         if self.is_finished and self.latest_checkpoint not in self.checkpoints:
             self.checkpoints.append(self.latest_checkpoint)
         self.rate_change = self.rate_change or RateChange(
-            self.step_count, self.total_steps, self.learning_rate_factor
+            self.step_count, self.total_steps, self.learning_rate_factor, self.settings.training
         )
         self.settings = command.update_settings(self.settings)
         self.total_steps, self.learning_rate_factor = command.total_steps, command.learning_rate_factor

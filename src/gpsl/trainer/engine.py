@@ -10,6 +10,7 @@ from collections.abc import Generator, Sequence
 from typing import NamedTuple
 
 import torch
+from msgspec.structs import replace
 
 from gpsl.model.loading import load_task
 from gpsl.model.state_codec import Snapshot, decode_state
@@ -63,9 +64,10 @@ class TrainingEngine:
         self.plan, model, change, trees = plan, self.model, plan.rate_change, decode_state(state)
         self._set_threads(plan.pipeline)
         if change:
-            with model.preserve_shared_state():
-                model.task_state.remove_limit_values(trees, lambda: load_task(self._settings))
-            model.remove_horizon_values(trees, plan.pipeline, change.previous_total_steps, plan.total_steps)
+            previous_settings = replace(self._settings, training=change.previous_training or self._training)
+            model.remove_horizon_values(
+                trees, plan.pipeline, plan.total_steps, previous_settings, change.previous_total_steps
+            )
         model.prepare_restore(trees, plan.pipeline, plan.total_steps, plan.layout)
         if change:
             model.load_state(trees, plan.learning_rate_factor, change.completed_steps, change.previous_factor)

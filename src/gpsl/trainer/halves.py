@@ -19,6 +19,7 @@ from gpsl.model.loading import (
     convert_task_errors,
     find_shared_tensor,
     get_trainable_parameters,
+    load_task,
 )
 from gpsl.model.model_part import list_model_parts
 from gpsl.model.module_state import load_model_state, save_model_state
@@ -32,7 +33,7 @@ from gpsl.model.stored_aliases import renumber_optimizer_state
 from gpsl.model.stored_order import apply_stored_order
 from gpsl.model.task import Task
 from gpsl.model.tensors import WeightsCodec, get_state_tensors
-from gpsl.settings import PipelineSettings
+from gpsl.settings import PipelineSettings, RunSettings
 from gpsl.trainer.averaging import MovingAverage, is_schedule_free, read_optimizer_average
 from gpsl.trainer.optimizers import (
     check_optimizer,
@@ -49,7 +50,7 @@ from gpsl.trainer.parameter_groups import (
     list_group_names,
 )
 from gpsl.trainer.scheduled_keys import find_scheduled_keys, replan_groups
-from gpsl.trainer.scheduler_state import list_scheduler_functions, list_scheduler_namespaces
+from gpsl.trainer.scheduler_state import list_base_rates, list_scheduler_functions, list_scheduler_namespaces
 from gpsl.trainer.task_state import TaskState, create_local_objects
 
 OptimizerBuilder = Callable[[Iterable[torch.nn.Parameter]], torch.optim.Optimizer]
@@ -83,6 +84,8 @@ class ModelHalf:
             and not (buffer == torch.inf).any()
         }
         self._group_indices = GroupIndices(0, {})
+        self._base_rates: list[float] = []
+        """Those of the saved scheduler, which the Task may have extended to added parameter groups."""
         self._stored_keys: list[str] = []
         """The `state_dict` keys of a state that identifies the optimizer's parameters only by index."""
         self.optimizer: torch.optim.Optimizer | None = None
@@ -112,6 +115,7 @@ class ModelHalf:
     def reset_parameters(self, tree: dict[str, Any]) -> None:
         """Call this before building the optimizer that will load `tree`."""
         self._stored_keys = [] if "group_names" in tree else list(tree["model"])
+        self._base_rates = list_base_rates(tree["scheduler"], requires_functions=True)
         self._set_frozen_parameters(self._initially_frozen.keys())
 
     def _set_frozen_parameters(self, names: Set[str]) -> None:
@@ -128,6 +132,8 @@ class ModelHalf:
             if self._initially_frozen and self.name == "server":
                 self._group_indices = find_group_indices(self._build_optimizer, self._all_parameters)
             self.optimizer = self.build_checked_optimizer()
+            for rate in self._base_rates[len(self.optimizer.param_groups) :]:
+                self.optimizer.param_groups.append(self.optimizer.defaults | {"params": [], "lr": rate})
             if total_steps is not None:
                 self.scheduler = self._task.build_scheduler(self.optimizer, total_steps)
             if self.scheduler is not None:
@@ -259,6 +265,7 @@ class ModelHalf:
             return tree
         self._rate_factor = rate_factor
         keys = find_scheduled_keys(self._task, self.optimizer, self._total_steps)
+        self._base_rates = list_base_rates(tree["scheduler"])
         self.reset_optimizer(self._total_steps)
         self.watch_scheduler(self._other_stores)
         self._scale_rates(self._rate_factor)
@@ -405,15 +412,22 @@ class SplitModel:
         return [store.restore_local_objects(trees.get(name, {})) for name, store in self._stores]
 
     def remove_horizon_values(
-        self, trees: dict[str, Any], pipeline: PipelineSettings, previous_total_steps: int, total_steps: int
+        self,
+        trees: dict[str, Any],
+        pipeline: PipelineSettings,
+        total_steps: int,
+        previous_settings: RunSettings,
+        previous_total_steps: int,
     ) -> None:
-        """Remove from `trees` the attributes that a builder derived from `previous_total_steps`."""
-        values = []
-        for step_count in (previous_total_steps, total_steps):
-            self._reset_objects(trees, pipeline, step_count)
-            values.append([store.encode_values().items() for _, store in self._stores])
-        for (name, store), previous, current in zip(self._stores, *values, strict=True):
-            store.remove_saved_values(trees.get(name, {}), dict(previous - current))
+        """Remove from `trees` the attributes that a constructor or a builder derived from the old limits."""
+        with self.preserve_shared_state():
+            self.task_state.variables.reset_attributes()
+            previous = SplitModel(load_task(previous_settings), self._seed, self._device)
+            previous.reset_optimizers(pipeline, previous_total_steps)
+            previous_values = [store.encode_values().items() for _, store in previous._stores]
+        self._reset_objects(trees, pipeline, total_steps)
+        for (name, store), values in zip(self._stores, previous_values, strict=True):
+            store.remove_saved_values(trees.get(name, {}), dict(values - store.encode_values().items()))
 
     def load_state(
         self,

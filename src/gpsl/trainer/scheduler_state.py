@@ -36,5 +36,12 @@ def list_scheduler_namespaces(
     return namespaces
 
 
+def list_base_rates(state: object, requires_functions: bool = False) -> list[float]:
+    """Return each group's rate in a scheduler's `state`, or only in one that omits a function for each."""
+    if not isinstance(state, dict) or (requires_functions and "lr_lambdas" not in state):
+        return []
+    return list(state.get("base_lrs", ()))
+
+
 def _is_searched_callable(value: object) -> bool:
     return is_searched_module(getattr(value, "__module__", None) or "builtins")

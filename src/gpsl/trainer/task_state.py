@@ -6,7 +6,7 @@ so the values that its hooks change are saved again with the client half.
 
 import contextlib
 import logging
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import torch
@@ -15,9 +15,8 @@ from gpsl.errors import TaskError
 from gpsl.ledger.layout import Layout
 from gpsl.model.attributes import AttributeStore
 from gpsl.model.loading import convert_task_errors, describe_exception
-from gpsl.model.namespaces import AttributePath, is_plain_data
+from gpsl.model.namespaces import AttributePath
 from gpsl.model.precision import select_precision
-from gpsl.model.state_codec import encode_tree
 from gpsl.model.task import Task
 from gpsl.model.tensors import get_torch_dtype
 
@@ -33,8 +32,7 @@ class TaskState:
                 f"{task_class.__name__} must define both state_dict and load_state_dict, or neither"
             )
         self.variables = variables
-        self._task, self._attributes = task, attributes
-        self._initial_numbers = _list_numbers(task)
+        self._task = task
         self._client_paths: dict[AttributeStore, set[AttributePath]] = {variables: set(), attributes: set()}
 
     @contextlib.contextmanager
@@ -49,28 +47,12 @@ class TaskState:
             state_dict = self._task.state_dict()
         if not isinstance(state_dict, dict):
             raise TaskError(f"Task.state_dict returned {type(state_dict).__name__}, not a dict")
-        return {
-            "state_dict": state_dict,
-            "initial_numbers": self._initial_numbers,
-            **self.variables.save_attributes(),
-        }
+        return {"state_dict": state_dict, **self.variables.save_attributes()}
 
     def save_client_changes(self) -> list[Any]:
         return [
             (sorted(paths), paths and store.save_values(paths)) for store, paths in self._client_paths.items()
         ]
-
-    def remove_limit_values(self, trees: dict[str, Any], build_task: Callable[[], Task]) -> None:
-        """Remove from `trees` the numbers that the Task's constructor derived from the run's old limits."""
-        previous = dict(
-            trees.get("task", {}).get("initial_numbers", {}).items() - self._initial_numbers.items()
-        )
-        if previous:  # Another instance would not repeat a number that was drawn without a seed.
-            repeated = dict(_list_numbers(build_task()).items() & self._initial_numbers.items())
-            contents = {
-                ("", name): encode_tree(value) for name, value in previous.items() if name in repeated
-            }
-            self._attributes.remove_saved_values(trees["server"], contents)
 
     def load_state(self, trees: dict[str, Any]) -> None:
         self.variables.load_attributes(trees.get("task", {}))
@@ -81,14 +63,6 @@ class TaskState:
         for store, (paths, tree) in zip(self._client_paths, changes, strict=True):
             self._client_paths[store] = set(paths)
             store.load_attributes(tree or {})
-
-
-def _list_numbers(task: Task) -> dict[str, float]:
-    return {
-        name: value
-        for name, value in vars(task).items()
-        if isinstance(value, int | float) and is_plain_data(value)
-    }
 
 
 def create_local_objects(
