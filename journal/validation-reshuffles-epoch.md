@@ -10,3 +10,5 @@ only without sample ids.
 the parts of a `ConcatDataset`, and dataset classes without a base class.
 
 **Test.** tests/client/test_sample_identity.py. **Cost.** Up to 256 MiB of copied arrays for each open epoch.
+
+A copy made during read-ahead keeps the dataset's prefetcher, so a cancelled prefetcher now discards its futures.

@@ -33,6 +33,7 @@ class Prefetcher(Generic[T]):
     def cancel_futures(self) -> None:
         for future in self._futures.values():
             future.cancel()
+        self._futures.clear()  # A copy of the dataset may still call `pop_future`.
 
     def _submit_indices(self, index_count: int) -> None:
         for index in itertools.islice(self._indices, index_count):
