@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -49,6 +50,37 @@ class HookTask(ConfigurableTask):
         return super().compute_loss(outputs, labels) + sum(tensor.abs().mean() for tensor in self.features)
 
 
+def sum_penalties(owner):
+    return sum(tensor.abs().mean() for tensor in owner.features)
+
+
+class HelperTask(HookTask):
+    @property
+    def penalty(self):
+        return sum_penalties(self)
+
+    def add_penalty(self, loss):
+        return loss + self.penalty
+
+    def compute_loss(self, outputs, labels):
+        return self.add_penalty(nn.functional.cross_entropy(outputs, labels))
+
+
+class InheritedLossTask(HookTask):
+    def compute_loss(self, outputs, labels):
+        return 2 * super().compute_loss(outputs, labels)
+
+
+class RecorderTask(ConfigurableTask):
+    def build_client_model(self):
+        self.recorder, layer = SimpleNamespace(features=[]), nn.Linear(FEATURES, CUT)
+        layer.register_forward_hook(lambda _, __, outputs: self.recorder.features.append(outputs))
+        return layer
+
+    def compute_loss(self, outputs, labels):
+        return super().compute_loss(outputs, labels) + sum_penalties(self.recorder)
+
+
 class PenalizedSplitTask(ConfigurableTask):
     def build_halves(self):
         self.model = nn.Sequential(nn.Linear(FEATURES, CUT), nn.Tanh(), nn.Linear(CUT, CLASSES))
@@ -64,8 +96,8 @@ class PenalizedSplitTask(ConfigurableTask):
         return super().compute_loss(outputs, labels) + self.model[0].weight.abs().sum()
 
 
-def build_engine(hook, **options):
-    training = TrainingSettings(task=f"{__name__}:HookTask", **options)
+def build_engine(hook, task_class=HookTask, **options):
+    training = TrainingSettings(task=f"{__name__}:{task_class.__name__}", **options)
     return ClientEngine(RunSettings(training, task={"hook": hook}), CPU)
 
 
@@ -76,6 +108,21 @@ def build_engine(hook, **options):
 def test_client_side_hook_that_split_training_would_change_is_refused(hook, message):
     with pytest.raises(TaskError, match=message):
         build_engine(hook).check_model(INPUTS[[0, 1]], INPUTS[[0, 2]])
+
+
+@pytest.mark.parametrize(
+    "task_class",
+    [
+        HelperTask,
+        InheritedLossTask,
+        pytest.param(
+            RecorderTask, marks=pytest.mark.xfail(strict=True, reason="other objects are not searched")
+        ),
+    ],
+)
+def test_client_side_tensor_that_the_loss_reads_indirectly_is_refused(task_class):
+    with pytest.raises(TaskError, match="stores a differentiable tensor"):
+        build_engine("read tensor", task_class).check_model(INPUTS[[0, 1]], INPUTS[[0, 2]])
 
 
 @pytest.mark.parametrize("hook", ["unread tensor", "dropout"])

@@ -1,7 +1,8 @@
 """Checks on a client's own samples that the client half computes what it would in the unsplit model."""
 
 import gc
-from collections.abc import Callable, Container
+import inspect
+from collections.abc import Callable, Container, Iterator
 from typing import Any
 
 import torch
@@ -9,6 +10,7 @@ from torch.utils._pytree import tree_leaves
 
 from gpsl.errors import TaskError
 from gpsl.model.gradients import compute_gradient
+from gpsl.model.private_generators import iterate_code_names
 from gpsl.model.task import Task
 from gpsl.model.tensors import encode_tensor
 
@@ -80,12 +82,24 @@ def _describe_named_loss(model: torch.nn.Module, task: Task, earlier_ids: Contai
         for name, value in vars(module).items():
             if any(_is_differentiable(leaf) and leaf.ndim == 0 for leaf in tree_leaves(value)):
                 return f"scalar in {type(module).__name__}.{name}"
-    variables = getattr(task.compute_loss, "__globals__", {}) | vars(task)
-    code = getattr(task.compute_loss, "__code__", None)
-    for name in code.co_names if code else ():
-        if any(_is_differentiable(x) and id(x) not in earlier_ids for x in tree_leaves(variables.get(name))):
+    for name, value in _iterate_loss_variables(task):
+        if any(_is_differentiable(x) and id(x) not in earlier_ids for x in tree_leaves(value)):
             return f"tensor in {name!r}"
     return None
+
+
+def _iterate_loss_variables(task: Task) -> Iterator[tuple[str, object]]:
+    """Yield the globals and Task attributes that `compute_loss` names, directly or in functions it names."""
+    task_scopes = [vars(task), *map(vars, type(task).__mro__)]
+    functions: list[Any] = [task.compute_loss]
+    for function in map(inspect.unwrap, functions):  # The list grows during the iteration.
+        for name in iterate_code_names(function.__code__) if hasattr(function, "__code__") else ():
+            for value in [scope[name] for scope in (*task_scopes, function.__globals__) if name in scope]:
+                yield name, value
+                helper = value.fget if type(value) is property else value
+                helper = helper.__func__ if isinstance(helper, staticmethod | classmethod) else helper
+                if inspect.isfunction(helper) and helper not in functions:
+                    functions.append(helper)
 
 
 def _describe_new_scalar(earlier_ids: Container[int]) -> str | None:

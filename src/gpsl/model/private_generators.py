@@ -141,19 +141,19 @@ def _list_children(value: Any) -> Iterable[tuple[int | str, object]]:
 def _list_function_children(function: types.FunctionType) -> Iterator[tuple[int | str, object]]:
     yield from enumerate((function.__closure__, function.__defaults__, function.__kwdefaults__))
     if not _is_library(function.__globals__.get("__name__")):
-        names = list(_iterate_names(function.__code__))
+        names = list(iterate_code_names(function.__code__))
         for name in filter(function.__globals__.__contains__, names):
             yield name, (value := function.__globals__[name])
             if type(value) is types.ModuleType and not _is_library(vars(value).get("__name__")):
                 yield from ((f"{name}.{key}", vars(value).get(key)) for key in names)
 
 
-def _iterate_names(code: types.CodeType) -> Iterator[str]:
+def iterate_code_names(code: types.CodeType) -> Iterator[str]:
     """Omit the names that instrumentation has inserted, such as `@pytest_ar` in an `assert`."""
     yield from filter(str.isidentifier, code.co_names)
     for constant in code.co_consts:
         if isinstance(constant, types.CodeType):
-            yield from _iterate_names(constant)
+            yield from iterate_code_names(constant)
 
 
 def _is_library(module_name: object) -> bool:
