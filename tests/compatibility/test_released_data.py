@@ -125,6 +125,20 @@ def test_unfinished_run_with_skipped_samples_goes_on_with_substitutes(
 
 
 @pytest.mark.slow
+def test_unfinished_run_with_a_ramp_keeps_the_summary_of_its_release(tmp_path):
+    """`continued-summary.json` is that of a copy which the release finished with the samples unreadable."""
+    release = DIRECTORY / "263f9ca-unfinished"
+    summary, _ = continue_run(release, tmp_path)
+    expected_summary = json.loads((release / "continued-summary.json").read_text())
+    # That release committed the earlier windows in flight before it recorded an unreadable sample.
+    for event, expected in zip(
+        summary["membership_events"], expected_summary["membership_events"], strict=True
+    ):
+        assert abs(expected.pop("step") - event.pop("step")) <= expected_summary["max_staleness_steps"]
+    assert_same_summary(summary, expected_summary, (*PRESERVED_KEYS, "max_staleness_steps"))
+
+
+@pytest.mark.slow
 @pytest.mark.timeout(CONTINUATION_TIMEOUT_S)
 @pytest.mark.parametrize("release", ["77b8ade", "72dc0bd"])
 def test_run_that_was_killed_during_its_trial_finishes(release, tmp_path):

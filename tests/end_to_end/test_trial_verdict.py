@@ -25,6 +25,15 @@ def test_trial_that_diverges_is_abandoned(tmp_path, optimizer, cause):
         assert cause in stop_successor(cluster)
 
 
+def test_successor_that_also_diverges_reports_it(tmp_path):
+    with Cluster(tmp_path, replica_count=1) as cluster:
+        task = SLOW_TASK | {"optimizer": "adamw", "learning_rate": 1e30}
+        cluster.start_run(task, is_awaited=False, **AUTOMATIC)
+        run = cluster.wait_until(lambda status: status.run and status.run.error).run
+        cluster.call_leader(api.StopRun())
+        assert run.predecessor and "not finite" in run.error
+
+
 def test_trial_whose_samples_run_out_is_abandoned(tmp_path):
     with Cluster(tmp_path, replica_count=1) as cluster:
         cluster.start_run(SLOW_TASK, pause_step=4, **AUTOMATIC)
