@@ -31,10 +31,21 @@ class MagnitudeTask(ConfigurableTask):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("is_masked", [True, False])
-def test_non_finite_activation_gradient_pauses_unless_the_client_masks_it(tmp_path, is_masked):
+@pytest.mark.parametrize(
+    ("is_masked", "options"),
+    [
+        (True, {}),
+        (False, {}),
+        pytest.param(
+            True,
+            {"gradient_dtype": "qint8"},
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="quantization spreads a NaN"),
+        ),
+    ],
+)
+def test_non_finite_activation_gradient_pauses_unless_the_client_masks_it(tmp_path, is_masked, options):
     training = {"task": "tests.end_to_end.test_masked_gradient:MagnitudeTask", "max_steps": 6}
-    simulation = Simulation(tmp_path, training=training, task={"is_masked": is_masked})
+    simulation = Simulation(tmp_path, training=training | options, task={"is_masked": is_masked})
     if is_masked:
         assert all(tensor.isfinite().all() for tensor in simulation.run_to_end()[1].weights.values())
     else:
