@@ -100,7 +100,7 @@ class EpochReplay:
         self._undrawn = self.registered - self.head_counts
         self._block_count = 0
         self._logged: Array = np.empty(0, CLIENT_DTYPE)
-        self._cursor = self._vacant_count = 0
+        self._cursor = self._vacant_count = self._released_count = 0
         self._end = int(self._undrawn.sum())
         self._inserted_offsets: Array = np.empty(0, np.int64)  # Sorted, on the scale of `_cursor`.
         self._inserted_clients: Array = np.empty(0, CLIENT_DTYPE)
@@ -154,6 +154,10 @@ class EpochReplay:
     def sequence_length(self) -> int:
         return self._end - self._cursor
 
+    @property
+    def passed_slot_count(self) -> int:
+        return int(self.head_counts.sum()) + self._cursor - self._released_count
+
     def reopen_epoch(self, allocations: list[Allocation | None]) -> "EpochReplay":
         """Return this epoch with other allocations, and with its head used."""
         if self._block_count or len(allocations) > len(self.used):
@@ -202,6 +206,7 @@ class EpochReplay:
         slots = slots[slots != client]
         self._logged = np.concatenate([slots, self._logged])
         self._cursor -= len(slots)
+        self._released_count += planned_slots - len(slots)
 
     def readmit_client(self, client: int, offsets: Array, planned_rows: int, planned_slots: int) -> int:
         """Return the number of samples that come back."""

@@ -5,6 +5,7 @@ import struct
 
 import numpy as np
 
+from gpsl.audit.admission_check import is_missed_count_plausible
 from gpsl.audit.deferral_totals import MAX_TOTAL_FRACTION
 from gpsl.audit.epoch_replay import CLIENT_DTYPE, UINT32, Array, EpochReplay, ReplayError
 from gpsl.audit.history import Commit, History, LoggedCommand, RunLog
@@ -404,9 +405,17 @@ class _RunReplay:
 
     def _admit_client(self, command: commands.AdmitClient) -> None:
         client, offsets = command.client, np.frombuffer(command.offsets, UINT32)
-        self._check_departed_client(client, command.step)
-        self._update_holdings(client, command.allocation.sample_count)
-        self._get_epoch().add_absent_member(client, command.allocation, offsets, self._holdings[client])
+        name, epoch = self._check_departed_client(client, command.step), self._get_epoch()
+        sample_count, later_count = command.allocation.sample_count, epoch.sequence_length
+        self._update_holdings(client, sample_count)
+        epoch.add_absent_member(client, command.allocation, offsets, self._holdings[client])
+        missed_count, passed_count = sample_count - len(offsets), epoch.passed_slot_count
+        if not is_missed_count_plausible(missed_count, sample_count, passed_count, later_count):
+            self._findings.add_violation(
+                "P4",
+                f"client {name!r} enters after {passed_count} of {passed_count + later_count} slots, so a "
+                f"uniform draw does not make it miss {missed_count} of its {sample_count}",
+            )
         self._expected_members.add(client)
 
     def _drop_missed_samples(self, command: commands.DropMissedSamples) -> None:

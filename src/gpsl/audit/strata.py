@@ -21,6 +21,10 @@ class _EarlierPool(NamedTuple):
     is_eligible: Array
     is_new: bool
 
+    def contains_pool(self, counts: Array, is_eligible: Array) -> bool:
+        """Return False if a client has returned since. One that was no member was eligible, with count 0."""
+        return not ((is_eligible & ~self.is_eligible) | (counts > self.counts)).any()
+
 
 class Strata:
     def __init__(self, history: History) -> None:
@@ -56,7 +60,7 @@ class Strata:
         if self.has_new_pool:
             # A returned client completes a window that was planned without it. The window is not tested.
             self.append_slots(slots, np.bincount(slots.clients, minlength=len(epoch.used)))
-        elif earlier and pool is not None and not (self._is_eligible & ~earlier.is_eligible).any():
+        elif earlier and pool is not None and earlier.contains_pool(pool, self._is_eligible):
             self._append_after_removal(epoch, slots, earlier, pool)
         else:
             self.append_slots(slots, pool)
