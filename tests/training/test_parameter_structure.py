@@ -51,7 +51,11 @@ class ChangingTask(ConfigurableTask):
     def build_optimizer(self, parameters):
         selections = {
             "argument": parameters,
-            "separate": [{"params": [parameter]} for parameter in parameters],
+            "separate": [{"params": [p], "lr": 0.01 / len(parameters)} for p in parameters],
+            "by_kind": [  # Its order depends on which layers are frozen.
+                {"params": [p for p in parameters if p.ndim == ndim], "lr": 0.01 * ndim}
+                for ndim in sorted((1, 2), reverse=len(parameters) > 2)
+            ],
             "all": self.server.parameters(),
             "head": self.server[1].parameters(),
             "shuffled": sorted(parameters, key=lambda _: random.SystemRandom().random()),
@@ -97,6 +101,7 @@ def train_plainly(run):
         ("unfreeze", "all"),
         ("unfreeze", "argument"),
         ("unfreeze", "head"),
+        ("unfreeze", "by_kind"),
         ("add_group", "head"),
     ],
 )

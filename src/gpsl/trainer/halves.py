@@ -46,6 +46,7 @@ from gpsl.trainer.parameter_groups import (
     GroupIndices,
     add_unfrozen_parameters,
     arrange_groups,
+    build_unfrozen_groups,
     find_group_indices,
     list_group_names,
 )
@@ -83,7 +84,7 @@ class ModelHalf:
             and buffer.numel()
             and not (buffer == torch.inf).any()
         }
-        self._group_indices = GroupIndices(0, {})
+        self._group_indices: GroupIndices = {}
         self._base_rates: list[float] = []
         """Those of the saved scheduler, which the Task may have extended to added parameter groups."""
         self._stored_keys: list[str] = []
@@ -129,9 +130,11 @@ class ModelHalf:
         if not self.parameters:
             return
         with convert_task_errors(f"building the {self.name}-side optimizer and scheduler"):
+            unfrozen_groups = []
             if self._initially_frozen and self.name == "server":
-                self._group_indices = find_group_indices(self._build_optimizer, self._all_parameters)
+                unfrozen_groups = build_unfrozen_groups(self._build_optimizer, self._all_parameters)
             self.optimizer = self.build_checked_optimizer()
+            self._group_indices = find_group_indices(self.optimizer, unfrozen_groups, self._all_parameters)
             for rate in self._base_rates[len(self.optimizer.param_groups) :]:
                 self.optimizer.param_groups.append(self.optimizer.defaults | {"params": [], "lr": rate})
             if total_steps is not None:

@@ -5,7 +5,7 @@ set, and a Task may add parameters and groups during the run.
 """
 
 from collections.abc import Callable
-from typing import Any, NamedTuple
+from typing import Any
 
 import torch
 from torch.optim import Optimizer
@@ -16,9 +16,8 @@ GroupNames = list[list[str | None]]
 """The parameter names of each group. None is a tensor that is not a parameter of the model."""
 
 
-class GroupIndices(NamedTuple):
-    group_count: int
-    by_parameter: dict[torch.Tensor, int]
+GroupIndices = dict[torch.Tensor, int | None]
+"""The group that each parameter joins once it is unfrozen. None: the Task leaves it out of the optimizer."""
 
 
 def list_optimized_tensors(optimizer: Optimizer | None) -> list[torch.Tensor]:
@@ -45,17 +44,38 @@ def arrange_groups(optimizer: Optimizer, model: torch.nn.Module, saved_names: Gr
         group["params"][:] = [unnamed_tensors.pop(0) if name is None else parameters[name] for name in names]
 
 
-def find_group_indices(
+def build_unfrozen_groups(
     build_optimizer: Callable[[Any], Optimizer], parameters: list[torch.nn.Parameter]
-) -> GroupIndices:
-    """Return the groups that `build_optimizer` would choose if it received the frozen `parameters` too."""
+) -> list[dict[str, Any]]:
+    """Return the groups that `build_optimizer` would build if it received the frozen `parameters` too."""
     try:
-        groups = build_optimizer(list(parameters)).param_groups
+        return build_optimizer(list(parameters)).param_groups
     except Exception:  # The Task need not support frozen parameters.
-        return GroupIndices(0, {})
-    return GroupIndices(
-        len(groups), {p: index for index, group in enumerate(groups) for p in group["params"]}
-    )
+        return []
+
+
+def find_group_indices(
+    optimizer: Optimizer, unfrozen_groups: list[dict[str, Any]], parameters: list[torch.nn.Parameter]
+) -> GroupIndices:
+    """Match the groups by their options, and then by shared members. Omit a group without a match."""
+
+    def describe_options(group: dict[str, Any]) -> dict[str, str]:
+        return {key: repr(value) for key, value in group.items() if key not in ("params", "param_names")}
+
+    indices: GroupIndices = dict.fromkeys(parameters if unfrozen_groups else ())
+    for unfrozen_group in unfrozen_groups:
+        members = set(unfrozen_group["params"])
+        matches = [
+            (members.isdisjoint(group["params"]), index)
+            for index, group in enumerate(optimizer.param_groups)
+            if describe_options(group) == describe_options(unfrozen_group)
+        ]
+        for parameter in members:
+            if matches:
+                indices[parameter] = min(matches)[1]
+            else:
+                indices.pop(parameter, None)
+    return indices
 
 
 def add_unfrozen_parameters(
@@ -66,13 +86,13 @@ def add_unfrozen_parameters(
     for name, parameter in unfrozen.items():
         if parameter in optimized:
             continue
-        if not optimizer or not 0 < indices.group_count <= len(optimizer.param_groups):
+        if not optimizer or parameter not in indices:
             raise TaskError(
                 f"the parameter {name!r} was unfrozen during the run, but the optimizer has no group for it; "
                 "leave it trainable, and schedule its group's learning rate from 0"
             )
-        if parameter in indices.by_parameter:
-            optimizer.param_groups[indices.by_parameter[parameter]]["params"].append(parameter)
+        if (index := indices[parameter]) is not None:
+            optimizer.param_groups[index]["params"].append(parameter)
 
 
 def describe_groups(optimizer: Optimizer | None) -> dict[str, Any]:
