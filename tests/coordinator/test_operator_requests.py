@@ -18,6 +18,7 @@ from gpsl.schedule.memory import TensorSizes
 from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings, WindowSchedule
 from gpsl.transport.shared_buffer import build_blob
 from tests.cluster_simulation.model import FINGERPRINT, LAYOUT
+from tests.consensus.replica_sets import build_set
 
 DIGEST = bytes(32)
 
@@ -193,6 +194,21 @@ def test_trial_without_samples_is_abandoned_once():
     replica.start_run()
     assert replica.send_request(api.DropClients(["North"])) == api.Done()
     assert "samples ran out" in replica.state.run.predecessor.reason and len(replica.state.past_runs) == 1
+
+
+def test_build_without_the_task_code_is_not_accepted():
+    replica, fields = Replica(), ("", "", "", True, "cpu")
+    replica.start_run()
+    replica.commit_commands(commands.RecordBuild(0, 0, commands.Build(*fields, task_digest="code")))
+    assert "has not loaded" in replica.send_request(api.AcceptBuild(1, commands.Build(*fields))).detail
+
+
+@pytest.mark.parametrize("hosts", ["abd", "xyz"])
+def test_replicas_of_another_cluster_are_not_reported(hosts):
+    environment = Mock(gateway_count=1, bundle_replicas=build_set("abc"))
+    coordinator = Coordinator(0, ClusterState(), [], environment)
+    coordinator.handle_consensus_output(consensus.ReplicasChanged(build_set(hosts)))
+    assert coordinator.get_status().replicas == build_set(hosts if "a" in hosts else "abc")
 
 
 def test_task_error_of_an_earlier_run_is_ignored():

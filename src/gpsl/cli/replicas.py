@@ -97,7 +97,12 @@ def accept_build(
     from gpsl.protocol import operator_messages as api
 
     operator = load_operator(bundle_dir, timeout_s)
-    status = run_event_loop(operator.get_statuses()).get(replica, "`gpsl status` does not list it")
+    deadline = time.monotonic() + timeout_s
+    while True:
+        status = run_event_loop(operator.get_statuses()).get(replica, "`gpsl status` does not list it")
+        if isinstance(status, str) or not status.is_loading_task or time.monotonic() > deadline:
+            break
+        time.sleep(POLL_INTERVAL_S)
     if isinstance(status, str) or status.build is None:
         cause = status if isinstance(status, str) else "its trainer has not started yet"
         raise GpslError(f"cannot read the build of replica {replica}: {cause}")

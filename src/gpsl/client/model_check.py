@@ -1,8 +1,11 @@
 """Checks on a client's own samples that the client half computes what it would in the unsplit model."""
 
+import dis
 import gc
 import inspect
+import itertools
 from collections.abc import Callable, Container, Iterator
+from types import CodeType
 from typing import Any
 
 import torch
@@ -11,6 +14,7 @@ from torch.utils._pytree import tree_leaves
 from gpsl.errors import TaskError
 from gpsl.model.gradients import compute_gradient
 from gpsl.model.private_generators import iterate_code_names
+from gpsl.model.read_values import list_instructions
 from gpsl.model.task import Task
 from gpsl.model.tensors import encode_tensor
 
@@ -95,11 +99,20 @@ def _iterate_loss_variables(task: Task) -> Iterator[tuple[str, object]]:
     for function in map(inspect.unwrap, functions):  # The list grows during the iteration.
         for name in iterate_code_names(function.__code__) if hasattr(function, "__code__") else ():
             for value in [scope[name] for scope in (*task_scopes, function.__globals__) if name in scope]:
-                yield name, value
+                yield name, _select_read_entries(function.__code__, name, value)
                 helper = value.fget if type(value) is property else value
                 helper = helper.__func__ if isinstance(helper, staticmethod | classmethod) else helper
                 if inspect.isfunction(helper) and helper not in functions:
                     functions.append(helper)
+
+
+def _select_read_entries(code: CodeType, name: str, value: object) -> object:
+    """Narrow a dictionary that `code` reads only by constant keys, which may be server-side layers' names."""
+    pairs = itertools.pairwise(list_instructions(code))
+    keys = [following for load, following in pairs if load.opcode in dis.hasname and load.argval == name]
+    if isinstance(value, dict) and keys and all(key.opname == "LOAD_CONST" for key in keys):
+        return [value.get(key.argval) for key in keys]
+    return value
 
 
 def _describe_new_scalar(earlier_ids: Container[int]) -> str | None:

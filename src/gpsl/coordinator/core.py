@@ -341,6 +341,10 @@ class Coordinator:
         self._environment.send_to_consensus(report)
 
     def _update_replicas(self, replicas: ReplicaSet) -> None:
+        address = self._environment.bundle_replicas.addresses[self._replica_id]
+        if replicas.addresses.get(self._replica_id, address) != address:
+            logger.error("the log has another address for this replica; is it another cluster's directory?")
+            return  # Operators and clients would store these addresses.
         logger.info("the replicas are %s (%s)", replicas.describe_voters(), replicas.phase)
         self._replicas, self._reachability.voter_ids = replicas, replicas.voter_ids
         self._is_roster_stale = True

@@ -157,6 +157,8 @@ def _propose_commands(
             _accept_loss(request.loss, operator, proposer, run_leader)
         case api.AcceptInputs():
             proposer.propose(commands.AcceptInputs(_find_clients(proposer, request.names)), operator=operator)
+        case api.AcceptBuild() if run.build and run.build.task_digest and not request.build.task_digest:
+            raise GpslError(f"replica {request.replica_id} has not loaded the Task; see `gpsl status`")
         case api.AcceptBuild():
             proposer.propose(
                 commands.RecordBuild(run.step_count, request.replica_id, request.build), operator=operator
