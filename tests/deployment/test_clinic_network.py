@@ -124,6 +124,7 @@ def test_proxy_hours_and_replica_change_leave_the_weights_unchanged(tmp_path):
         model.load_state_dict(best_weights)
         best_loss = compute_validation_loss(deployment, model.eval())
         assert best_loss == pytest.approx(min(losses.values()), rel=1e-3)
+        assert min(losses.values()) < losses[10]
         # After 40 steps, BatchNorm's running statistics still lag the weights, also in exact training.
         model.load_state_dict(last_weights)
         assert compute_validation_loss(deployment, model.train()) < MAX_TRAINED_LOSS
