@@ -197,6 +197,11 @@ class HorizonTask(ConfigurableTask):
         self.limits = SimpleNamespace(epochs=self.training_settings.epochs)
         self.unseeded = random.SystemRandom().random()
 
+    def build_server_model(self):
+        model = super().build_server_model()
+        model.epoch_count = self.training_settings.epochs
+        return model
+
     def build_optimizer(self, parameters):
         def lower_rate(optimizer, *_):
             optimizer.param_groups[0]["lr"] /= 2
@@ -232,6 +237,7 @@ def test_continuation_takes_the_new_horizon_and_keeps_what_the_steps_changed(has
     model = run.trainer._engine.model
     assert (model.task.total_steps, model.task.step) == (24, 13)
     assert (model.task.limits.epochs, model.task.unseeded) == (2, unseeded)
+    assert model.server.model.epoch_count == 2
     for half in (model.client, model.server):
         assert half.optimizer.param_groups[0]["lr"] == pytest.approx(expected_rate)
 
