@@ -67,26 +67,27 @@ class ClientReplies:
         request, gradients = self._backward_requests[client, key.attempt, key.window, key.revision]
         forward_request = self._revisions[client, key.attempt, key.window, key.revision]
         terms = self._partial_sums[request.training_pass, key.window]
-        terms[client] = request, _list_rows(forward_request), gradients
+        terms[client] = request, forward_request, gradients
         if not any(request.holds_sum_key for request, *_ in terms.values()):
             self.check_unmasked_sum(request.training_pass, key.window)
 
     def check_unmasked_sum(self, training_pass, window):
-        """Two complete sums are equal, or share no sample but those that a boundary step borrows."""
+        """Two complete sums are equal, or share no position of any sample order.
+
+        Each epoch has two independent orders: that of its head, and that of its other rows.
+        """
         terms = self._partial_sums[training_pass, window]
         if not all(neighbor in terms for request, *_ in terms.values() for neighbor in request.neighbors):
             return
         self.summed_windows.add(window)
-        gradients = {
-            (epoch, client, position): gradient
-            for client, (_, rows, data) in terms.items()
-            for (_, epoch, position), gradient in zip(rows, model.decode_values(data), strict=True)
-            if gradient
-        }
+        gradients = {}
+        for client, (_, request, data) in terms.items():
+            head_epoch = request.head_allocation and request.head_allocation.epoch
+            rows = zip(_list_rows(request), model.decode_values(data), strict=True)
+            gradients |= {(e, e == head_epoch, client, position): g for (_, e, position), g in rows if g}
         for sample in gradients:
             require(
-                sample[0] > min(gradients)[0]
-                or self._readable_sums.setdefault(sample, gradients) == gradients,
+                self._readable_sums.setdefault(sample, gradients) == gradients,
                 f"the replicas have received two different complete sums with {sample}, in window {window}",
             )
 

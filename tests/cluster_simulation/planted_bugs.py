@@ -1,6 +1,5 @@
 """Deliberate coordinator defects that the simulation must detect. Each takes pytest's `monkeypatch`."""
 
-import re
 
 import pytest
 
@@ -22,16 +21,9 @@ from gpsl.sampling.schedule import EpochSchedule
 
 
 def assert_detection(run_seed, seed_count, violation, message):
-    """A planted bug may break another promise first. A later seed must then show the expected `message`."""
-    other_messages = []
-    for seed in range(seed_count):
-        try:
+    with pytest.raises(violation, match=message):
+        for seed in range(seed_count):
             run_seed(seed)
-        except violation as error:
-            if re.search(message, str(error)):
-                return
-            other_messages.append(str(error))
-    pytest.fail(f"no seed shows {message!r}; other violations: {other_messages[:3]}")
 
 
 def release_weights_before_commit(monkeypatch):

@@ -69,6 +69,7 @@ class RunChecker:
         self._has_membership_events = False
         self._withdrawals = []
         self._discarded_samples = set()
+        self._discarded_tail_epoch = None
 
     @property
     def _has_ended_early(self):
@@ -100,7 +101,9 @@ class RunChecker:
         return self._training.epochs, self._training.max_steps
 
     def _has_pool(self):
-        counts = Counter(self.epoch.sample_counts) - Counter(s.client for s in self.epoch.unreadable_samples)
+        if self._discarded_tail_epoch == self.epoch.index:
+            return True
+        counts = Counter(self.epoch.sample_counts) - self._count_unreadable_samples()
         counts -= Counter(sample.client for sample in self.epoch.missed_samples)
         return sum(n for c, n in counts.items() if c not in self.departures) >= self._training.batch_size
 
@@ -142,6 +145,9 @@ class RunChecker:
             case commands.SkipBackward():
                 require(False, f"P1: windows {command.windows} lose their backward phase")
             case commands.DiscardSealedWindows():
+                if self.opening:
+                    self._coverage["discarded boundary steps"] += 1
+                    self._discarded_tail_epoch = self.epoch.index
                 self.opening, self._has_membership_events = None, True
                 self._discard_samples(command.positions)
             case commands.AdmitClient():

@@ -4,7 +4,6 @@ from dataclasses import replace
 
 import pytest
 
-from gpsl.coordinator.admissions import Admissions
 from gpsl.ledger import commands
 from gpsl.settings import RunSettings, TrainingSettings
 from tests.cluster_simulation.faults import ClusterFaultInjector
@@ -15,7 +14,7 @@ from tests.cluster_simulation.test_liveness import SCENARIO, disable_logging  # 
 @pytest.mark.parametrize(
     ("run_count", "has_answered"), [(2, False), (1, True)], ids=["earlier run", "discarded round"]
 )
-def test_status_counts_a_client_that_departs_before_the_first_epoch(run_count, has_answered, monkeypatch):
+def test_status_counts_a_client_that_departs_before_the_first_epoch(run_count, has_answered):
     """It returns with fewer samples, which is a loss only if it has reported more in this run."""
 
     class DepartureInjector(ClusterFaultInjector):
@@ -33,7 +32,6 @@ def test_status_counts_a_client_that_departs_before_the_first_epoch(run_count, h
                 self._scheduler.schedule(0.0, clients[2].start)
                 self._pause_client(clients[0], 25.0)
 
-    monkeypatch.setattr(Admissions, "_may_admit_client", lambda *_: False)  # It stays out of the first epoch.
     settings = RunSettings(TrainingSettings(batch_size=4, epochs=2))
     runs = [RunSettings(TrainingSettings(batch_size=4, max_steps=1)), settings][-run_count:]
     simulation = run_scenario(

@@ -53,7 +53,7 @@ def test_outages_detect_a_planted_bug(plant_bug, message, monkeypatch):
     planted_bugs.assert_detection(run_with_outages, 300, SafetyViolation, message)
 
 
-def run_with_event(inject_event, max_steps=STEP_COUNT, **scenario_fields):
+def run_with_event(inject_event, max_steps=STEP_COUNT, epochs=1, **scenario_fields):
     """The event concerns the last client, which has an eighth of the pool."""
 
     class SingleEventInjector(ClusterFaultInjector):
@@ -65,18 +65,17 @@ def run_with_event(inject_event, max_steps=STEP_COUNT, **scenario_fields):
             if getattr(commands.decode_record(payload).command, "window", None) == 3:
                 self._scheduler.schedule(0.0, inject_event, self, self._simulation.clients[-1])
 
-    training = TrainingSettings(BATCH_SIZE, 1, 2, max_steps, window_steps=1, pipeline_depth=PIPELINE_DEPTH)
+    training = TrainingSettings(BATCH_SIZE, epochs, 2, max_steps, window_steps=1, pipeline_depth=PIPELINE_DEPTH)
     cluster = ClusterSettings(departure_timeout_s=3.0, deferral_timeout_s=0.8, max_drop_fraction=0.5)
     scenario = replace(
         draw_outage_scenario(0),
-        sample_counts=[700, 700, 700, 300],
         initial_client_count=4,
         failing_clients=[],
         unreadable_samples=[(3, index) for index in range(0, 300, 8)],
         runs=[RunSettings(training, cluster)],
         block_slots=2**16,
         max_return_fraction=0.1,
-        **{"max_deferral_fraction": 1.0} | scenario_fields,
+        **{"max_deferral_fraction": 1.0, "sample_counts": [700, 700, 700, 300]} | scenario_fields,
     )
     return run_scenario(1, scenario, SingleEventInjector)
 
@@ -113,7 +112,6 @@ def test_event_wastes_only_the_rows_of_its_client(inject_event, entry, monkeypat
     assert count_uploaded_rows(run_with_event(inject_event)) > max_row_count
 
 
-@pytest.mark.usefixtures("use_one_gradient_magnitude")
 def test_training_waits_at_the_limit_of_a_deferral_and_drops_nothing():
     simulation = run_with_event(
         lambda faults, client: faults._pause_client(client, 2.6), max_deferral_fraction=0.01

@@ -15,7 +15,7 @@ SEALED_WINDOW = 8
 HOLD_EVENT = "status replies with a sealed window"
 
 
-def run_with_fault_at_seal(monkeypatch, inject_fault, has_failover):
+def run_with_fault_at_seal(monkeypatch, inject_fault, has_failover, inject_earlier_fault=None, **options):
     """Inject a fault into the key holder of `SEALED_WINDOW`: before its key, or with a failover after it."""
     injectors, method_name = [], "add_key" if has_failover else "_request_key"
     method = getattr(Seals, method_name)
@@ -33,8 +33,13 @@ def run_with_fault_at_seal(monkeypatch, inject_fault, has_failover):
             inject_fault(faults, faults._simulation.clients[client])
         return method(seals, client, *arguments)
 
+    def enable_fault(faults, last_client):
+        injectors.append(faults)
+        if inject_earlier_fault:
+            inject_earlier_fault(faults, last_client)
+
     monkeypatch.setattr(Seals, method_name, call_with_fault)
-    simulation = run_with_event(lambda faults, _: injectors.append(faults))
+    simulation = run_with_event(enable_fault, **options)
     assert not injectors
     return simulation
 
@@ -54,6 +59,24 @@ def test_key_holder_that_fails_before_its_key_departs_without_an_operator(monkey
 def test_window_with_a_read_sum_and_a_lost_client_waits_for_the_operator(monkeypatch):
     coverage = run_with_fault_at_seal(monkeypatch, kill_permanently, has_failover=True).coverage
     assert coverage[HOLD_EVENT] and coverage["entries: DiscardSealedWindows"] == 1
+
+
+def test_head_of_a_discarded_boundary_step_is_not_borrowed_again(monkeypatch):
+    """A client that returned after the discard would give the epoch a second tail."""
+
+    def kill_and_restart_departed_client(faults, client):
+        kill_permanently(faults, client)
+        faults._scheduler.schedule(1.0, faults._simulation.clients[-1].start)
+
+    simulation = run_with_fault_at_seal(
+        monkeypatch,
+        kill_and_restart_departed_client,
+        has_failover=True,
+        inject_earlier_fault=lambda faults, client: faults._announce_departure(client, 1000.0),
+        sample_counts=COUNTS,
+        epochs=2,
+    )
+    assert simulation.coverage["discarded boundary steps"] == 1
 
 
 def test_leaving_client_serves_the_sealed_window_before_it_departs(monkeypatch):
