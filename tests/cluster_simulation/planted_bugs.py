@@ -1,6 +1,5 @@
 """Deliberate coordinator defects that the simulation must detect. Each takes pytest's `monkeypatch`."""
 
-
 import pytest
 
 from gpsl.coordinator import epoch_opener, membership, operations, readmission, sample_reports, seals
@@ -206,7 +205,10 @@ def ignore_deferral_limits(monkeypatch):
 
 
 def ignore_total_of_deferrals(monkeypatch):
-    monkeypatch.setattr(deferral, "is_within_total_limit", lambda *_: True)
+    def check_single_deferral(schedule, current, stop_row):
+        return stop_row - current.first_row <= deferral.MAX_DEFERRAL_FRACTION * schedule.sample_counts.sum()
+
+    monkeypatch.setattr(deferral, "_is_within_row_limits", check_single_deferral)
 
 
 def keep_windows_beyond_the_return_limit(monkeypatch):

@@ -55,6 +55,26 @@ def test_use_of_a_certificate_revokes_only_the_earlier_ones():
         assert [entry.serials for entry in node.process.application.coordinator.state.clients] == expected
 
 
+def test_new_leader_ignores_the_use_of_a_certificate_before_its_revocation(monkeypatch):
+    """A retried registration can add serial 1 again, after the serial that replaced it."""
+    monkeypatch.setattr(RenewalInjector, "handle_proposal", lambda *_: None)
+    simulation = run_scenario(0, SCENARIO, RenewalInjector)
+    cluster, client = simulation.cluster, simulation.clients[0]
+    coordinators = [node.process.application.coordinator for node in cluster.members]
+    for coordinator in coordinators:
+        coordinator._serials_in_use[0] = 1
+    client.certificate = client.name, 2
+    client.kill(resets_connections=True)
+    client.start()
+    for serial in (2, 1):
+        simulation.operator.submit_request(api.RegisterClients([(client.name, serial)]))
+        cluster.scheduler.run_for(60)
+    leader_ids = {cluster.get_leader().replica_id}
+    cluster.network.partition(leader_ids, {node.replica_id for node in cluster.nodes} - leader_ids)
+    cluster.scheduler.run_for(30)
+    assert [c.state.clients[0].serials for c in coordinators] == [[2, 1]] * len(coordinators)
+
+
 def test_renewals_that_keep_the_disk_repeat_no_backward_phase(monkeypatch):
     monkeypatch.setattr(RenewalInjector, "wipes_disks", False)
     monkeypatch.setattr(

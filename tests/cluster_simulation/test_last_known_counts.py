@@ -14,7 +14,8 @@ from tests.cluster_simulation.test_liveness import SCENARIO, disable_logging  # 
 @pytest.mark.parametrize(
     ("run_count", "has_answered"), [(2, False), (1, True)], ids=["earlier run", "discarded round"]
 )
-def test_status_counts_a_client_that_departs_before_the_first_epoch(run_count, has_answered):
+@pytest.mark.parametrize("return_epoch", [0, 1])
+def test_status_counts_a_client_that_departs_before_the_first_epoch(run_count, has_answered, return_epoch):
     """It returns with fewer samples, which is a loss only if it has reported more in this run."""
 
     class DepartureInjector(ClusterFaultInjector):
@@ -27,7 +28,11 @@ def test_status_counts_a_client_that_departs_before_the_first_epoch(run_count, h
             if isinstance(command, commands.StartRun) and command.run_id == b"run %d" % (run_count - 1):
                 self._pause_client(clients[0], 25.0)
                 self._scheduler.schedule(20.0 * has_answered, self._announce_departure, clients[2], 1000.0)
-            elif isinstance(command, commands.OpenEpoch) and not clients[2].process:
+            elif (
+                isinstance(command, commands.OpenEpoch)
+                and command.epoch == return_epoch
+                and not clients[2].process
+            ):
                 clients[2].sample_count = 8
                 self._scheduler.schedule(0.0, clients[2].start)
                 self._pause_client(clients[0], 25.0)
@@ -39,7 +44,7 @@ def test_status_counts_a_client_that_departs_before_the_first_epoch(run_count, h
     )
     status = simulation.cluster.get_leader().process.application.coordinator.get_status().run
     assert [(loss.dropped_samples, loss.unknown_client_count) for loss in status.epoch_losses] == [
-        (20, 0),
+        (20 if return_epoch else 12 * has_answered, 0),
         (12 * has_answered, 0),
     ]
     assert not simulation.coverage["entries: AcceptLoss"]

@@ -65,7 +65,9 @@ def run_with_event(inject_event, max_steps=STEP_COUNT, epochs=1, **scenario_fiel
             if getattr(commands.decode_record(payload).command, "window", None) == 3:
                 self._scheduler.schedule(0.0, inject_event, self, self._simulation.clients[-1])
 
-    training = TrainingSettings(BATCH_SIZE, epochs, 2, max_steps, window_steps=1, pipeline_depth=PIPELINE_DEPTH)
+    training = TrainingSettings(
+        BATCH_SIZE, epochs, 2, max_steps, window_steps=1, pipeline_depth=PIPELINE_DEPTH
+    )
     cluster = ClusterSettings(departure_timeout_s=3.0, deferral_timeout_s=0.8, max_drop_fraction=0.5)
     scenario = replace(
         draw_outage_scenario(0),

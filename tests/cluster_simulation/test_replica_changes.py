@@ -1,5 +1,6 @@
 """Changes of the replicas during a run, and replicas with different builds."""
 
+import re
 from collections import Counter
 
 import pytest
@@ -9,12 +10,11 @@ from gpsl.coordinator.core import Coordinator
 from gpsl.ledger import commands
 from gpsl.protocol import operator_messages as api
 from gpsl.protocol.trainer_messages import TrainerStarted
-from tests.cluster_simulation.planted_bugs import assert_detection
 from tests.cluster_simulation.replica_changes import run_change_seed
 from tests.cluster_simulation.test_liveness import disable_logging, run_with_fault  # noqa: F401
 from tests.consensus.replica_sets import build_addresses
 from tests.deterministic import planted_bugs
-from tests.deterministic.checker import CHANGE_KINDS
+from tests.deterministic.checker import CHANGE_KINDS, SafetyViolation
 
 BUILD = commands.Build("1.0", "2.0", "x86_64 AVX2", False, "cpu", {"numpy": "2.0", "timm": "1.0"})
 OTHER_BUILD = replace(BUILD, cpu_class="x86_64 AVX512")
@@ -35,7 +35,14 @@ def test_changes_under_random_faults_break_no_promise():
 )
 def test_changes_under_random_faults_detect_a_planted_bug(plant_bug, message, monkeypatch):
     plant_bug(monkeypatch)
-    assert_detection(run_change_seed, 300, AssertionError, message)
+    with pytest.raises(AssertionError, match=message):
+        for seed in range(300):
+            try:
+                run_change_seed(seed)
+            except SafetyViolation as error:
+                # Conflicting commits may precede the expected violation, which a later seed must then show.
+                if re.search(message, str(error)) or not str(error).endswith("was committed"):
+                    raise
 
 
 def test_moving_all_replicas_costs_one_election_and_no_client():

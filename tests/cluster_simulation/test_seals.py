@@ -73,7 +73,7 @@ def test_head_of_a_discarded_boundary_step_is_not_borrowed_again(monkeypatch):
         kill_and_restart_departed_client,
         has_failover=True,
         inject_earlier_fault=lambda faults, client: faults._announce_departure(client, 1000.0),
-        sample_counts=COUNTS,
+        sample_counts=[20, 20, 20, 20],
         epochs=2,
     )
     assert simulation.coverage["discarded boundary steps"] == 1

@@ -53,10 +53,14 @@ def test_continued_run_equals_plain_training_with_the_new_schedule(cluster, sche
     result = cluster.finish_run()
 
     task = build_task(config)
+    rates = list_rates(task, 5) + [0.3 * rate for rate in list_rates(task, 30)[5:]]
+    assert_equals_plain_training(result, task, rates)
+
+
+def assert_equals_plain_training(result, task, rates):
     model = torch.nn.ModuleDict({"client": task.build_client_model(), "server": task.build_server_model()})
     optimizer = task.build_optimizer(model.parameters())
     datasets = [task.load_dataset(ClientContext(str(client))) for client in range(len(SAMPLE_COUNTS))]
-    rates = list_rates(task, 5) + [0.3 * rate for rate in list_rates(task, 30)[5:]]
     for rate, rows in zip(rates, result.steps, strict=True):
         inputs, labels = default_collate([datasets[client][index] for _, client, index in rows])
         optimizer.param_groups[0]["lr"] = rate

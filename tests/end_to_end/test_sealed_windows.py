@@ -8,6 +8,7 @@ from gpsl.client.protocol import ClientProtocol
 from gpsl.ledger import commands
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import operator_messages as api
+from tests.cli.harness import run_gpsl
 from tests.end_to_end.cluster import BATCH_SIZE, Cluster
 from tests.end_to_end.test_misbehaving_clients import replace_client
 from tests.training.tasks import CLASSES, ClientDataset
@@ -69,6 +70,14 @@ def test_lost_client_holds_the_run_until_the_operator_drops_the_sealed_samples(c
         sum(drop.sample_count for drop in result.audit.drops if drop.kind == "discard")
         == discard.sample_count
     )
+
+
+def test_drop_prints_the_discarded_samples_of_all_clients(cluster, monkeypatch):
+    with kill_leader_at_seal(cluster, monkeypatch, WINDOW), cluster.freeze_clients([0]):
+        cluster.wait_until(lambda _: True)
+        output = run_gpsl("clients", "drop", "0", "--bundle", cluster.directory.bundles / "operator").stdout
+        (discard,) = cluster.finish_run().list_commands(commands.DiscardSealedWindows)
+    assert f"their {discard.sample_count} samples are dropped" in output
 
 
 def test_corrected_labels_apply_after_the_sealed_window(cluster, monkeypatch):

@@ -83,7 +83,8 @@ class EpochReplay:
         self.first_row = 0
         self.removed_slot: tuple[int, Array] = 0, np.empty(0, CLIENT_DTYPE)
         """`_find_removed_slot` for the last `take_samples` with `is_removed`."""
-        self.is_closed = False
+        self.is_closed = self.is_tail_discarded = False
+        self.discarded_counts = np.zeros(client_count, np.int64)
         self.absent_clients: list[int] = []
         self.holdings = self.registered
         """The largest sample count that each client had reported when the epoch began."""
@@ -148,7 +149,8 @@ class EpochReplay:
     def pool_size(self) -> int:
         """The samples of present clients, used or not, that are not unreadable."""
         clients = [*np.flatnonzero(self.is_present), *self.deferral_steps]
-        return int((self.registered - self._missed_counts - self._unreadable_counts)[clients].sum())
+        counts = self.registered - self._missed_counts - self._unreadable_counts + self.discarded_counts
+        return int(counts[clients].sum())
 
     @property
     def sequence_length(self) -> int:

@@ -95,9 +95,12 @@ class _RunReplay:
                 )
                 self._add_drop("unreadable", command.client, sample_count, detail=command.detail)
             case commands.DiscardSealedWindows():
+                epoch = self._get_epoch()
+                epoch.is_tail_discarded = self._opening is not None
                 for client, positions in command.positions.items():
                     self._begin_change(client, command.step)
-                    sample_count = self._get_epoch().drop_positions(client, positions, True)
+                    sample_count = epoch.drop_positions(client, positions, True)
+                    epoch.discarded_counts[client] += sample_count
                     self._add_drop("discard", client, sample_count, "sealed window")
             case commands.AcceptLoss():
                 for client in sorted(command.shortfalls | command.unreadable_counts):
@@ -140,7 +143,9 @@ class _RunReplay:
             epoch = history.epochs[-1]
             epoch.is_closed = not epoch.remaining.any()
             is_exhausted = epoch.index + epoch.is_closed >= training.epochs
-            history.is_finished |= is_exhausted and epoch.pool_size >= training.batch_size
+            history.is_finished |= is_exhausted and (
+                epoch.is_tail_discarded or epoch.pool_size >= training.batch_size
+            )
         history.is_stopped &= not history.is_finished  # A stop after the end only bars a continuation.
         history.is_finished |= history.is_stopped
         if successor and successor.predecessor:

@@ -23,7 +23,7 @@ from gpsl.errors import ConfigurationError, GpslError
 if TYPE_CHECKING:
     from gpsl.deployment.bundle import ClientRegistration
     from gpsl.deployment.operator import Operator
-    from gpsl.protocol.operator_messages import ClientStatus, RegistrationPurpose
+    from gpsl.protocol.operator_messages import ChangeRequest, ClientStatus, RegistrationPurpose
 
 app = typer.Typer(help="Add, renew, revoke, drop and list clients.", no_args_is_help=True)
 
@@ -99,8 +99,7 @@ def revoke_client(
 
     operator = load_operator(bundle, timeout_s)
     name = require_client(fetch_clients(operator), name).name
-    call_leader(operator, api.RevokeClient(name), api.Done)
-    _print_drops("Revoked", operator, [name])
+    _exclude_clients("Revoked", operator, api.RevokeClient(name), [name])
 
 
 @app.command("drop")
@@ -125,14 +124,14 @@ def drop_clients(
     if names:
         clients = fetch_clients(operator)
         names = [require_client(clients, name).name for name in names]
-        call_leader(operator, api.DropClients(names), api.Done)
+        request: api.ChangeRequest = api.DropClients(names)
     else:
         status = call_leader(operator, api.GetStatus(), api.ReplicaStatus)
         if not (status.run and (leader := status.leader) and leader.timed_out_clients):
             raise GpslError("the drop guard waits for no client; `gpsl status` shows what delays the run")
         names = leader.timed_out_clients
-        call_leader(operator, api.AcceptLoss(api.GuardedLoss(names), run_id=status.run.run_id), api.Done)
-    _print_drops("Dropped", operator, names)
+        request = api.AcceptLoss(api.GuardedLoss(names), run_id=status.run.run_id)
+    _exclude_clients("Dropped", operator, request, names)
 
 
 @app.command("accept-inputs")
@@ -263,7 +262,11 @@ def _format_register_command(name: str, directory: Path) -> str:
     return shlex.join(["gpsl", "clients", "add", name, "--issued", str(directory)])
 
 
-def _print_drops(verb: str, operator: "Operator", names: list[str]) -> None:
+def _exclude_clients(verb: str, operator: "Operator", request: "ChangeRequest", names: list[str]) -> None:
+    from gpsl.protocol import operator_messages as api
+
+    previous_run = call_leader(operator, api.GetStatus(), api.ReplicaStatus).run
+    call_leader(operator, request, api.Done)
     clients = {client.name: client for client in fetch_clients(operator).values()}
     print_lines(
         *(
@@ -271,3 +274,9 @@ def _print_drops(verb: str, operator: "Operator", names: list[str]) -> None:
             for name in names
         )
     )
+    run = call_leader(operator, api.GetStatus(), api.ReplicaStatus).run
+    if run and previous_run and (sample_count := run.discarded_samples - previous_run.discarded_samples) > 0:
+        print_lines(
+            f"Sealed windows could not be repeated, so their {sample_count:,} samples are dropped, "
+            "including those of the other clients."
+        )

@@ -4,10 +4,10 @@ It takes its inventory alone, becomes an absent member, and then returns like an
 tensor types, or with a shortfall that the drop guard refuses, is asked again after a while.
 """
 
-import sys
 from collections.abc import Callable
 
 from gpsl.consensus.interface import MAX_PAYLOAD_BYTES
+from gpsl.coordinator.continuation import extend_horizon
 from gpsl.coordinator.drop_guard import check_admission
 from gpsl.coordinator.epoch_opener import RECOUNT_HEARTBEATS
 from gpsl.coordinator.inventory import build_allocation, describe_layout_mismatch
@@ -44,6 +44,7 @@ class Admissions:
         self._inventories: dict[int, Inventory] = {}
         self._retry_times: dict[int, float] = {}
         self._now = 0.0
+        self._has_queued_change = False
 
     def handle_session_opened(self, client: int) -> None:
         """A repeated request keeps its id, since a slow load can outlast its connection."""
@@ -71,13 +72,26 @@ class Admissions:
             if not self._has_current_request(client):
                 del self._inventories[client]
                 self._requests.pop(client, None)
-            elif self._changes.is_idle and client not in self._arbiter.get_conflicting_clients():
-                self._admit_client(client, self._inventories.pop(client), on_committed)
+            elif self._changes.is_idle and not self._has_queued_change:
+                self._admit_client(client, on_committed, may_change_horizon=False)
 
-    def _admit_client(self, client: int, inventory: Inventory, on_committed: Callable[[], None]) -> None:
-        run = self._run
+    def _queue_admission(self, client: int, on_committed: Callable[[], None]) -> None:
+        def admit_client() -> None:
+            self._has_queued_change = False
+            if client in self._inventories and self._has_current_request(client):
+                self._admit_client(client, on_committed, may_change_horizon=True)
+
+        self._has_queued_change = True
+        self._changes.submit_change(admit_client)
+
+    def _admit_client(self, client: int, on_committed: Callable[[], None], may_change_horizon: bool) -> None:
+        """Only a `RowChanges` action `may_change_horizon`: other rates would change a sealed window's sum."""
+        if client in self._arbiter.get_conflicting_clients():
+            return
+        run, inventory = self._run, self._inventories[client]
         assert run.epoch
         if problem := self._check_inventory(client, inventory):
+            del self._inventories[client]
             self._membership.report_problem(client, f"{problem}; retrying")
             interval_s = get_heartbeat_interval_s(run.settings.cluster.departure_timeout_s)
             self._retry_times[client] = self._now + RECOUNT_HEARTBEATS * interval_s
@@ -86,7 +100,12 @@ class Admissions:
         input_limit = next(filter(None, (member.max_input_magnitude for member in members)), None)
         label_limit = next(filter(None, (member.max_label_magnitude for member in members)), None)
         allocation = build_allocation(run, client, run.epoch.index, inventory, 0, input_limit, label_limit)
-        self._changes.propose_change(plan_admission(run, client, allocation), first_window=sys.maxsize)
+        command = extend_horizon(run, plan_admission(run, client, allocation))
+        if command.total_steps and not may_change_horizon:
+            self._queue_admission(client, on_committed)
+            return
+        del self._inventories[client]
+        self._changes.propose_return(command, keeps_planned_windows=not command.total_steps)
         self._proposer.call_when_committed(on_committed)
         self._membership.request_return(client)
 
@@ -120,7 +139,8 @@ class Admissions:
             return False
         return (
             client < len(run.epoch.allocations)
-            and not (run.opening or run.is_epoch_provisional or run.is_finished)
+            and run.accepts_returns
+            and not run.opening
             and not is_excluded_by_operator(departure)
             and (departure.may_return or (run.epoch.index, client) not in self._membership.boundary_failures)
         )

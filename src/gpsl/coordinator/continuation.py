@@ -4,16 +4,26 @@ A run's last step borrows its head from a provisional epoch, which opens without
 months before the continuation. So that epoch gets a new inventory round, and keeps only its head.
 """
 
+import copy
+
 import numpy as np
 from msgspec.structs import replace
 
 from gpsl.coordinator.membership import is_excluded_by_operator
 from gpsl.errors import GpslError
-from gpsl.ledger.commands import Allocation, ContinueRun, OpenEpoch, ReopenEpoch, get_sample_counts
+from gpsl.ledger.commands import (
+    AdmitClient,
+    Allocation,
+    ContinueRun,
+    OpenEpoch,
+    ReopenEpoch,
+    get_sample_counts,
+)
 from gpsl.ledger.run_state import RunState
 from gpsl.protocol import operator_messages as api
+from gpsl.sampling.deferral import can_restore_slots
 from gpsl.sampling.schedule import Selection, rank_occurrences
-from gpsl.schedule.windows import check_total_steps
+from gpsl.schedule.windows import MAX_TOTAL_STEPS, check_total_steps
 
 
 def plan_continuation(run: RunState | None, request: api.ContinueRun) -> ContinueRun | None:
@@ -26,9 +36,7 @@ def plan_continuation(run: RunState | None, request: api.ContinueRun) -> Continu
         raise GpslError("the run is training; `gpsl run pause` pauses it first")
     training, total_steps = run.settings.training, run.total_steps
     epochs, max_steps = request.epochs or training.epochs, request.max_steps or training.max_steps
-    later_samples = (epochs - 1 - run.epoch.index) * _estimate_pool_size(run)
-    deferred_samples = int(run.epoch.schedule.get_unused_counts()[list(run.deferrals)].sum())
-    remaining_samples = run.get_remaining_samples() + deferred_samples + later_samples
+    remaining_samples = _estimate_remaining_samples(run, epochs)
     if epochs <= run.epoch.index or remaining_samples == 0:
         raise GpslError(f"epochs = {epochs} leaves no step; pass a larger --epochs")
     if max_steps and max_steps <= run.step_count:
@@ -46,6 +54,24 @@ def plan_continuation(run: RunState | None, request: api.ContinueRun) -> Continu
     # Release 0.3.0 planned up to an epoch of windows without a backward phase for an upgraded run.
     replans_windows |= not any(window.trains_client for window in run.planned_windows)
     return ContinueRun(request.request_id, epochs, max_steps, total_steps, factor, replans_windows)
+
+
+def extend_horizon(run: RunState, admission: AdmitClient) -> AdmitClient:
+    """Return `admission` with a horizon that covers its client. A trial's plan needs a fixed horizon."""
+    if run.schedule and run.schedule.awaits_verdict:
+        return admission
+    training, client = run.settings.training, admission.client
+    run = replace(
+        run, epoch=copy.deepcopy(run.epoch), departures={**run.departures}, holdings={**run.holdings}
+    )
+    run.apply_command(admission, b"")
+    del run.departures[client]
+    assert run.epoch
+    sample_count = _estimate_remaining_samples(run, training.epochs) + admission.allocation.sample_count
+    if not can_restore_slots(run.epoch.schedule, client):
+        sample_count -= run.epoch.schedule.count_missed_samples(client)
+    total_steps = min(_count_total_steps(run, sample_count, training.max_steps), MAX_TOTAL_STEPS)
+    return replace(admission, total_steps=total_steps) if total_steps > run.total_steps else admission
 
 
 def select_borrowed_samples(run: RunState) -> Selection:
@@ -71,6 +97,13 @@ def adapt_opening(run: RunState, opening: OpenEpoch) -> OpenEpoch | ReopenEpoch:
         return command
     sample_count += (training.epochs - opening.epoch) * sum(get_sample_counts(opening.allocations).values())
     return replace(command, total_steps=_count_total_steps(run, sample_count, training.max_steps))
+
+
+def _estimate_remaining_samples(run: RunState, epochs: int) -> int:
+    assert run.epoch
+    later_samples = (epochs - 1 - run.epoch.index) * _estimate_pool_size(run)
+    deferred_samples = int(run.epoch.schedule.get_unused_counts()[list(run.deferrals)].sum())
+    return run.get_remaining_samples() + deferred_samples + later_samples
 
 
 def _estimate_pool_size(run: RunState) -> int:

@@ -393,6 +393,10 @@ class Coordinator:
             | commands.StartRun,
         ):
             self._is_roster_stale = True
+            # A revoked serial that is registered again would otherwise count as the client's newest one.
+            self._serials_in_use = {
+                c: s for c, s in self._serials_in_use.items() if s in state.clients[c].serials
+            }
         if run and isinstance(command, commands.ChangeSettings):
             self._is_roster_stale = True
             broadcast_command(self._environment, local.SettingsChanged(run.settings.cluster))

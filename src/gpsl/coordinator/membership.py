@@ -243,7 +243,7 @@ class Membership:
         departure = run.departures.get(client)
         allocation = run.epoch.get_allocation(client) if run.epoch else None
         may_return = departure.may_return if departure else client in run.deferrals
-        if may_return and not (run.is_finished or run.is_epoch_provisional):
+        if may_return and run.accepts_returns:
             return allocation
         return None
 

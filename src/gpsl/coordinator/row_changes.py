@@ -127,7 +127,9 @@ class RowChanges:
         """
         self._propose_entry(command, operator, first_window)
 
-    def propose_return(self, command: commands.ReadmitClient, keeps_planned_windows: bool) -> None:
+    def propose_return(
+        self, command: commands.ReadmitClient | commands.AdmitClient, keeps_planned_windows: bool
+    ) -> None:
         """Only a return that `keeps_planned_windows` may be proposed outside an action."""
         if keeps_planned_windows:
             self._propose_entry(command, "", sys.maxsize)

@@ -37,6 +37,7 @@ def build_run_status(state: ClusterState, run: RunState, is_off_hours: bool) -> 
         schedule=run.schedule,
         build=run.build,
         dropped_samples=sum(loss.dropped_samples for loss in losses),
+        discarded_samples=run.discarded_sample_count,
         departures=[
             api.DepartureStatus(state.clients[client].name, d.reason, d.step, d.dropped_samples, d.detail)
             for client, d in run.departures.items()

@@ -265,6 +265,8 @@ class AdmitClient(_Command, frozen=True, tag="AdmitClient"):
     allocation: Allocation
     offsets: bytes
     """The uint32 offsets of its later slots in the new sequence. It has missed the others."""
+    total_steps: int | None = None
+    """The new learning-rate horizon, if the client's samples take the run beyond the current one."""
 
 
 class DropMissedSamples(_Command, frozen=True, tag="DropMissedSamples"):

@@ -103,6 +103,8 @@ class RunState(msgspec.Struct):
     """From index `window_count` on."""
     continued_window_limit: int = 0
     """The windows below this index were sealed before the last `ContinueRun`."""
+    discarded_sample_count: int = 0
+    """The samples of discarded sealed windows, in all epochs."""
 
     @property
     def first_unsealed_window(self) -> int:
@@ -119,7 +121,7 @@ class RunState(msgspec.Struct):
             self.epoch.index == training.epochs - 1
             and self.get_remaining_samples() == 0
             and not self.deferrals
-            and self.get_pool_size() >= training.batch_size
+            and (self.epoch.is_tail_discarded or self.get_pool_size() >= training.batch_size)
         )
 
     @property
@@ -163,6 +165,12 @@ class RunState(msgspec.Struct):
         return self.epoch is not None and self.epoch.index == self.provisional_epoch_index
 
     @property
+    def accepts_returns(self) -> bool:
+        return self.epoch is not None and not (
+            self.is_finished or self.is_epoch_provisional or self.epoch.is_tail_discarded
+        )
+
+    @property
     def next_epoch_index(self) -> int:
         """The epoch of the next inventory round."""
         return self.epoch.index + (not self.is_epoch_provisional) if self.epoch else 0
@@ -186,7 +194,10 @@ class RunState(msgspec.Struct):
         if self.epoch is None:
             return 0
         schedule = self.epoch.schedule
-        return int(schedule.get_usable_counts()[schedule.is_active].sum())
+        discarded_count = sum(
+            n for client, n in self.epoch.discarded_counts.items() if schedule.is_active[client]
+        )
+        return int(schedule.get_usable_counts()[schedule.is_active].sum()) + discarded_count
 
     def get_unreadable_counts(self) -> dict[int, int]:
         """Return the clients with unreadable samples in the current epoch, and their counts."""
@@ -353,9 +364,7 @@ class RunState(msgspec.Struct):
     def _continue_run(self, command: commands.ContinueRun) -> None:
         if self.is_finished and self.latest_checkpoint not in self.checkpoints:
             self.checkpoints.append(self.latest_checkpoint)
-        self.rate_change = self.rate_change or RateChange(
-            self.step_count, self.total_steps, self.learning_rate_factor, self.settings.training
-        )
+        self._begin_rate_change()
         self.settings = command.update_settings(self.settings)
         self.total_steps, self.learning_rate_factor = command.total_steps, command.learning_rate_factor
         self.continuation_id = command.request_id
@@ -367,6 +376,11 @@ class RunState(msgspec.Struct):
             self.early_stopping.restart_count(self.step_count)
             if self.evaluation and self.evaluation.is_partial:
                 self.evaluation = None  # Training waits for a complete one.
+
+    def _begin_rate_change(self) -> None:
+        self.rate_change = self.rate_change or RateChange(
+            self.step_count, self.total_steps, self.learning_rate_factor, self.settings.training
+        )
 
     def _passes_checkpoint(self, completed_steps: int) -> bool:
         interval = self.settings.training.checkpoint_interval_steps
@@ -392,6 +406,8 @@ class RunState(msgspec.Struct):
 
     def _change_membership(self, command: commands.Command) -> None:
         if self.opening:
+            assert self.epoch
+            self.epoch.is_tail_discarded = isinstance(command, commands.DiscardSealedWindows)
             self.opening, self.gradient_exponents = None, self.committed_gradient_exponents
         match command:
             case commands.DepartClients():
@@ -422,6 +438,7 @@ class RunState(msgspec.Struct):
                 for client, positions in command.positions.items():
                     self.epoch.schedule.drop_samples(client, positions)
                     counts[client] = counts.get(client, 0) + len(positions)
+                self.discarded_sample_count += command.sample_count
                 self._unseal_windows(self.window_count)
                 self.gradient_exponents = self.committed_gradient_exponents
             case _:
@@ -444,6 +461,10 @@ class RunState(msgspec.Struct):
         self.departures[client] = msgspec.structs.replace(
             self.departures[client], dropped_samples=sample_count, may_return=True
         )
+        if command.total_steps:
+            assert not self.sealed_windows
+            self._begin_rate_change()
+            self.total_steps = command.total_steps
 
     def _readmit_client(self, command: commands.ReadmitClient) -> None:
         assert self.epoch

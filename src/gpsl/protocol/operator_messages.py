@@ -75,6 +75,8 @@ class RunStatus(msgspec.Struct):
     """For each client that is deferred now, the steps that had committed before."""
     is_stopped: bool = False
     """Also true for a run that was stopped after it had finished."""
+    discarded_samples: int = 0
+    """Those of `dropped_samples` that were in discarded sealed windows."""
     pause_step: int | None = None
 
 
