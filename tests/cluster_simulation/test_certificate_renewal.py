@@ -2,6 +2,7 @@
 
 import pytest
 
+from gpsl.coordinator.operations import revoke_replaced_certificates
 from gpsl.coordinator.run_leader import RunLeader
 from gpsl.ledger import commands
 from gpsl.protocol import operator_messages as api
@@ -65,10 +66,10 @@ def test_new_leader_ignores_the_use_of_a_certificate_before_its_revocation(monke
         coordinator._serials_in_use[0] = 1
     client.certificate = client.name, 2
     client.kill(resets_connections=True)
-    client.start()
     for serial in (2, 1):
         simulation.operator.submit_request(api.RegisterClients([(client.name, serial)]))
-        cluster.scheduler.run_for(60)
+        cluster.scheduler.run_for(10)
+        revoke_replaced_certificates(cluster.get_leader().process.application.coordinator._proposer, 0, 2)
     leader_ids = {cluster.get_leader().replica_id}
     cluster.network.partition(leader_ids, {node.replica_id for node in cluster.nodes} - leader_ids)
     cluster.scheduler.run_for(30)

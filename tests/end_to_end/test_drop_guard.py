@@ -67,12 +67,12 @@ def test_run_waits_for_a_client_that_is_offline_at_the_start(expected, cluster, 
 def train_first_epoch_without_largest_client(cluster):
     """Return the `EpochLoss` of both epochs, on which status and the audit agree."""
     cluster.act_on_clients("kill", [0])
-    cluster.start_run(epochs=2, cluster=SHORT_TIMEOUT, pause_step=4, is_awaited=False)
+    cluster.start_run(cluster=SHORT_TIMEOUT)
     assert cluster.accept_loss() == api.GuardedLoss(["0"])
-    cluster.wait_for_pause()
+    cluster.finish_run()  # A client that started earlier would enter the first epoch.
     cluster.act_on_clients("start", [0])
     cluster.wait_until(lambda status: status.leader.connected_clients == CLIENT_COUNT)
-    cluster.resume_run()
+    cluster.call_leader(api.ContinueRun(b"request", epochs=2))
     result = cluster.finish_run()
     assert result.list_indices(1, 0) == list(range(SAMPLE_COUNTS[0]))
     return result.audit.epoch_losses
