@@ -9,10 +9,11 @@ from gpsl.ledger.commands import CommitWindow
 from gpsl.protocol import operator_messages as api
 from gpsl.settings import SYNTHETIC_TASK
 from tests.end_to_end.cluster import CLIENT_COUNT, POLL_INTERVAL_S, Cluster, assert_same_result
-from tests.end_to_end.command import Simulation
+from tests.end_to_end.command import COMMAND_TIMEOUT_S, Simulation
 
 STEP_COUNT = 100_000
 FAULT_GROUP_COUNT = 4
+TIMEOUT_PER_FAULT_S = 15
 AUTOMATIC = {"window_steps": None, "pipeline_depth": None}
 SLOW_TASK = {
     "sample_counts": [14_000] * CLIENT_COUNT,
@@ -32,7 +33,7 @@ def run_synthetic_task(directory, faults=(), replica_count=1):
         cluster={"replicas": replica_count},
         population={"sample_counts": [STEP_COUNT * count for count in (160, 64, 32)], "dirichlet_alpha": 10},
         network={"round_trip_ms": 20 if faults else 0},
-    ).run_to_end(timeout_s=300 + 10 * len(faults))
+    ).run_to_end(timeout_s=TIMEOUT_PER_FAULT_S * len(faults) if faults else COMMAND_TIMEOUT_S)
 
 
 def restart_processes(cluster, target):

@@ -25,6 +25,13 @@ def measure_mean_accuracy(name, *overrides):
     return sum(rehearsal.metrics["accuracy"] for rehearsal in rehearsals) / len(rehearsals)
 
 
+def measure_and_check_accuracy(index):
+    """Compare the random Task `index` with exact training, and return the automatic schedule's result."""
+    automatic, exact = (measure_random_task(index, [SEED, *overrides]) for overrides in ((), EXACT))
+    assert automatic["metrics"]["accuracy"] > exact["metrics"]["accuracy"] - 0.005
+    return automatic
+
+
 def test_example_of_the_docs_keeps_its_accuracy():
     """Centralized training reaches 99.1%, and a fixed staleness of 56 reached 96.7%."""
     assert rehearse_workload("docs_4000").metrics["accuracy"] > 0.985
@@ -53,9 +60,15 @@ def test_sequence_model_keeps_the_accuracy_that_a_fixed_staleness_loses():
     ids=["passed", "failed"],
 )
 def test_trial_keeps_the_accuracy_of_exact_training(index, is_abandoned, max_round_count):
-    automatic, exact = (measure_random_task(index, [SEED, *overrides]) for overrides in ((), EXACT))
+    automatic = measure_and_check_accuracy(index)
     assert bool(automatic["abandoned_steps"]) == is_abandoned and automatic["rounds"] <= max_round_count
-    assert automatic["metrics"]["accuracy"] > exact["metrics"]["accuracy"] - 0.005
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(2100)
+@pytest.mark.parametrize("index", [555, 1139, 531])
+def test_accuracy_of_exact_training_is_kept_with_either_verdict(index):
+    measure_and_check_accuracy(index)
 
 
 @pytest.mark.slow
