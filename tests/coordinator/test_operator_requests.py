@@ -134,6 +134,14 @@ def test_renewal_lifts_neither_a_revocation_nor_a_drop():
     assert not replica.state.run.departures[1].may_return
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a registration has no request id")
+def test_retried_readmission_does_not_undo_a_later_revocation():
+    replica, readmission = Replica(), api.RegisterClients([("North", 2)])
+    for request in (api.RevokeClient("North"), readmission) * 2:
+        replica.send_request(request)
+    assert replica.state.clients[0].serials == []
+
+
 @pytest.mark.parametrize("name", ["West", "west"])
 def test_only_one_of_two_concurrent_additions_registers(name):
     replica = Replica()
