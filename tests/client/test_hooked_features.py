@@ -21,6 +21,12 @@ def check_hook(key):
     check_auxiliary_losses(model, task, model, torch.ones(1, 2))
 
 
+def test_dictionary_that_the_loss_passes_on_is_refused(monkeypatch):
+    monkeypatch.setattr(FeatureTask, "compute_loss", lambda self, *_: print(self.features, 0.5))
+    with pytest.raises(TaskError, match="tensor in 'features'"):
+        check_hook("unread")
+
+
 def test_only_the_entry_that_the_loss_reads_is_refused():
     check_hook("unread")
     with pytest.raises(TaskError, match="tensor in 'features'"):

@@ -37,3 +37,5 @@ def test_labels_are_those_of_the_sealed_attempt(tmp_path, is_restarted, sealed_a
     assert sealed_labels.restore_labels(request, memoryview(b"new"), [(0, np.array([2, 5, 0]))]) == expected
     other_samples = [(0, np.array([7, 8])), (1, np.array([0]))]
     assert sealed_labels.restore_labels(request, memoryview(b"new"), other_samples) == b"new"
+    request.revision = 1
+    assert sealed_labels.restore_labels(request, memoryview(b"new"), [(0, np.array([2, 5, 0]))]) == b"new"

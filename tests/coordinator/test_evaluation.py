@@ -77,7 +77,8 @@ def test_committed_checkpoint_is_evaluated_while_later_windows_replicate():
         assert select_checkpoint(committed, replace(proposed, **change), are_equal=False) is None
 
 
-def test_requests_with_large_weights_wait_for_earlier_ones():
+@pytest.mark.parametrize("hung_clients", [[], [0]])
+def test_requests_with_large_weights_wait_for_earlier_ones(hung_clients):
     leader = Leader(depth=1, weights_bytes=2**25)
     leader.run.settings = RunSettings(TrainingSettings(2, max_in_flight_bytes=2**26))
     leader.send_to_gateway = lambda gateway, command: None
@@ -86,9 +87,13 @@ def test_requests_with_large_weights_wait_for_earlier_ones():
     evaluation = Evaluation(7, leader.run, leader.run.latest_checkpoint, leader, leader.sessions)
     evaluation.handle_trainer_reply(trainer.EvaluationBegun(7, memoryview(leader.weights)))
     for client in CLIENTS:
-        assert finish_evaluation(leader, evaluation) is None and evaluation.get_awaited_clients() == {client}
-        send_reply(evaluation, client)
-    assert finish_evaluation(leader, evaluation).missing_clients == []
+        assert finish_evaluation(leader, evaluation) is None
+        assert evaluation.get_awaited_clients() == {client, *hung_clients}
+        if client in hung_clients:
+            leader.now += 2 * leader.run.settings.cluster.departure_timeout_s
+        else:
+            send_reply(evaluation, client)
+    assert finish_evaluation(leader, evaluation).missing_clients == hung_clients
 
 
 def test_pause_suspends_the_timeout_of_a_burst():

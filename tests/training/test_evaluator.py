@@ -79,6 +79,16 @@ def test_each_batch_has_its_own_auxiliary_loss_and_may_have_one_row():
     assert [client.metrics["loss"] for client in result.clients] == pytest.approx([2 + 3, 10 + 11])
 
 
+def test_auxiliary_loss_may_have_a_term_for_each_sample(monkeypatch):
+    def forward(self, inputs):
+        self.penalty = inputs.flatten()
+        return self.penalty
+
+    monkeypatch.setattr(Server, "forward", forward)
+    monkeypatch.setattr(RegressionTask, "compute_loss", lambda self, x, _: (x + self.server.penalty).mean())
+    assert run_evaluation([([1, 3, 5, 7], [1, 1, 1, 1])]).metrics["loss"] == 8
+
+
 def test_batch_without_a_defined_loss_leaves_the_pooled_loss():
     assert run_evaluation([([1, 3], [1, 1]), ([5, 5], [-2, -2])]).metrics["loss"] == 1 + 2
 

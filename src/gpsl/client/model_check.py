@@ -3,7 +3,6 @@
 import dis
 import gc
 import inspect
-import itertools
 from collections.abc import Callable, Container, Iterator
 from types import CodeType
 from typing import Any
@@ -108,10 +107,15 @@ def _iterate_loss_variables(task: Task) -> Iterator[tuple[str, object]]:
 
 def _select_read_entries(code: CodeType, name: str, value: object) -> object:
     """Narrow a dictionary that `code` reads only by constant keys, which may be server-side layers' names."""
-    pairs = itertools.pairwise(list_instructions(code))
-    keys = [following for load, following in pairs if load.opcode in dis.hasname and load.argval == name]
-    if isinstance(value, dict) and keys and all(key.opname == "LOAD_CONST" for key in keys):
-        return [value.get(key.argval) for key in keys]
+    instructions, keys = list(list_instructions(code)), []
+    for load, key, operation in zip(instructions, instructions[1:], [*instructions[2:], None], strict=False):
+        if load.opcode in dis.hasname and load.argval == name:
+            is_subscript = operation and (operation.opname == "BINARY_SUBSCR" or operation.argrepr == "[]")
+            if key.opname != "LOAD_CONST" or not is_subscript:
+                return value
+            keys.append(key.argval)
+    if isinstance(value, dict) and keys:
+        return list(map(value.get, keys))
     return value
 
 

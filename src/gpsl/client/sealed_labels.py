@@ -33,7 +33,8 @@ class SealedLabels:
         So do `samples`, as pairs of epoch and indices. In an unsealed window, a row may get another sample.
         """
         spec = request.spec
-        record = self._find_record(spec.sealed_attempt, spec.window) if spec.sealed_attempt else None
+        is_sealed = spec.sealed_attempt and not request.revision  # Only an unsealed window's rows change.
+        record = self._find_record(spec.sealed_attempt, spec.window) if is_sealed else None
         if not (record and record.labels and labels):
             return labels
         offsets = np.frombuffer(request.offsets, INDEX_DTYPE)[request.first_row :]

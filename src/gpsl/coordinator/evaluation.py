@@ -198,6 +198,9 @@ class Evaluation:
         if self._run.is_paused and not self._run.is_finished:
             self._last_progress_at = self._environment.get_time()
             self._burst_start_times.clear()
+        if self._queued_clients and self._is_expired():  # Only the clients with a request have timed out.
+            self._last_progress_at = self._environment.get_time()
+            self._failure_times |= dict.fromkeys(self.get_awaited_clients(), self._last_progress_at)
         while self._queued_clients and self._has_request_capacity():
             self.request_rows(min(self._queued_clients))
         if self.is_required:

@@ -245,9 +245,11 @@ class Evaluator:
             return 0, {}
         self._load_variables()
         parts = [(batch.outputs, batch.labels) for batch in batches]
-        loss = float(self._task.compute_loss(*_concatenate_rows(parts)))  # It may change this copy in place.
         defined = [batch for batch in batches if not math.isnan(batch.loss)]
-        if defined and math.isfinite(loss) and self._has_auxiliary_loss():
+        loss, is_by_batch = 0.0, bool(defined) and self._has_auxiliary_loss()
+        if not is_by_batch or len(defined) < len(batches):  # A NaN may also be an error or a divergence.
+            loss = float(self._task.compute_loss(*_concatenate_rows(parts)))  # It may change this copy.
+        if is_by_batch and math.isfinite(loss):
             loss = statistics.fmean([b.loss for b in defined], [len(b.labels) for b in defined])
         outputs, labels = _concatenate_rows(parts)
         metrics: dict[str, float | torch.Tensor] = {

@@ -57,22 +57,22 @@ def build_unfrozen_groups(
 def find_group_indices(
     optimizer: Optimizer, unfrozen_groups: list[dict[str, Any]], parameters: list[torch.nn.Parameter]
 ) -> GroupIndices:
-    """Match the groups by their options, and then by shared members. Omit a group without a match."""
+    """Match the groups by their options, then by shared members, then by index. Omit one without a match."""
 
     def describe_options(group: dict[str, Any]) -> dict[str, str]:
         return {key: repr(value) for key, value in group.items() if key not in ("params", "param_names")}
 
     indices: GroupIndices = dict.fromkeys(parameters if unfrozen_groups else ())
-    for unfrozen_group in unfrozen_groups:
+    for unfrozen_index, unfrozen_group in enumerate(unfrozen_groups):
         members = set(unfrozen_group["params"])
         matches = [
-            (members.isdisjoint(group["params"]), index)
+            (members.isdisjoint(group["params"]), index != unfrozen_index, index)
             for index, group in enumerate(optimizer.param_groups)
             if describe_options(group) == describe_options(unfrozen_group)
         ]
         for parameter in members:
             if matches:
-                indices[parameter] = min(matches)[1]
+                indices[parameter] = min(matches)[-1]
             else:
                 indices.pop(parameter, None)
     return indices
