@@ -16,5 +16,5 @@ subsets.
 **Test.** tests/client/test_sample_identity.py. **Cost.** Two more loads of each tail sample, and one more `load_dataset` if
 the content differs by epoch.
 
-A `load_dataset` that shuffles a shared list in place also reordered the epoch that was still in use. So the client first makes
-a shallow copy of that dataset, with its lists and NumPy vectors.
+A `load_dataset` that shuffles a shared list in place also reordered the epoch that was still in use.
+[dataset-copy-corrupts-cache](dataset-copy-corrupts-cache.md) describes how the client restores that order.

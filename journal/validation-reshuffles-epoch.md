@@ -6,9 +6,7 @@ samples twice and skipped others, if `load_dataset` shuffled a cached list in pl
 **Cause.** The split check calls `load_dataset` during an epoch. The order was copied only before the next epoch's load, and
 only without sample ids.
 
-**Fix.** `DatasetSource` copies the order of every open epoch before any call of `load_dataset`. The copy now includes arrays,
-the parts of a `ConcatDataset`, and dataset classes without a base class.
+**Fix.** Every later call of a dataset method runs inside `preserve_orders`. The first fix copied more of the dataset, and caused
+[dataset-copy-corrupts-cache](dataset-copy-corrupts-cache.md), which describes the mechanism and its cost.
 
-**Test.** tests/client/test_sample_identity.py. **Cost.** Up to 256 MiB of copied arrays for each open epoch.
-
-A copy made during read-ahead keeps the dataset's prefetcher, so a cancelled prefetcher now discards its futures.
+**Test.** tests/client/test_sample_identity.py.

@@ -1,13 +1,13 @@
 """Known issues of datasets whose samples a client cannot identify."""
 
 import random
+from collections import deque
 
-import numpy as np
 import pytest
 
-from gpsl.client import dataset_copy
 from gpsl.errors import DataError
 from gpsl.model.private_generators import PrivateGenerators
+from tests.client.test_epoch_order import build_rows
 from tests.client.test_sample_identity import (
     Augmented,
     NumberedSamples,
@@ -15,7 +15,7 @@ from tests.client.test_sample_identity import (
     open_epoch,
     start_split_worker,
 )
-from tests.client.test_worker import run_validation
+from tests.client.test_worker import run_validation, start_worker
 
 
 @pytest.mark.xfail(strict=True, reason="a new normalization changes every fingerprint")
@@ -36,13 +36,19 @@ def test_initial_overlap_is_refused_beside_a_strong_augmentation(tmp_path):
         run_validation(start_split_worker(tmp_path, lambda: datasets))
 
 
-@pytest.mark.xfail(strict=True, reason="an array above MAX_COPIED_BYTES is not copied")
-def test_large_array_keeps_its_order_through_an_in_place_shuffle(monkeypatch):
-    rows = np.arange(200).reshape(100, 2)
-    monkeypatch.setattr(dataset_copy, "MAX_COPIED_BYTES", rows.nbytes - 1)
-    dataset = dataset_copy.copy_dataset(SharedRows(rows))
-    np.random.default_rng(0).shuffle(rows)
-    assert [dataset[row][1] for row in range(100)] == list(range(0, 200, 2))
+@pytest.mark.xfail(strict=True, reason="no column shows the permutation, and every fingerprint changes")
+def test_opaque_shuffle_is_refused_beside_a_new_transform(tmp_path):
+    rows = build_rows(100)
+    dataset = SharedRows(deque(rows))
+
+    def load_dataset(client):
+        random.shuffle(dataset.rows)
+        rows[:, 1:] += 0.5
+        return dataset
+
+    worker = start_worker(tmp_path, epochs=2, load_dataset=load_dataset)
+    with pytest.raises(DataError, match="reordered the data of an open epoch"):
+        open_epoch(worker, 1, open_epoch(worker, 0), [0])
 
 
 @pytest.mark.xfail(strict=True, reason="random.Random does not record the origin of its seed")

@@ -2,7 +2,6 @@
 
 import contextlib
 import dataclasses
-import weakref
 from typing import Any
 
 from torch.utils.data import Dataset
@@ -21,8 +20,6 @@ class DatasetSource:
     client_index: int
     is_split_random: bool = False
     """Whether the validation set depends on the random state, which every epoch must then repeat."""
-    open_readers: weakref.WeakSet[RowReader] = dataclasses.field(default_factory=weakref.WeakSet)
-    """The readers whose order must survive each later call of `load_dataset`."""
     _deterministic_epoch: int | None = None
     """The epoch that was loaded last, if loading it drew no random numbers."""
 
@@ -65,8 +62,6 @@ class DatasetSource:
 
     def call_load_dataset(self, epoch: int, seed_epoch: int) -> tuple[Dataset[Any], bool]:
         """Return the dataset, and whether loading it drew random numbers."""
-        for reader in self.open_readers:
-            reader.copy_order()
         task, initial_states = self.engine.task, self._seed_construction(seed_epoch)
         attributes = dict(vars(task))
         dataset = task.load_dataset(dataclasses.replace(self.context, epoch=epoch))

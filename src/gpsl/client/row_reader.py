@@ -4,12 +4,12 @@ import contextlib
 from collections.abc import Iterable, Iterator, Sized
 from typing import Any
 
+import numpy as np
 import torch
 from torch.utils.data import Dataset, Subset, default_collate
 
-from gpsl.client.dataset_copy import copy_dataset
 from gpsl.client.engine import ClientEngine
-from gpsl.errors import TaskError
+from gpsl.errors import DataError, TaskError
 from gpsl.model.loading import convert_task_errors
 from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import seed_generators
@@ -22,18 +22,19 @@ class RowReader:
             raise TaskError(f"the Task returned a {type(dataset).__name__}, not a dataset with a length")
         self.row_count = len(dataset)
         self.engine = engine
-        self._dataset = self._original_dataset = dataset
-        """The original stays referenced after `copy_order`, since it may have a finalizer."""
+        self.dataset: Any = dataset
+        """`preserve_orders` may replace it with a view."""
+        self.order_error: str | None = None
+        self._has_load_batch = hasattr(dataset, "load_batch")
         self._generators = PrivateGenerators(dataset)
 
-    def copy_order(self) -> None:
-        """Keep the rows' order although a later `load_dataset` may shuffle shared data in place."""
-        if self._dataset is self._original_dataset:
-            self._dataset = copy_dataset(self._dataset)
+    def check_order(self) -> None:
+        if self.order_error:
+            raise DataError(self.order_error)
 
     @property
     def can_prefetch(self) -> bool:
-        dataset: Any = self._dataset
+        dataset: Any = self.dataset
         while type(dataset) is Subset:
             dataset = dataset.dataset
         return bool(getattr(dataset, "prefetch_samples", None))
@@ -41,7 +42,7 @@ class RowReader:
     @contextlib.contextmanager
     def prefetch_rows(self, rows: Iterable[int]) -> Iterator[None]:
         """Let a dataset with `prefetch_samples` load `rows` ahead of the block, which loads them in order."""
-        dataset: Any = self._dataset
+        dataset: Any = self.dataset
         rows = (int(row) for row in rows if row >= 0)
         while type(dataset) is Subset:
             dataset, rows = dataset.dataset, map(int, map(dataset.indices.__getitem__, rows))
@@ -59,10 +60,13 @@ class RowReader:
         keys = (self.engine.training.seed, "dataset", *keys)
         seed_generators(self.engine.device, *keys, shares_seed=shares_seed)
         self._generators.seed_all(*keys)
-        if hasattr(self._dataset, "load_batch"):
-            batch = self._dataset.load_batch(rows)
+        if self._has_load_batch:
+            dataset = self.dataset
+            if not hasattr(dataset, "load_batch"):  # A `Subset` restores the order.
+                dataset, rows = dataset.dataset, np.array([dataset.indices[row] for row in rows], rows.dtype)
+            batch = dataset.load_batch(rows)
         else:
-            batch = default_collate([self._dataset[row] for row in rows.tolist()])
+            batch = default_collate([self.dataset[row] for row in rows.tolist()])
         if not isinstance(batch, list | tuple) or len(batch) != 2 or not isinstance(batch[1], torch.Tensor):
             raise TaskError(
                 "a dataset item must be a pair (input, label) whose label is a number or a tensor"

@@ -120,7 +120,7 @@ class SampleLoader(RowReader):
     def _check_shapes(self, inputs: Any, labels: torch.Tensor) -> None:
         """Inputs may vary in shape if they are never collated, and if the activations do not."""
         if (shapes := _list_shapes((inputs, labels))) != (self._sample_shapes or shapes):
-            is_collated = self.chunk_size > 1 and not hasattr(self._dataset, "load_batch")
+            is_collated = self.chunk_size > 1 and not self._has_load_batch
             if is_collated or self.engine.measure_layout(inputs, labels) != self.layout:
                 actual, expected = ([*map(list, group or ())] for group in (shapes, self._sample_shapes))
                 raise SampleShapeError(f"its tensors have the shapes {actual}, expected {expected}")

@@ -4,6 +4,7 @@ A fingerprint hashes a sample's input and label, loaded from a fixed random stat
 """
 
 import hashlib
+import math
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
@@ -19,6 +20,7 @@ from gpsl.model.tensors import encode_tensor
 MAX_SEARCHED_ROWS = 4096
 SIGNATURE_GROUP_ROWS = 6
 MAX_CONTROL_ROWS = 512
+MAX_COINCIDENCE_PROBABILITY = 1e-4
 _HASH_BYTES = 8
 
 
@@ -65,6 +67,24 @@ def find_samples(
     return found_rows
 
 
+def has_same_labels(former: Mapping[int, bytes], current: Mapping[int, bytes]) -> bool:
+    """Return whether the rows kept their labels, and a shuffle would almost certainly have changed one."""
+    counts = Counter(fingerprint[_HASH_BYTES:] for fingerprint in current.values())
+    probability = math.prod((count / len(current)) ** count for count in counts.values())
+    return probability < MAX_COINCIDENCE_PROBABILITY and not _has_changed_label(former, current)
+
+
+def has_moved_rows(former: Mapping[int, bytes], current: Mapping[int, bytes], reader: RowReader) -> bool:
+    """Distinguish a reordering from a new transform: a replaced sample is at another row of `reader`."""
+    replaced = {former[row] for row in current if former[row][:_HASH_BYTES] != current[row][:_HASH_BYTES]}
+    if not replaced or has_same_labels(former, current):
+        return False
+    if len(set(former.values())) < len(former) and not _has_changed_label(former, current):
+        return False  # Among equal rows, a match is no evidence.
+    rows = range(0, reader.row_count, reader.row_count // MAX_SEARCHED_ROWS + 1)
+    return any(fingerprint in replaced for _, fingerprint in _iterate_fingerprints(reader, rows))
+
+
 def estimate_match_probability(
     fingerprints: Mapping[int, bytes], control_reader: RowReader, reader: RowReader, rows: Sequence[int]
 ) -> float:
@@ -90,6 +110,10 @@ def iterate_nearby_rows(
         successors = np.searchsorted(centers, rows)
         neighbors = centers.take([successors - 1, successors], mode="clip")
         yield from np.argsort(np.abs(neighbors - rows).min(axis=0), kind="stable")[:max_rows].tolist()
+
+
+def _has_changed_label(former: Mapping[int, bytes], current: Mapping[int, bytes]) -> bool:
+    return any(former[row][_HASH_BYTES:] != current[row][_HASH_BYTES:] for row in current)
 
 
 def _select_compared_bytes(fingerprints: Mapping[int, bytes]) -> slice:

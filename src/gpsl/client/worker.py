@@ -18,6 +18,7 @@ from gpsl.client.boundary_samples import BorrowedSamples, find_tail_rows
 from gpsl.client.content_probes import is_other_content, probe_content
 from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.engine import ClientEngine
+from gpsl.client.epoch_order import preserve_orders
 from gpsl.client.inputs import check_finite, measure_magnitude
 from gpsl.client.pass_cache import ChunkKey
 from gpsl.client.protocol import WindowJob
@@ -167,7 +168,6 @@ class ClientWorker:
             self._epochs = previous._epochs
             for data in self._epochs.values():
                 data.loader.engine = self._engine
-                self._source.open_readers.add(data.loader)
 
     def take_inventory(self, request: wire.InventoryRequest) -> wire.Inventory:
         # A slow load can outlast its connection, and the request is then repeated.
@@ -346,15 +346,17 @@ class ClientWorker:
 
     @functools.cached_property
     def _validation_loader(self) -> SampleLoader | None:
-        with convert_task_errors("load_validation_dataset"):
+        with self._preserve_orders(), convert_task_errors("load_validation_dataset"):
             dataset = self._datasets.load_validation_dataset()
             return None if dataset is None else SampleLoader(dataset, self._engine)
 
+    def _preserve_orders(self, first_epoch: int = 0) -> contextlib.AbstractContextManager[None]:
+        return preserve_orders(data.loader for epoch, data in self._epochs.items() if epoch >= first_epoch)
+
     def _load_epoch(self, epoch: int, previous_count: int = 0) -> _EpochData:
-        with convert_task_errors("load_dataset"):
+        with self._preserve_orders(epoch - 1), convert_task_errors("load_dataset"):
             dataset = self._datasets.load_training_dataset(epoch, previous_count)
             loader = SampleLoader(dataset, self._engine)
-        self._source.open_readers.add(loader)
         with convert_task_errors("get_sample_ids"):
             sample_ids = self._engine.task.get_sample_ids(dataset)
             samples = SampleList.from_dataset(loader.row_count, sample_ids, self._salt)
@@ -364,6 +366,7 @@ class ClientWorker:
 
     def _open_allocation(self, allocation: Allocation) -> _EpochData:
         data = self._epochs.get(allocation.epoch) or self._load_epoch(allocation.epoch)
+        data.loader.check_order()
         if data.allocation != allocation:
             try:
                 data.committed_list = self._resolve_list(data, allocation)
@@ -417,7 +420,7 @@ class ClientWorker:
             return previous.committed_list.translate_indices(tail, samples)
 
         def load_in_previous_order() -> RowReader | None:
-            with convert_task_errors("load_dataset"):
+            with self._preserve_orders(epoch - 1), convert_task_errors("load_dataset"):
                 dataset = self._source.load_in_previous_order(epoch)
                 return None if dataset is None else RowReader(dataset, self._engine)
 
@@ -478,6 +481,7 @@ class ClientWorker:
 
     def _load_chunk(self, chunk: _Chunk) -> tuple[Any, torch.Tensor]:
         loader = chunk.data.loader
+        loader.check_order()
         try:
             inputs, labels = loader.load_rows(chunk.dataset_rows, *chunk.key)
             magnitude = measure_magnitude(inputs)

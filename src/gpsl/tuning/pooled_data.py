@@ -1,5 +1,6 @@
 """The samples of all clients of a workload in one process, in the batches that a cluster would draw."""
 
+import contextlib
 import itertools
 import sys
 from collections.abc import Iterator, Sequence
@@ -11,6 +12,7 @@ from torch.utils._pytree import tree_leaves, tree_map
 
 from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.engine import ClientEngine
+from gpsl.client.epoch_order import preserve_orders
 from gpsl.client.sample_loader import SampleLoader
 from gpsl.errors import DataError
 from gpsl.ledger.layout import Layout
@@ -77,10 +79,12 @@ class PooledData:
 
     def _load_datasets(self, epoch: int) -> None:
         self._epoch, self._loaders = epoch, list[SampleLoader]()
-        with convert_task_errors("load_dataset"), preserve_generators():
+        with convert_task_errors("load_dataset"), preserve_generators(), contextlib.ExitStack() as stack:
             for source in self._sources:
                 self._loaders.append(SampleLoader(source.load_training_dataset(epoch), self._engine))
-                self._loaders[-1].copy_order()
+                stack.enter_context(preserve_orders(self._loaders[-1:]))
+        for loader in self._loaders:
+            loader.check_order()
         self.row_counts = [loader.row_count for loader in self._loaders]
 
     def _iterate_blocks(self) -> Iterator[Batch]:

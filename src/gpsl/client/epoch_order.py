@@ -1,0 +1,65 @@
+"""Checks by content that an open epoch keeps its order while the Task's dataset methods run again."""
+
+import contextlib
+import copy
+from collections.abc import Iterable, Iterator, Sized
+
+from torch.utils.data import ConcatDataset, Subset
+
+from gpsl.client.row_mapping import copy_wrappers, record_order
+from gpsl.client.row_reader import RowReader
+from gpsl.client.sample_search import MAX_SEARCHED_ROWS, compute_fingerprints, has_moved_rows, has_same_labels
+
+PROBE_COUNT = 16
+"""For every `MAX_SEARCHED_ROWS` rows, so that a search after a shuffle finds about as many."""
+
+
+@contextlib.contextmanager
+def preserve_orders(readers: Iterable[RowReader]) -> Iterator[None]:
+    """If the block reorders a reader's dataset, remap its rows, or else make its `check_order` raise."""
+    with contextlib.ExitStack() as stack:
+        for reader in readers:
+            if not reader.order_error:
+                stack.enter_context(_preserve_order(reader))
+        yield
+
+
+@contextlib.contextmanager
+def _preserve_order(reader: RowReader) -> Iterator[None]:
+    reader.dataset = copy_wrappers(reader.dataset)
+    probes = compute_fingerprints(reader, _list_probe_rows(reader))
+    build_view = record_order(reader.dataset)
+    try:
+        yield
+    finally:
+        reader.order_error = "an error interrupted the check of an open epoch's order"
+        reader.order_error = (
+            None
+            if _restore_order(reader, build_view(), probes)
+            else "load_dataset or load_validation_dataset reordered the data of an open epoch in place; "
+            "shuffle a copy, or return a Subset with shuffled indices"
+        )
+
+
+def _list_probe_rows(reader: RowReader) -> list[int]:
+    """Return evenly spaced rows, and the last row of each part."""
+    stride = min(reader.row_count, MAX_SEARCHED_ROWS) // PROBE_COUNT + 1
+    ends = reader.dataset.cumulative_sizes if type(reader.dataset) is ConcatDataset else [reader.row_count]
+    return sorted({*range(0, reader.row_count, stride), *(end - 1 for end in ends if end)})
+
+
+def _restore_order(reader: RowReader, view: object, probes: dict[int, bytes]) -> bool:
+    """Switch `reader` to `view` if that reproduces `probes`. Return False if the order is lost."""
+    dataset, current = reader.dataset, compute_fingerprints(reader, list(probes))
+    if current == probes:  # A permuted column need not determine the order.
+        return True
+    if view is not dataset:
+        reader.dataset = view
+        if compute_fingerprints(reader, list(probes)) == probes:
+            return True
+        reader.dataset = dataset
+        return has_same_labels(probes, current)
+    base = copy.copy(reader)  # It shares the generators, whose paths determine the augmentations.
+    while type(base.dataset) is Subset and isinstance(base.dataset.dataset, Sized):
+        base.row_count, base.dataset = len(base.dataset.dataset), base.dataset.dataset
+    return not has_moved_rows(probes, current, base)

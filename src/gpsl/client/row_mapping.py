@@ -1,0 +1,131 @@
+"""Infers how a dataset's rows were permuted in place, from its lists and arrays with one item for each row.
+
+Only an exact `Subset` or `ConcatDataset` is copied. Every sample is still read from the Task's own object,
+which is never modified, so a mapping cannot separate an input from its label or a cache from its index.
+"""
+
+import contextlib
+import copy
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+import torch
+from torch.utils.data import ConcatDataset, Subset
+
+MAX_SNAPSHOT_BYTES = 256 * 2**20
+"""Of one dataset's arrays. A `Subset` gets its fraction, because many simulated clients may share a table."""
+MAX_CONTAINER_ITEMS = 64
+"""A longer list, tuple or dictionary holds samples, not columns."""
+MAX_ATTRIBUTE_DEPTH = 4
+
+_Columns = dict[tuple[Any, ...], Any]
+"""Lists, tuples and NumPy arrays by attribute path."""
+
+
+def copy_wrappers(dataset: Any) -> Any:
+    """Copy the `Subset` and `ConcatDataset` layers of `dataset`, with their indices."""
+    if type(dataset) is Subset:
+        dataset, indices = copy.copy(dataset), dataset.indices
+        dataset.dataset = copy_wrappers(dataset.dataset)
+        if isinstance(indices, torch.Tensor):
+            dataset.indices = indices.clone()
+        elif isinstance(indices, list | np.ndarray):
+            dataset.indices = indices.copy()
+    elif type(dataset) is ConcatDataset:
+        dataset = copy.copy(dataset)
+        dataset.datasets = list(map(copy_wrappers, dataset.datasets))
+    return dataset
+
+
+def record_order(dataset: Any, max_bytes: int = MAX_SNAPSHOT_BYTES) -> Callable[[], Any]:
+    """Return a function that builds an unverified view of `dataset` in its present order.
+
+    That function returns `dataset` itself if no recorded column was permuted.
+    """
+    if type(dataset) is Subset:
+        fraction = min(len(dataset) / max(_count_rows(dataset.dataset), 1), 1)
+        build_view = record_order(dataset.dataset, int(max_bytes * fraction))
+        return lambda: _replace_base(dataset, build_view())
+    if type(dataset) is ConcatDataset:
+        builders = [record_order(part, max_bytes // len(dataset.datasets)) for part in dataset.datasets]
+        return lambda: _replace_parts(dataset, [build_part() for build_part in builders])
+    snapshots: _Columns = {}
+    for path, column in _find_columns(dataset).items():
+        if not isinstance(column, np.ndarray):
+            snapshots[path] = list(column)
+        elif column.nbytes <= max_bytes:
+            snapshots[path], max_bytes = column.copy(), max_bytes - column.nbytes
+    return lambda: Subset(dataset, rows) if (rows := _map_rows(snapshots, dataset)) else dataset
+
+
+def _replace_base(subset: Any, base: Any) -> Any:
+    if base is subset.dataset:
+        return subset
+    result = copy.copy(subset)
+    result.dataset = base
+    if type(base) is Subset:  # Repeated shuffles must not nest without bound.
+        result.dataset, result.indices = base.dataset, [base.indices[index] for index in subset.indices]
+    return result
+
+
+def _replace_parts(dataset: Any, parts: list[Any]) -> Any:
+    return dataset if _is_unchanged(dataset.datasets, parts) else ConcatDataset(parts)
+
+
+def _count_rows(dataset: Any) -> int:
+    with contextlib.suppress(Exception):  # The base of a `Subset` needs no length.
+        return len(dataset)
+    return 0
+
+
+def _find_columns(dataset: Any) -> _Columns:
+    columns: _Columns = {}
+    row_count, visited = _count_rows(dataset), set[int]()
+    queue = deque[tuple[tuple[Any, ...], Any]]([((), dataset)])
+    while queue:
+        path, value = queue.popleft()
+        if id(value) in visited or len(path) > MAX_ATTRIBUTE_DEPTH:
+            continue
+        visited.add(id(value))
+        kind, children = type(value), {}
+        with contextlib.suppress(TypeError, RuntimeError):  # A scalar, or a tensor that NumPy cannot view.
+            if kind in (list, tuple, np.ndarray, torch.Tensor) and len(value) == row_count:
+                columns[path] = value.numpy() if kind is torch.Tensor else value
+            if kind in (list, tuple, dict) and len(value) <= MAX_CONTAINER_ITEMS:
+                children = dict(value if kind is dict else enumerate(value))
+            elif hasattr(kind, "__len__"):
+                children = dict(vars(value))
+        queue.extend(((*path, name), child) for name, child in children.items())
+    return columns
+
+
+def _map_rows(snapshots: _Columns, dataset: Any) -> list[int]:
+    """Return the current row of each former row, or no rows unless the permuted columns agree on them."""
+    former_columns, current_columns = [], []
+    for path, column in _find_columns(dataset).items():
+        if path in snapshots and not _is_unchanged(snapshots[path], column):
+            former, current = (list(map(_hash_item, items)) for items in (snapshots[path], column))
+            if former != current[: len(former)] and Counter(former) <= Counter(current):
+                former_columns.append(former)
+                current_columns.append(current)
+    rows = defaultdict[tuple[int, ...], deque[int]](deque)
+    for row, key in enumerate(zip(*current_columns, strict=True)):
+        rows[key].append(row)
+    with contextlib.suppress(IndexError):
+        return [rows[key].popleft() for key in zip(*former_columns, strict=True)]
+    return []
+
+
+def _is_unchanged(former: Any, current: Any) -> bool:
+    if isinstance(former, np.ndarray) or isinstance(current, np.ndarray):
+        are_numeric = all(isinstance(a, np.ndarray) and not a.dtype.hasobject for a in (former, current))
+        return are_numeric and former.dtype == current.dtype and np.array_equal(former, current)
+    return len(former) == len(current) and all(a is b for a, b in zip(former, current, strict=True))
+
+
+def _hash_item(item: Any) -> int:
+    with contextlib.suppress(Exception):  # A snapshot keeps an unhashable item, and thus its id, alive.
+        return hash(item.tobytes() if isinstance(item, np.ndarray | np.generic) else item)
+    return id(item)

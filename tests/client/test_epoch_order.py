@@ -1,0 +1,116 @@
+"""An open epoch keeps its samples, or is refused, when `load_dataset` reuses an object."""
+
+import random
+from collections import deque
+
+import numpy as np
+import pytest
+import torch
+from torch.utils.data import ConcatDataset, Subset, TensorDataset
+
+from gpsl.errors import DataError
+from tests.client.test_sample_identity import IMAGE_SIZE, SharedRows, open_epoch, request_rows
+from tests.client.test_worker import start_worker
+
+
+def build_rows(row_count):
+    return np.arange(row_count, dtype=np.float32)[:, None].repeat(IMAGE_SIZE**2, 1)
+
+
+def read_epoch(worker, allocation):
+    loader = worker._open_allocation(allocation).loader
+    inputs, labels = loader.load_rows(np.arange(allocation.sample_count), "test")
+    return list(zip(inputs[:, 0].tolist(), labels.tolist(), strict=True))
+
+
+class Table:
+    def __init__(self, inputs, labels):
+        self.inputs, self.labels = inputs, labels
+
+    def __len__(self):
+        return len(self.labels)
+
+    def __getitem__(self, index):
+        return self.inputs[index], self.labels[index]
+
+
+class BatchTable(Table):
+    def load_batch(self, rows):
+        return self[rows.tolist()]
+
+
+class LazyTable(Table):
+    def __init__(self):
+        super().__init__(torch.zeros(250, IMAGE_SIZE**2), torch.arange(250))
+        self.cached_indices = set()
+
+    def __getitem__(self, index):
+        if index not in self.cached_indices:
+            self.inputs[index] = index
+            self.cached_indices.add(index)
+        return super().__getitem__(index)
+
+
+def test_lazy_cache_stays_consistent_across_epochs(tmp_path):
+    dataset = LazyTable()
+    worker = start_worker(tmp_path, epochs=2, load_dataset=lambda _: dataset)
+    first = open_epoch(worker, 0)
+    for allocation in (first, open_epoch(worker, 1, first, [0])):
+        assert read_epoch(worker, allocation) == [(row, row) for row in range(250)]
+
+
+@pytest.mark.parametrize(
+    "build_dataset",
+    [
+        BatchTable,
+        lambda *columns: Subset(Table(*columns), range(100)),
+        lambda *columns: Subset(TensorDataset(*columns), range(250)),
+        lambda *columns: ConcatDataset([TensorDataset(*columns), Subset(Table(*columns), [3, 4])]),
+    ],
+)
+def test_shuffled_columns_keep_their_order_and_labels(tmp_path, build_dataset):
+    columns = torch.from_numpy(build_rows(300)), torch.arange(300) % 3
+
+    def load_dataset(client):
+        order = torch.randperm(300)
+        for column in columns:
+            column[:] = column[order]
+        return build_dataset(*columns)
+
+    worker = start_worker(tmp_path, epochs=2, load_dataset=load_dataset)
+    first = open_epoch(worker, 0)
+    expected = read_epoch(worker, first)
+    open_epoch(worker, 1, first, [0])
+    assert read_epoch(worker, first) == expected
+
+
+@pytest.mark.parametrize("label_container", [list, deque])
+@pytest.mark.parametrize("row_count", [10, 300])
+def test_shuffle_without_a_verified_mapping_is_refused(tmp_path, label_container, row_count):
+    rows, dataset = list(build_rows(300)), Table([], [])
+
+    def load_dataset(client):
+        random.shuffle(rows)
+        dataset.inputs, dataset.labels = deque(rows), label_container(int(row[0]) % 3 for row in rows)
+        return Subset(dataset, range(row_count))
+
+    worker = start_worker(tmp_path, epochs=2, load_dataset=load_dataset)
+    first = open_epoch(worker, 0)
+    open_epoch(worker, 1)
+    with pytest.raises(DataError, match="reordered the data of an open epoch in place"):
+        request_rows(worker, first, range(5))
+
+
+@pytest.mark.parametrize("class_count", [1, 100])
+def test_new_transform_of_a_reused_dataset_is_accepted(tmp_path, class_count):
+    dataset = SharedRows(build_rows(100))
+    dataset.rows[:, 0] %= class_count
+
+    def load_dataset(client):
+        dataset.rows[:, 1:] += 0.25
+        return dataset
+
+    worker = start_worker(tmp_path, epochs=2, load_dataset=load_dataset)
+    first = open_epoch(worker, 0)
+    open_epoch(worker, 1, first, [0])
+    assert [label for _, label in read_epoch(worker, first)] == [row % class_count for row in range(100)]
