@@ -1,6 +1,7 @@
 """An open epoch keeps its samples, or is refused, when `load_dataset` reuses an object."""
 
 import random
+import tracemalloc
 from collections import deque
 
 import numpy as np
@@ -8,6 +9,7 @@ import pytest
 import torch
 from torch.utils.data import ConcatDataset, Subset, TensorDataset
 
+from gpsl.client.row_mapping import copy_wrappers, record_order
 from gpsl.errors import DataError
 from tests.client.test_sample_identity import IMAGE_SIZE, SharedRows, open_epoch, request_rows
 from tests.client.test_worker import start_worker
@@ -114,3 +116,15 @@ def test_new_transform_of_a_reused_dataset_is_accepted(tmp_path, class_count):
     first = open_epoch(worker, 0)
     open_epoch(worker, 1, first, [0])
     assert [label for _, label in read_epoch(worker, first)] == [row % class_count for row in range(100)]
+
+
+def test_small_subset_copies_no_list_of_its_shared_base():
+    numbers = [0] * 1_000_000
+    dataset = Subset(Subset(Table(numbers, numbers), numbers), range(100))
+    tracemalloc.start()
+    try:
+        record_order(copy_wrappers(dataset))()
+        peak_bytes = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert peak_bytes < len(numbers)

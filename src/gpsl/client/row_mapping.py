@@ -6,6 +6,8 @@ which is never modified, so a mapping cannot separate an input from its label or
 
 import contextlib
 import copy
+import operator
+import sys
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable
 from typing import Any
@@ -15,7 +17,7 @@ import torch
 from torch.utils.data import ConcatDataset, Subset
 
 MAX_SNAPSHOT_BYTES = 256 * 2**20
-"""Of one dataset's arrays. A `Subset` gets its fraction, because many simulated clients may share a table."""
+"""Of one dataset's columns. A `Subset` gets its fraction, because simulated clients may share a table."""
 MAX_CONTAINER_ITEMS = 64
 """A longer list, tuple or dictionary holds samples, not columns."""
 MAX_ATTRIBUTE_DEPTH = 4
@@ -27,8 +29,8 @@ _Columns = dict[tuple[Any, ...], Any]
 def copy_wrappers(dataset: Any) -> Any:
     """Copy the `Subset` and `ConcatDataset` layers of `dataset`, with their indices."""
     if type(dataset) is Subset:
-        dataset, indices = copy.copy(dataset), dataset.indices
-        dataset.dataset = copy_wrappers(dataset.dataset)
+        dataset = _flatten_subset(dataset, dataset.dataset)
+        dataset.dataset, indices = copy_wrappers(dataset.dataset), dataset.indices
         if isinstance(indices, torch.Tensor):
             dataset.indices = indices.clone()
         elif isinstance(indices, list | np.ndarray):
@@ -53,20 +55,23 @@ def record_order(dataset: Any, max_bytes: int = MAX_SNAPSHOT_BYTES) -> Callable[
         return lambda: _replace_parts(dataset, [build_part() for build_part in builders])
     snapshots: _Columns = {}
     for path, column in _find_columns(dataset).items():
-        if not isinstance(column, np.ndarray):
-            snapshots[path] = list(column)
-        elif column.nbytes <= max_bytes:
-            snapshots[path], max_bytes = column.copy(), max_bytes - column.nbytes
+        byte_count = column.nbytes if isinstance(column, np.ndarray) else sys.getsizeof(column)
+        if byte_count <= max_bytes:
+            snapshots[path], max_bytes = copy.copy(column), max_bytes - byte_count
     return lambda: Subset(dataset, rows) if (rows := _map_rows(snapshots, dataset)) else dataset
 
 
 def _replace_base(subset: Any, base: Any) -> Any:
-    if base is subset.dataset:
-        return subset
+    return subset if base is subset.dataset else _flatten_subset(subset, base)
+
+
+def _flatten_subset(subset: Any, base: Any) -> Any:
+    """Return a copy of `subset` over `base`, without inner `Subset` layers, whose indices may be longer."""
     result = copy.copy(subset)
+    with contextlib.suppress(LookupError, TypeError):  # Training reports a sample with an invalid index.
+        while type(base) is Subset:
+            base, result.indices = base.dataset, [int(base.indices[index]) for index in result.indices]
     result.dataset = base
-    if type(base) is Subset:  # Repeated shuffles must not nest without bound.
-        result.dataset, result.indices = base.dataset, [base.indices[index] for index in subset.indices]
     return result
 
 
@@ -122,7 +127,7 @@ def _is_unchanged(former: Any, current: Any) -> bool:
     if isinstance(former, np.ndarray) or isinstance(current, np.ndarray):
         are_numeric = all(isinstance(a, np.ndarray) and not a.dtype.hasobject for a in (former, current))
         return are_numeric and former.dtype == current.dtype and np.array_equal(former, current)
-    return len(former) == len(current) and all(a is b for a, b in zip(former, current, strict=True))
+    return len(former) == len(current) and all(map(operator.is_, former, current))
 
 
 def _hash_item(item: Any) -> int:
