@@ -3,7 +3,6 @@
 import json
 import os
 import signal
-import sys
 from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, TypeVar
@@ -68,7 +67,7 @@ def resolve_output_file(output: Path) -> Path:
 def exit_on_signals() -> None:
     """Make SIGTERM and SIGINT a clean exit during start-up, before the event loop handles them."""
     for signal_number in (signal.SIGTERM, signal.SIGINT):
-        signal.signal(signal_number, lambda *_: sys.exit(0))
+        signal.signal(signal_number, lambda *_: os._exit(0))  # An import may swallow a `SystemExit`.
 
 
 def print_lines(*lines: str, to_stderr: bool = False) -> None:
