@@ -455,6 +455,11 @@ class RunChecker:
         self.epoch.admit_client(
             client, count, struct.unpack(f"<{len(command.offsets) // 4}I", command.offsets)
         )
+        if self._missing_counts[client]:
+            departures = {c: d for c, d in self.departures.items() if c != client}
+            self._check_loss(
+                self.epoch.sample_counts, departures, self._count_unreadable_samples(), self._epoch_holdings
+            )
 
     def _check_return(self, command):
         client, epoch = command.client, self.epoch

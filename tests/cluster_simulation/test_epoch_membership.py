@@ -123,6 +123,24 @@ def test_client_that_has_missed_the_opening_enters_the_epoch(sample_count, is_ad
     assert list_dropped_counts(simulation)[1] == 16 - sample_count
 
 
+@pytest.mark.parametrize(("sample_count", "is_admitted"), [(180, True), (179, False), (50, False)])
+def test_shortened_list_is_admitted_only_within_the_drop_guard(sample_count, is_admitted):
+    """Client 1 had 200 samples, and `max_drop_fraction` allows a loss of 20 of the pool's 416."""
+
+    def restart_with_shorter_list(faults, clients):
+        faults._pause_client(clients[0], 3.0)
+        clients[1].sample_count = sample_count
+        clients[1].start()
+
+    simulation = run_with_triggers(
+        (match_command(commands.CommitWindow), lambda f, clients: f._announce_departure(clients[1], 1000.0)),
+        (match_command(commands.DrawBlock, epoch=1), restart_with_shorter_list),
+    )
+    assert sample_count in simulation.clients[1].saved_sample_counts
+    assert simulation.coverage["entries: AdmitClient"] == is_admitted
+    assert list_dropped_counts(simulation)[1] == (20 if is_admitted else 200)
+
+
 @pytest.mark.parametrize("has_reconnected", [False, True])
 def test_new_leader_waits_a_whole_timeout_only_for_a_client_that_has_reconnected(
     has_reconnected, monkeypatch

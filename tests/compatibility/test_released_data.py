@@ -5,6 +5,7 @@ wrote at that commit, without its logs and bundles. Add one whenever a release c
 In a directory with the suffix `-unfinished`, the simulation was killed in mid-run, and `continued/` holds the
 result with which that release finished a copy of it, with `GPSL_TEST_REPAIRED_SAMPLES` set: this release
 substitutes an unreadable sample. Without `continued/`, the current schedule decides the result.
+`current-model.safetensors` holds the final weights of this release, where its update differs on purpose.
 """
 
 import itertools
@@ -104,8 +105,8 @@ def test_unfinished_run_continues_as_its_release_would(release, tmp_path, monkey
     expected_weights = safetensors.torch.load_file(release / "continued" / "model.safetensors")
     if release.name == "72dc0bd-unfinished":  # Its integrated update had three times the Task's rate.
         assert measure_accuracy(result.weights, {}) > measure_accuracy(expected_weights, {}) - 0.005
-    else:
-        torch.testing.assert_close(result.weights, expected_weights, rtol=0, atol=1e-3)
+        expected_weights = safetensors.torch.load_file(release / "current-model.safetensors")
+    torch.testing.assert_close(result.weights, expected_weights, rtol=0, atol=1e-3)
 
 
 @pytest.mark.slow
@@ -134,7 +135,7 @@ def test_unfinished_run_with_a_ramp_keeps_the_summary_of_its_release(tmp_path):
     for event, expected in zip(
         summary["membership_events"], expected_summary["membership_events"], strict=True
     ):
-        assert abs(expected.pop("step") - event.pop("step")) <= expected_summary["max_staleness_steps"]
+        assert 0 <= expected.pop("step") - event.pop("step") <= 24
     assert_same_summary(summary, expected_summary, (*PRESERVED_KEYS, "max_staleness_steps"))
 
 

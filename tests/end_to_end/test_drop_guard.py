@@ -93,6 +93,30 @@ def test_absent_client_that_never_reported_its_size_is_reported_as_unknown(tmp_p
     assert "1 clients of unknown size" in str(losses[0])
 
 
+@pytest.mark.slow
+@pytest.mark.usefixtures("expected")  # In that run, client 0 reports its sample count.
+def test_client_that_the_operator_started_without_enters_the_running_epoch(cluster):
+    cluster.act_on_clients("kill", [0])
+    cluster.start_run(epochs=2, cluster=SHORT_TIMEOUT, pause_step=4, is_awaited=False)
+    assert cluster.accept_loss() == api.GuardedLoss(["0"])
+    assert cluster.wait_for_pause().run.dropped_samples == SAMPLE_COUNTS[0]
+    cluster.act_on_clients("start", [0])
+    cluster.wait_until(lambda status: not status.run.departures)
+    cluster.resume_run()
+    result = cluster.finish_run()
+    (admission,) = result.list_commands(commands.AdmitClient)
+    used_count = len(admission.offsets) // 4
+    missed_count = SAMPLE_COUNTS[0] - used_count
+    assert result.list_commands(commands.DropMissedSamples) == [
+        commands.DropMissedSamples(client=0, step=4, sample_count=missed_count)
+    ]
+    assert list_dropped_counts(result) == [missed_count, 0]
+    assert not any(loss.unknown_client_count for loss in result.audit.epoch_losses)
+    for client, sample_count in enumerate(SAMPLE_COUNTS):
+        assert len(result.list_indices(0, client)) == (sample_count if client else used_count)
+        assert result.list_indices(1, client) == list(range(sample_count))
+
+
 def test_client_without_samples_is_named(cluster):
     status = cluster.start_run({"sample_counts": [0, *SAMPLE_COUNTS[1:]]}, pause_step=2, max_steps=4)
     assert status.run.empty_clients == ["0"]

@@ -5,7 +5,6 @@ from pathlib import Path
 import pytest
 
 from benchmarks.accuracy.measure_random_task import measure_random_task
-from gpsl.schedule.staleness import compute_rate_limit
 from gpsl.simulation.workload_files import load_workload
 from gpsl.tuning.rehearsal import rehearse_run
 
@@ -56,8 +55,9 @@ def test_sequence_model_keeps_the_accuracy_that_a_fixed_staleness_loses():
 @pytest.mark.timeout(900)
 @pytest.mark.parametrize(
     ("index", "is_abandoned", "max_round_count"),
-    [(4040, False, 20), (513, True, 40_000)],  # The rate of Task 513 needs exact training.
-    ids=["passed", "failed"],
+    # The rate of Task 513 needs exact training. That of Task 970 allows a staleness of 16 in 20,000 steps.
+    [(4040, False, 20), (513, True, 40_000), (970, True, 1_300)],
+    ids=["passed", "failed", "failed at a low rate"],
 )
 def test_trial_keeps_the_accuracy_of_exact_training(index, is_abandoned, max_round_count):
     automatic = measure_and_check_accuracy(index)
@@ -77,7 +77,7 @@ def test_warmup_does_not_lead_to_exact_training():
         "docs_16000", "training.task=benchmarks.accuracy.suite_tasks:SyntheticWarmupTask"
     )
     round_count = sum(1 / (window.delay_windows + 1) for window in rehearsal.windows)
-    assert round_count < 1.05 * 16_000 / compute_rate_limit(0.001)
+    assert round_count < 1_050
 
 
 @pytest.mark.slow
