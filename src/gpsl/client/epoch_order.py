@@ -13,6 +13,8 @@ from gpsl.client.sample_search import MAX_SEARCHED_ROWS, compute_fingerprints, h
 PROBE_COUNT = 16
 """For every `MAX_SEARCHED_ROWS` rows, so that a search after a shuffle finds about as many."""
 
+MAX_PROBE_COUNT = 1024
+
 
 @contextlib.contextmanager
 def preserve_orders(readers: Iterable[RowReader]) -> Iterator[None]:
@@ -44,6 +46,7 @@ def _preserve_order(reader: RowReader) -> Iterator[None]:
 def _list_probe_rows(reader: RowReader) -> list[int]:
     """Return evenly spaced rows, and the last row of each part."""
     stride = min(reader.row_count, MAX_SEARCHED_ROWS) // PROBE_COUNT + 1
+    stride = max(stride, reader.row_count // MAX_PROBE_COUNT + 1)
     ends = reader.dataset.cumulative_sizes if type(reader.dataset) is ConcatDataset else [reader.row_count]
     return sorted({*range(0, reader.row_count, stride), *(end - 1 for end in ends if end)})
 
