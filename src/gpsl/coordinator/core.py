@@ -135,6 +135,8 @@ class Coordinator:
                 self.spans.handle_barrier_passed(event.barrier_id)
             elif isinstance(event, local.BlobUnreadable):
                 self._environment.send_to_consensus(consensus.VerifyBlob(event.digest))
+            elif isinstance(event, local.ChainDamaged):
+                self._handle_chain_damage(event.detail)
             elif isinstance(event, local.CertificateInUse):
                 self._certificate_expiries[event.client] = event.expires_at
                 self._serials_in_use[event.client] = event.serial
@@ -267,6 +269,14 @@ class Coordinator:
             self._environment.send_to_consensus(consensus.VerifyBlob(digest))
         self._read_retry_time = self._environment.get_time() + READ_RETRY_INTERVAL_S
         self._end_run_leadership()
+
+    def _handle_chain_damage(self, detail: str) -> None:
+        """The next `RunLeader` makes the gateways open the new file."""
+        run = self.state.run
+        assert run
+        logger.error("%s; rebuilding it from the log", detail)
+        self._end_run_leadership()
+        self._environment.rebuild_chain(run.run_id, run.first_log_index, self.state.applied_index)
 
     def _handle_trainer_failure(self, failure: trainer.TrainerFailed) -> None:
         """A device error pauses the run only if it recurs at the same step in a new trainer process."""

@@ -36,6 +36,9 @@ class Environment(Protocol):
     def write_links(self, run_id: bytes, first_index: int, links: bytes) -> None:
         """Write to a run's chain, before a gateway handles any later command that reads it."""
 
+    def rebuild_chain(self, run_id: bytes, first_index: int, last_index: int) -> None:
+        """Like `write_links`, but replace the chain with the links of these log entries."""
+
 
 def broadcast_command(environment: Environment, command: GatewayCommand) -> None:
     for gateway in range(environment.gateway_count):

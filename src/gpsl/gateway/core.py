@@ -46,7 +46,7 @@ class Gateway:
         self._emit = emit
         self._pacer = pacer
         self._is_valid_key = is_valid_key
-        self._chain = ChainFeed(open_chain)
+        self._chain = ChainFeed(open_chain, self._handle_chain_damage)
         self._relay = WindowRelay(emit, arena, self._chain, self._find_responsive_session)
         self._connection_ids = itertools.count()
         self._batch_count = 0
@@ -208,6 +208,11 @@ class Gateway:
                 self._end_sessions()
                 self._leadership = None
 
+    def _handle_chain_damage(self, detail: str) -> None:
+        """No client joins or is blamed until the coordinator has rebuilt the file and leads again."""
+        self._leadership = None
+        self._emit(local.ChainDamaged(detail))
+
     def _set_link_count(self, link_count: int) -> None:
         self._chain.link_count = link_count
         if self._pacer:
@@ -288,14 +293,16 @@ class Gateway:
         leadership = self._leadership
         if leadership is None or (join.term, join.run_id) != (leadership.term, leadership.run_id):
             return
-        self._chain.verify_links(max(join.link_count - 1, 0))
+        has_prefix = self._chain.has_prefix(join.link_count, join.chain_hash)
+        if self._chain.is_damaged:
+            return
         previous = self._sessions.get(client)
         masking_key = msgspec.structs.replace(join.masking_key, certificate=peer.certificate)
         if join.fingerprint != leadership.fingerprint:
             self._refuse_peer(
                 peer, "the client's Task builds a different client model than the coordinator's"
             )
-        elif not self._chain.has_prefix(join.link_count, join.chain_hash):
+        elif not has_prefix:
             self._refuse_peer(peer, "the client saw commits that the leader does not have")
         elif not self._is_valid_key(masking_key, join.run_id):  # Its neighbors would fail in its place.
             self._refuse_peer(peer, "the client's masking key is invalid, or not signed by it for this run")

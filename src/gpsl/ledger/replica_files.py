@@ -5,6 +5,7 @@ Formats 1 to 4 lack fields that follow from earlier entries, so their state is r
 """
 
 import errno
+import hashlib
 import logging
 from pathlib import Path
 
@@ -12,10 +13,10 @@ import msgspec
 
 from gpsl.consensus.log_segments import read_entries
 from gpsl.errors import GpslError
-from gpsl.ledger.chain import ChainFile, read_link
-from gpsl.ledger.commands import decode_record
+from gpsl.ledger.chain import MAGIC, ChainFile, decode_links, encode_link, read_link
+from gpsl.ledger.commands import CommitWindow, InitializeRun, decode_record
 from gpsl.ledger.state import ClusterState
-from gpsl.storage.files import LocalFileSystem, write_file_atomically
+from gpsl.storage.files import LocalFileSystem, create_directory, write_file_atomically
 from gpsl.storage.records import encode_record, iterate_records
 
 logger = logging.getLogger(__name__)
@@ -36,6 +37,21 @@ class ReplicaFiles:
 
     def get_chain_path(self, run_id: bytes) -> Path:
         return self.chains_directory / run_id.hex()
+
+    def rebuild_chain(self, run_id: bytes, first_index: int, last_index: int) -> None:
+        """The run starts at log entry `first_index`. A new file avoids a bad sector of the old one."""
+        content, chain_hash, step_count = bytearray(MAGIC), run_id, 0
+        for entry in read_entries(self.consensus_directory, first_index, last_index):
+            command = decode_record(entry.payload).command if entry.payload else None
+            if isinstance(command, InitializeRun | CommitWindow):
+                attempt, entry_digest = 0, hashlib.sha256(entry.payload).digest()
+                if isinstance(command, CommitWindow):
+                    attempt, step_count = command.attempt, step_count + command.step_count
+                link = encode_link(chain_hash, step_count, attempt, command.weights_digest, entry_digest)
+                chain_hash = next(decode_links(link)).chain_hash
+                content += link
+        create_directory(self.chains_directory, 0o700)
+        write_file_atomically(self.get_chain_path(run_id), bytes(content))
 
     def save_snapshot(self, snapshot: bytes) -> None:
         try:

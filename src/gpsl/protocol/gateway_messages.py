@@ -207,6 +207,10 @@ class BlobUnreadable(Message):
     digest: bytes
 
 
+class ChainDamaged(Message):
+    detail: str
+
+
 class StartRunFromWeights(StartRun, kw_only=True):
     """A `StartRun` whose `initial_weights` the gateway has collected."""
 
@@ -282,7 +286,15 @@ SessionEvent = (
     | UnreadableResult
     | FromClient
 )
-GatewayEvent = SessionEvent | CertificateInUse | HeardClients | BarrierPassed | BlobUnreadable | FromOperator
+GatewayEvent = (
+    SessionEvent
+    | CertificateInUse
+    | HeardClients
+    | BarrierPassed
+    | BlobUnreadable
+    | ChainDamaged
+    | FromOperator
+)
 
 
 class GatewayEvents(msgspec.Struct, array_like=True):

@@ -21,7 +21,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from gpsl.consensus.deferred_call import DeferredCall
-from gpsl.consensus.interface import ApplicationMessage, ConsensusOutput, Entry
+from gpsl.consensus.interface import ApplicationMessage, ConsensusOutput, Entry, VerifyEntry
 from gpsl.consensus.log_segments import LOG_DIRECTORY, read_entries
 from gpsl.consensus.process import ConsensusConfig
 from gpsl.consensus.replica_set import ReplicaAddress, ReplicaSet
@@ -95,7 +95,8 @@ class _ReplicaProcess:
         self._ended: asyncio.Future[Child | None] = self._loop.create_future()
         self._clock_offset = time.time() - time.monotonic()
         self._schedule_processing = DeferredCall(lambda: self._coordinator.process_changes()).schedule
-        self._chains = ChainWriter(files)
+        self._chains = ChainWriter(files, lambda index: self.send_to_consensus(VerifyEntry(index)))
+        self.rebuild_chain = self._chains.rebuild_chain
         self._held_commands: deque[tuple[int, GatewayCommand]] = deque()
         self._arena = Arena.create()
         self.free_arena_pages = self._arena.free_pages
