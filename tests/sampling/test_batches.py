@@ -41,6 +41,15 @@ def assert_uniform(observed, outcomes):
     assert stats.chisquare(list(observed.values())).pvalue > SIGNIFICANCE
 
 
+def test_library_imports_only_numpy():
+    code = (
+        "import sys, numpy.random; known = set(sys.modules); from gpsl.sampling import iterate_batches; "
+        "list(iterate_batches([5, 4], 2)); "
+        "print(*{name.split('.')[0] for name in sys.modules.keys() - known} - sys.stdlib_module_names)"
+    )
+    assert set(subprocess.check_output([sys.executable, "-c", code], text=True).split()) <= {"gpsl", "numpy"}
+
+
 def test_library_runs_without_torch():
     code = (
         "import sys; from gpsl.sampling import iterate_batches; "

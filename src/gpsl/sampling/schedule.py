@@ -10,9 +10,9 @@ Rules:
 - A hole gets a substitute: a uniform draw from the usable samples after its window.
 """
 
+from dataclasses import dataclass, field
 from typing import NamedTuple, Self
 
-import msgspec
 import numpy as np
 
 from gpsl.sampling.draws import Array
@@ -55,7 +55,8 @@ class Selection(NamedTuple):
     """For each hole, the key of its slot's sample if that is only void as a substitute, or `NO_SAMPLE`."""
 
 
-class EpochCounts(msgspec.Struct):
+@dataclass
+class EpochCounts:
     """Each client's samples in one epoch. The dropped ones include the unreadable ones."""
 
     total: Array
@@ -64,7 +65,8 @@ class EpochCounts(msgspec.Struct):
     unreadable: Array
 
 
-class Deferral(msgspec.Struct, frozen=True):
+@dataclass(frozen=True)
+class Deferral:
     first_row: int
     pool_size: int
     """The samples that were neither used nor dropped at `first_row`."""
@@ -85,7 +87,8 @@ class _Rows(NamedTuple):
     end: Cursor
 
 
-class EpochSchedule(msgspec.Struct):
+@dataclass
+class EpochSchedule:
     """The sampling state of one epoch. All arrays but the last two are indexed by client."""
 
     seed: int
@@ -107,9 +110,9 @@ class EpochSchedule(msgspec.Struct):
     """Sorted. The unreadable samples and the committed substitutes whose slots no commit has passed."""
     void_planned_rows: Array
     """For each of them, the rows within which its slot is a hole."""
-    deferrals: dict[int, Deferral] = {}
+    deferrals: dict[int, Deferral] = field(default_factory=dict)
     """A deferred client is not active, but its samples are not dropped."""
-    deferred_fractions: dict[int, float] = {}
+    deferred_fractions: dict[int, float] = field(default_factory=dict)
     """`Deferral.get_total_fraction` at the end of each client's last deferral."""
 
     @classmethod

@@ -1,6 +1,8 @@
 """The part of an epoch's slot sequence that no committed step has consumed."""
 
-import msgspec
+from dataclasses import dataclass, field, replace
+from typing import Self
+
 import numpy as np
 
 from gpsl.sampling.draws import MAX_CLIENTS, SLOT_DTYPE, Array
@@ -9,16 +11,21 @@ VACANT_SLOT = MAX_CLIENTS
 """A hole whose client has returned, and has got the slot back at a later offset."""
 
 
-class SlotSequence(msgspec.Struct, dict=True):
+@dataclass
+class SlotSequence:
     """Drawn slots, followed by undrawn ones with the reinserted slots of returned clients among them."""
 
     undrawn_counts: Array
-    drawn: Array = msgspec.field(default_factory=lambda: np.empty(0, SLOT_DTYPE))
+    drawn: Array = field(default_factory=lambda: np.empty(0, SLOT_DTYPE))
     block_count: int = 0
     consumed_count: int = 0
-    reinserted: Array = msgspec.field(default_factory=lambda: np.empty(0, SLOT_DTYPE))
-    reinserted_after: Array = msgspec.field(default_factory=lambda: np.empty(0, np.int64))
+    reinserted: Array = field(default_factory=lambda: np.empty(0, SLOT_DTYPE))
+    reinserted_after: Array = field(default_factory=lambda: np.empty(0, np.int64))
     """For each reinserted slot, the number of undrawn slots before it. Non-decreasing."""
+
+    def __copy__(self) -> Self:
+        """Omit `_capacity`: two sequences must not append to one buffer."""
+        return replace(self)
 
     def __len__(self) -> int:
         return len(self.drawn) + len(self.reinserted) + int(self.undrawn_counts.sum())
