@@ -17,6 +17,12 @@ def test_an_atomic_write_replaces_longer_content_and_leaves_no_other_file(tmp_pa
     assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == {"file": b"short"}
 
 
+def test_an_atomic_write_keeps_a_file_private(tmp_path):
+    (tmp_path / "file").touch(0o600)
+    write_file_atomically(tmp_path / "file", b"weights")
+    assert (tmp_path / "file").stat().st_mode & 0o777 == 0o600
+
+
 @pytest.mark.parametrize("operation_count", range(5))
 def test_a_power_loss_during_an_atomic_write_leaves_one_whole_version(operation_count):
     for seed in range(20):

@@ -58,8 +58,9 @@ class FileSystem(Protocol):
 class LocalFileSystem:
     sector_bytes = 4096
 
-    def __init__(self, root: Path) -> None:
+    def __init__(self, root: Path, file_mode: int = 0o666) -> None:
         self._prefix = f"{root}/"
+        self._file_mode = file_mode
 
     def read(self, path: str, max_bytes: int | None = None) -> bytes:
         with open(self._prefix + path, "rb") as file:
@@ -103,7 +104,7 @@ class LocalFileSystem:
             os.close(descriptor)
 
     def _write_chunks(self, path: str, offset: int, chunks: Sequence[Buffer], flags: int) -> None:
-        descriptor = os.open(self._prefix + path, os.O_WRONLY | os.O_CREAT | flags, 0o666)
+        descriptor = os.open(self._prefix + path, os.O_WRONLY | os.O_CREAT | flags, self._file_mode)
         dirty_offset = offset
         try:
             for chunk in chunks:
@@ -169,8 +170,9 @@ def replace_file(file_system: FileSystem, path: str, data: Buffer) -> None:
 
 
 def write_file_atomically(path: Path, data: Buffer) -> None:
-    """Durably replace `path`. Concurrent writers of one path are not supported."""
-    replace_file(LocalFileSystem(path.parent), path.name, data)
+    """Durably replace `path`, without adding a permission. Concurrent writers are not supported."""
+    file_mode = path.stat().st_mode & 0o666 if path.exists() else 0o666
+    replace_file(LocalFileSystem(path.parent, file_mode), path.name, data)
 
 
 def create_directory(path: Path, mode: int = 0o777) -> None:
