@@ -27,7 +27,7 @@ def build_operator(statuses, replies):
     operator.timeout_s = 1.0
     operator.get_leader_status = mock.AsyncMock(side_effect=statuses)
     operator.call_replica = mock.AsyncMock(side_effect=replies)
-    operator.describe_replicas = mock.AsyncMock(return_value="")
+    operator.addresses = {}
     return operator
 
 

@@ -54,6 +54,7 @@ class History:
         self.replies = defaultdict(ClientReplies)
         self._checked_count = 0
         self._durable_indices = set()
+        self._request_ids = set()
 
     @property
     def run(self):
@@ -136,11 +137,13 @@ class History:
                     isinstance(c, commands.PauseRun) and c.step is not None for c in new_commands
                 )
             case api.ResumeRun():
-                is_committed = commands.PauseRun(None) in new_commands
+                is_committed = commands.PauseRun(None, request_id=request.request_id) in new_commands
             case api.RegisterClients():
-                is_committed = commands.RegisterClients(request.certificates) in new_commands
+                command = commands.RegisterClients(request.certificates, request_id=request.request_id)
+                is_committed = command in new_commands
             case api.RevokeClient():
-                is_committed = commands.RevokeClient(int(request.name)) in new_commands
+                command = commands.RevokeClient(int(request.name), request_id=request.request_id)
+                is_committed = command in new_commands
             case api.DropClients():
                 clients = set(map(int, request.names))
                 is_committed = any(clients <= run.ever_departed_clients for run in self.runs.values())
@@ -158,9 +161,10 @@ class History:
             case api.AcceptBuild():
                 is_committed = any(getattr(c, "build", None) == request.build for c in new_commands)
             case api.ContinueRun():
-                is_committed = self.run.continuation_count > int(request.request_id)
+                is_committed = self.run.continuation_count > int(request.request_id.split(b":")[-1])
             case api.ChangeSettings():
-                is_committed = commands.ChangeSettings(request.values) in new_commands or all(
+                command = commands.ChangeSettings(request.values, request_id=request.request_id)
+                is_committed = command in new_commands or all(
                     getattr(self.run.cluster_settings, key) == value for key, value in request.values.items()
                 )
             case api.StopRun():
@@ -170,6 +174,9 @@ class History:
     def _check_record(self, record, entry):
         command = record.command
         self._coverage[f"entries: {type(command).__name__}"] += 1
+        if request_id := getattr(command, "request_id", b""):
+            require(request_id not in self._request_ids, f"the request of {command} takes effect twice")
+            self._request_ids.add(request_id)
         if self._cluster.is_tracing:
             self._cluster.write_trace(f"entry {entry.index}, term {entry.term}:", _describe_command(command))
         match command:

@@ -1,6 +1,9 @@
 """An operator who sends requests one at a time through the gateways, and repeats them across failovers."""
 
+import itertools
 from collections import deque
+
+from msgspec.structs import replace
 
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import operator_messages as api
@@ -18,6 +21,7 @@ class OperatorClient:
         self._cluster = cluster
         self._history = history
         self._requests = deque()
+        self._request_numbers = itertools.count()
         self._endpoint = None
         self._deadline = 0.0
         self.schedule(POLL_INTERVAL, self._poll)
@@ -27,6 +31,8 @@ class OperatorClient:
         return not self._requests
 
     def submit_request(self, request, on_reply=lambda _: None):
+        if isinstance(request, api.IdentifiedRequest) and not request.request_id:
+            request = replace(request, request_id=b"request %d" % next(self._request_numbers))
         self._requests.append((request, on_reply, len(self._cluster.checker.committed_entries)))
         if self._endpoint is None:
             self._send_request()

@@ -98,7 +98,7 @@ class Simulation:
         if run.is_finished:
             if self._needs_continuation():
                 epochs, max_steps = run.get_limits()
-                request_id = b"%d" % run.continuation_count
+                request_id = b"%d:%d" % (self.history.requested_run_count, run.continuation_count)
                 self.operator.submit_request(
                     api.ContinueRun(request_id, epochs + 1, max_steps and max_steps + 5)
                 )

@@ -134,12 +134,41 @@ def test_renewal_lifts_neither_a_revocation_nor_a_drop():
     assert not replica.state.run.departures[1].may_return
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a registration has no request id")
-def test_retried_readmission_does_not_undo_a_later_revocation():
-    replica, readmission = Replica(), api.RegisterClients([("North", 2)])
-    for request in (api.RevokeClient("North"), readmission) * 2:
-        replica.send_request(request)
-    assert replica.state.clients[0].serials == []
+@pytest.mark.parametrize(
+    ("first_request", "later_request"),
+    [
+        (api.RegisterClients([("North", 2)], request_id=b"id"), api.RevokeClient("North")),
+        (api.RegisterClients([("North", 2)], request_id=b"id"), api.RegisterClients([("North", 3)], True)),
+        (api.RevokeClient("North", b"id"), api.RegisterClients([("North", 2)])),
+        (api.DropClients(["North"], request_id=b"id"), api.RegisterClients([("North", 2)])),
+        (api.ResumeRun(request_id=b"id"), api.PauseRun()),
+        (api.PauseRun(request_id=b"id"), api.ResumeRun()),
+        (
+            api.ChangeSettings({"max_drop_fraction": 1.0}, request_id=b"id"),
+            api.ChangeSettings({"max_drop_fraction": 0.0}),
+        ),
+    ],
+)
+def test_retried_request_does_not_undo_a_later_one(first_request, later_request):
+    replica = Replica()
+    replica.start_run(is_initialized=False)
+    for request in (first_request, later_request):
+        index = replica.state.applied_index
+        assert replica.send_request(request) == api.Done()
+        assert replica.state.applied_index > index
+    snapshot = replica.state.encode_snapshot()
+    assert replica.send_request(first_request) == api.Done()
+    assert replica.state.encode_snapshot() == snapshot
+    assert ClusterState.decode_snapshot(snapshot).request_ids == [b"id"]
+
+
+@pytest.mark.parametrize(("step", "expected_error"), [(None, "diverged"), (0, "diverged"), (1, "")])
+def test_only_a_resumption_clears_the_error(step, expected_error):
+    replica = Replica()
+    replica.start_run(is_initialized=False)
+    replica.commit_commands(commands.PauseRun(0, "diverged"))
+    assert replica.send_request(api.PauseRun(step)) == api.Done()
+    assert replica.state.run.error == expected_error
 
 
 @pytest.mark.parametrize("name", ["West", "west"])

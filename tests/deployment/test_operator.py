@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from pathlib import Path
+from unittest import mock
 
 import msgspec
 import pytest
@@ -39,7 +40,7 @@ def build_status(replica_id=0, removed_field=None, **run_fields):
     return api.ReplicaStatus(replica_id, "leader", 1, replica_id, "", 5, 1, fields, None)
 
 
-def run_against_replicas(bundles, status_replies, call, cluster="own", first_id=0):
+def run_against_replicas(bundles, status_replies, call, cluster="own", first_id=0, timeout_s=0.1):
     """Each replica answers `GetStatus` with its reply, and closes the connection on any other request.
 
     A tuple is a reply and its delay.
@@ -69,7 +70,8 @@ def run_against_replicas(bundles, status_replies, call, cluster="own", first_id=
                 )
                 stack.callback(server.close)
                 addresses.append(server.sockets[0].getsockname())
-            return await call(Operator(load_bundle(bundles / "own" / "operator", "operator"), addresses, 0.1))
+            bundle = load_bundle(bundles / "own" / "operator", "operator")
+            return await call(Operator(bundle, addresses, timeout_s))
 
     return uvloop.run(serve_replicas())
 
@@ -126,7 +128,29 @@ def test_busy_leader_is_awaited_only_while_a_follower_names_it(bundles, monkeypa
 def test_unreachable_replica_does_not_end_the_wait_for_slow_ones(bundles, monkeypatch):
     monkeypatch.setattr("gpsl.deployment.operator.STATUS_TIMEOUT_S", 0.05)
     monkeypatch.setattr("gpsl.deployment.operator.REPOLL_INTERVAL_S", 0.05)
-    assert run_against_replicas(bundles, [(build_status(), 0.5), ["Invalid"]], Operator.get_leader_status)
+    replies = [(build_status(), 0.5), ["Invalid"]]
+    assert run_against_replicas(bundles, replies, Operator.get_leader_status, timeout_s=30)
+
+
+def test_silent_replicas_do_not_extend_the_timeout(bundles, monkeypatch):
+    monkeypatch.setattr("gpsl.deployment.operator.STATUS_TIMEOUT_S", 0.05)
+    with pytest.raises(NoLeaderError, match=r"replica 0 is unreachable \(no answer"):
+        run_against_replicas(
+            bundles, [(build_status(), 60)], lambda operator: asyncio.wait_for(pause_run(operator), 10)
+        )
+
+
+def test_only_the_repetitions_of_a_request_share_its_id(bundles):
+    async def collect_request_ids(operator):
+        operator.timeout_s = 30
+        operator.get_leader_status = mock.AsyncMock(return_value=build_status())
+        operator.call_replica = mock.AsyncMock(side_effect=[TimeoutError(), api.Done(), api.Done()])
+        for _ in range(2):
+            await operator.call_leader(api.RevokeClient("North"), api.Done)
+        return [call.args[1].request_id for call in operator.call_replica.call_args_list]
+
+    first_id, repeated_id, second_id = run_against_replicas(bundles, [], collect_request_ids)
+    assert first_id == repeated_id != second_id
 
 
 def test_replica_of_another_cluster_is_named(bundles):

@@ -26,12 +26,10 @@ from gpsl.sampling.schedule import Selection, rank_occurrences
 from gpsl.schedule.windows import MAX_TOTAL_STEPS, check_total_steps
 
 
-def plan_continuation(run: RunState | None, request: api.ContinueRun) -> ContinueRun | None:
-    """Return None for a repeated request. Raise `GpslError` if the run cannot continue so."""
+def plan_continuation(run: RunState | None, request: api.ContinueRun) -> ContinueRun:
+    """Raise `GpslError` if the run cannot continue so."""
     if run is None or run.epoch is None or run.is_stopped:
         raise GpslError("no run can continue: it must have opened an epoch, and must not be stopped")
-    if request.request_id == run.continuation_id:
-        return None
     if not (run.is_paused or run.is_finished):
         raise GpslError("the run is training; `gpsl run pause` pauses it first")
     training, total_steps = run.settings.training, run.total_steps

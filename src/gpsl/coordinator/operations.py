@@ -73,6 +73,7 @@ def _exclude_clients(
     operator: str,
     proposer: Proposer,
     run_leader: RunLeader | None,
+    request_id: bytes = b"",
 ) -> None:
     run = proposer.proposed.run
     assert run
@@ -82,7 +83,8 @@ def _exclude_clients(
         run_leader.membership.record_holdings()
     if departures := [build_departure(run, c, reason, False) for c in clients]:
         withdrawal = run_leader.changes.build_withdrawal() if run_leader else build_withdrawal(run)
-        _propose_row_change(commands.DepartClients(departures, withdrawal), operator, proposer, run_leader)
+        command = commands.DepartClients(departures, withdrawal, request_id=request_id)
+        _propose_row_change(command, operator, proposer, run_leader)
 
 
 def _propose_row_change(
@@ -99,6 +101,9 @@ def _propose_commands(
 ) -> None:
     state = proposer.proposed
     run = state.run if state.run and not state.run.is_finished else None
+    request_id = request.request_id if isinstance(request, api.IdentifiedRequest) else b""
+    if request_id in state.request_ids:
+        return
     match request:
         case api.RunRequest() if not _is_for_run(request, state.run):
             is_ended = any(past.run_id.hex() == request.run_id for past in state.past_runs)
@@ -119,11 +124,11 @@ def _propose_commands(
             )
             proposer.propose(command, blobs, operator)
         case api.ContinueRun():
-            if continuation := plan_continuation(state.run, request):
-                _propose_row_change(continuation, operator, proposer, run_leader)
-                exclude_revoked_clients(proposer, run_leader)
+            _propose_row_change(plan_continuation(state.run, request), operator, proposer, run_leader)
+            exclude_revoked_clients(proposer, run_leader)
         case api.ChangeSettings() if state.run and not state.run.is_stopped:  # A finished run may continue.
-            change = commands.ChangeSettings(check_cluster_changes({"cluster": request.values}))
+            values = check_cluster_changes({"cluster": request.values})
+            change = commands.ChangeSettings(values, request_id=request_id)
             cluster = change.update_settings(state.run.settings).cluster
             TrainingHours(cluster.training_hours, cluster.time_zone)
             if cluster != state.run.settings.cluster:
@@ -131,7 +136,10 @@ def _propose_commands(
         case api.RegisterClients():
             check_registration(state, request)
             registration = commands.RegisterClients(
-                request.certificates, request.revokes_others, lifts_drop=request.purpose == "admit"
+                request.certificates,
+                request.revokes_others,
+                lifts_drop=request.purpose == "admit",
+                request_id=request_id,
             )
             proposer.propose(registration, operator=operator)
             if run_leader:
@@ -139,7 +147,7 @@ def _propose_commands(
                     run_leader.membership.offer_return(client)
         case api.RevokeClient():
             (client,) = _find_clients(proposer, [request.name])
-            proposer.propose(commands.RevokeClient(client), operator=operator)
+            proposer.propose(commands.RevokeClient(client, request_id=request_id), operator=operator)
             if run:
                 _exclude_clients([client], "revoked", operator, proposer, run_leader)
         case api.StopRun() if state.run:  # A finished run could still continue.
@@ -149,7 +157,7 @@ def _propose_commands(
             raise GpslError("no run is in progress")
         case api.DropClients():
             _exclude_clients(
-                _find_clients(proposer, request.names), "operator", operator, proposer, run_leader
+                _find_clients(proposer, request.names), "operator", operator, proposer, run_leader, request_id
             )
         case api.AcceptLoss():
             if run_leader is None:
@@ -160,15 +168,16 @@ def _propose_commands(
         case api.AcceptBuild() if run.build and run.build.task_digest and not request.build.task_digest:
             raise GpslError(f"replica {request.replica_id} has not loaded the Task; see `gpsl status`")
         case api.AcceptBuild():
-            proposer.propose(
-                commands.RecordBuild(run.step_count, request.replica_id, request.build), operator=operator
+            build = commands.RecordBuild(
+                run.step_count, request.replica_id, request.build, request_id=request_id
             )
+            proposer.propose(build, operator=operator)
         case api.PauseRun():
-            proposer.propose(
-                commands.PauseRun(run.step_count if request.step is None else request.step), operator=operator
-            )
+            step = run.step_count if request.step is None else request.step
+            error = run.error if step <= run.step_count else ""  # Only a resumption clears it.
+            proposer.propose(commands.PauseRun(step, error, request_id=request_id), operator=operator)
         case api.ResumeRun():
-            proposer.propose(commands.PauseRun(None), operator=operator)
+            proposer.propose(commands.PauseRun(None, request_id=request_id), operator=operator)
 
 
 def _is_for_run(request: api.RunRequest, run: RunState | None) -> bool:

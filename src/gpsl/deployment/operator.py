@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import ssl
 from collections.abc import Callable, Collection, Sequence
 from typing import Any, TypeVar
@@ -57,6 +58,8 @@ class Operator:
         self.on_replicas_changed: Callable[[ReplicaSet], None] = lambda _: None
         self.expires_at = bundle.expires_at
         self.timeout_s = timeout_s
+        self._outcomes: dict[int, _Outcome] = {}
+        """Of the latest poll."""
         self._tls_context = build_client_context(bundle.credentials)
 
     async def call_replica(
@@ -101,10 +104,8 @@ class Operator:
 
     async def get_statuses(self) -> dict[int, api.ReplicaStatus | str]:
         """Return each replica's status, or why it is unreachable."""
-        outcomes = await self._poll_replicas(stops_at_leader=False)
-        return {
-            replica: _describe_outcome(outcomes.get(replica, TimeoutError())) for replica in self.addresses
-        }
+        await self._poll_replicas(stops_at_leader=False)
+        return self._get_polled_statuses()
 
     async def get_leader_status(self) -> api.ReplicaStatus | None:
         """Return the status of a replica that a majority has confirmed as the leader during this call."""
@@ -135,6 +136,8 @@ class Operator:
         deadline = asyncio.get_running_loop().time() + self.timeout_s
         hint = ""
         is_sent = False
+        if isinstance(request, api.IdentifiedRequest) and not request.request_id:
+            request = msgspec.structs.replace(request, request_id=os.urandom(16))
         while asyncio.get_running_loop().time() < deadline:
             hint = ""
             if status := await self.get_leader_status():
@@ -167,15 +170,22 @@ class Operator:
                 ". The request was sent and may still take effect; check `gpsl status` before repeating it"
             )
         raise NoLeaderError(
-            f"no leader answered within {self.timeout_s:g} s: {await self.describe_replicas()}{hint}"
+            f"no leader answered within {self.timeout_s:g} s: {self._describe_polled_statuses()}{hint}"
         )
 
     async def describe_replicas(self) -> str:
+        await self.get_statuses()
+        return self._describe_polled_statuses()
+
+    def _get_polled_statuses(self) -> dict[int, api.ReplicaStatus | str]:
+        return {r: _describe_outcome(self._outcomes.get(r, TimeoutError())) for r in self.addresses}
+
+    def _describe_polled_statuses(self) -> str:
         return "; ".join(
             f"replica {replica} is unreachable ({status})"
             if isinstance(status, str)
             else f"replica {replica} is {status.role}{status.problem and f' ({status.problem})'}"
-            for replica, status in (await self.get_statuses()).items()
+            for replica, status in self._get_polled_statuses().items()
         )
 
     async def read_ledger(self) -> list[Entry]:
@@ -201,11 +211,11 @@ class Operator:
         """Return the latest outcome of each replica that has one.
 
         A silent replica is awaited beyond `STATUS_TIMEOUT_S` while the others, which are polled repeatedly,
-        name it as their leader: it is then only busy. It is also awaited while no replica has answered,
-        because the operator's own link may be slow.
+        name it as their leader: it is then only busy. While no replica has answered, it is awaited for
+        `timeout_s`, because the operator's own link may be slow.
         """
         loop = asyncio.get_running_loop()
-        deadline = loop.time() + STATUS_TIMEOUT_S
+        start_time = loop.time()
         calls: dict[asyncio.Task[_Outcome], int] = {}
         outcomes: dict[int, _Outcome] = {}
         try:
@@ -216,8 +226,9 @@ class Operator:
                     calls[asyncio.create_task(self._request_status(replica, api.GetStatus()))] = replica
                 leader_ids = {o.leader_id for o in outcomes.values() if isinstance(o, api.ReplicaStatus)}
                 if self._connector.is_waiting_for_lookup():
-                    deadline = loop.time() + STATUS_TIMEOUT_S
-                if loop.time() > deadline and leader_ids and leader_ids <= {None, *outcomes}:
+                    start_time = loop.time()
+                timeout_s = STATUS_TIMEOUT_S if leader_ids else max(self.timeout_s, STATUS_TIMEOUT_S)
+                if loop.time() > start_time + timeout_s and leader_ids <= {None, *outcomes}:
                     break
                 done, _ = await asyncio.wait(
                     calls, timeout=REPOLL_INTERVAL_S, return_when=asyncio.FIRST_COMPLETED
@@ -229,6 +240,7 @@ class Operator:
                     calls[asyncio.create_task(next_call)] = replica
         finally:
             await _cancel_calls(calls)
+        self._outcomes = outcomes
         return outcomes
 
 

@@ -65,7 +65,13 @@ class _Command(msgspec.Struct, frozen=True):
     """Tags and field names are stored in the ledger, so they must outlive any renaming in the code."""
 
 
-class RegisterClients(_Command, frozen=True, tag="RegisterClients"):
+class RequestedCommand(_Command, frozen=True, kw_only=True):
+    """A command that could undo a later one if the repetition of its request applied it again."""
+
+    request_id: bytes = b""
+
+
+class RegisterClients(RequestedCommand, frozen=True, tag="RegisterClients"):
     """Adds clients to the roster, or certificates to known clients."""
 
     certificates: list[tuple[str, int]]
@@ -82,7 +88,7 @@ class RevokeCertificates(_Command, frozen=True, tag="RevokeCertificates"):
     serials: list[int]
 
 
-class RevokeClient(_Command, frozen=True, tag="RevokeClient"):
+class RevokeClient(RequestedCommand, frozen=True, tag="RevokeClient"):
     client: int
 
 
@@ -237,7 +243,7 @@ class Withdrawal(msgspec.Struct, frozen=True):
         return attempt == self.attempt and self.step <= completed_steps < self.planned_steps
 
 
-class DepartClients(_Command, frozen=True, tag="DepartClients"):
+class DepartClients(RequestedCommand, frozen=True, tag="DepartClients"):
     """Drops the unused samples of clients. Like the next three commands, it voids a pending `OpenEpoch`."""
 
     departures: list[Departure]
@@ -352,7 +358,7 @@ class AcceptInputs(_Command, frozen=True, tag="AcceptInputs"):
     clients: list[int]
 
 
-class PauseRun(_Command, frozen=True, tag="PauseRun"):
+class PauseRun(RequestedCommand, frozen=True, tag="PauseRun"):
     """Commits no window after the one that contains step `step`. None resumes the run."""
 
     step: int | None
@@ -360,7 +366,7 @@ class PauseRun(_Command, frozen=True, tag="PauseRun"):
     """The failure that paused the run, if it was not an operator."""
 
 
-class ContinueRun(_Command, frozen=True, tag="ContinueRun"):
+class ContinueRun(RequestedCommand, frozen=True, tag="ContinueRun"):
     """Resumes a paused or finished run with other limits or another rate, and with its optimizer state."""
 
     request_id: bytes
@@ -378,7 +384,7 @@ class ContinueRun(_Command, frozen=True, tag="ContinueRun"):
         return msgspec.structs.replace(settings, training=training)
 
 
-class ChangeSettings(_Command, frozen=True, tag="ChangeSettings"):
+class ChangeSettings(RequestedCommand, frozen=True, tag="ChangeSettings"):
     values: dict[str, SettingValue]
     """By key of the `[cluster]` table."""
 
@@ -450,7 +456,7 @@ class Build(msgspec.Struct, frozen=True):
         return f"{libraries}, {self.cpu_class}, {kernel}, device {self.device}{task}"
 
 
-class RecordBuild(_Command, frozen=True, tag="RecordBuild"):
+class RecordBuild(RequestedCommand, frozen=True, tag="RecordBuild"):
     """Written by a run's first leader, after an upgrade of gpsl, and by `gpsl replicas accept-build`."""
 
     step: int

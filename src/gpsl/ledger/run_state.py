@@ -85,7 +85,6 @@ class RunState(msgspec.Struct):
     """The learning-rate horizon."""
     learning_rate_factor: float = 1.0
     rate_change: RateChange | None = None
-    continuation_id: bytes = b""
     early_stopping: EarlyStopping | None = None
     evaluation: commands.RecordEvaluation | None = None
     validated_clients: set[int] = set()
@@ -367,7 +366,6 @@ class RunState(msgspec.Struct):
         self._begin_rate_change()
         self.settings = command.update_settings(self.settings)
         self.total_steps, self.learning_rate_factor = command.total_steps, command.learning_rate_factor
-        self.continuation_id = command.request_id
         self.continued_window_limit = self.first_unsealed_window
         if command.replans_windows:
             del self.planned_windows[1:]

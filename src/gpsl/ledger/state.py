@@ -11,6 +11,8 @@ from gpsl.ledger.epoch_loss import EpochLoss
 from gpsl.ledger.run_state import Checkpoint, Effects, RunState
 from gpsl.settings import RunSettings
 
+MAX_REQUEST_IDS = 4096
+
 
 class ClientEntry(msgspec.Struct):
     name: str
@@ -37,8 +39,12 @@ class ClusterState(msgspec.Struct):
     run: RunState | None = None
     past_runs: list[PastRun] = []
     applied_term_nonce: int = 0
+    request_ids: list[bytes] = []
+    """Of the latest operator requests that have taken effect."""
 
     def apply_command(self, command: commands.Command, payload: bytes) -> Effects:
+        if isinstance(command, commands.RequestedCommand) and command.request_id:
+            self.request_ids = [*self.request_ids, command.request_id][-MAX_REQUEST_IDS:]
         match command:
             case commands.RegisterClients():
                 self._register_clients(command)
@@ -88,7 +94,6 @@ class ClusterState(msgspec.Struct):
         self.past_runs.append(msgspec.structs.replace(summarize_run(previous), abandonment=predecessor.run))
         run.predecessor, run.holdings = predecessor.run, dict(predecessor.holdings)
         run.learning_rate_factor = predecessor.learning_rate_factor
-        run.continuation_id = previous.continuation_id
         for inherited_command in predecessor.membership:
             run.apply_command(inherited_command, b"")
         return Effects()

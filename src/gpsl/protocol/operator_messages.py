@@ -227,6 +227,7 @@ class RunRequest(Message, kw_only=True):
 
     run_id: str | None = None
     """Also names the run that replaces it after a failed trial. None names the current run."""
+    request_id: bytes = b""
 
 
 class PauseRun(RunRequest):
@@ -261,10 +262,12 @@ class RegisterClients(Message):
     revokes_others: bool = False
     """Whether the clients' earlier certificates become invalid."""
     purpose: RegistrationPurpose = "admit"
+    request_id: bytes = b""
 
 
 class RevokeClient(Message):
     name: str
+    request_id: bytes = b""
 
 
 class DropClients(RunRequest):
@@ -325,6 +328,8 @@ class Blob(Message):
     """Set in the reply to `ReadLastState`, whose content the gateway adds."""
 
 
+IdentifiedRequest = RunRequest | RegisterClients | RevokeClient
+"""Takes effect at most once for each `request_id`, unless that is empty."""
 ChangeRequest = (
     StartRun
     | PauseRun
