@@ -36,11 +36,8 @@ class MagnitudeTask(ConfigurableTask):
     [
         (True, {}),
         (False, {}),
-        pytest.param(
-            True,
-            {"gradient_dtype": "qint8"},
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="quantization spreads a NaN"),
-        ),
+        (True, {"gradient_dtype": "qint8"}),
+        (False, {"gradient_dtype": "qint4"}),
     ],
 )
 def test_non_finite_activation_gradient_pauses_unless_the_client_masks_it(tmp_path, is_masked, options):

@@ -1,5 +1,6 @@
 """Replayed steps against eager ones, bit for bit, for models that can be captured and models that cannot."""
 
+import contextlib
 import itertools
 import random
 import types
@@ -225,9 +226,11 @@ def train_model(monkeypatch, is_captured, build_model, change=None, build_optimi
         optimizer=(build_optimizer or torch.optim.Adam)(parameters, 0.01),
         advance_scheduler=lambda step_count: None,
         clip_gradients=lambda: None,
+        remove_rate_factor=contextlib.nullcontext,
+        remove_rate_factor_in_hooks=contextlib.nullcontext,
     )
     task = types.SimpleNamespace(compute_loss=functional.cross_entropy)
-    split_model = types.SimpleNamespace(server=server, task=task)
+    split_model = types.SimpleNamespace(client=server, server=server, task=task)
     trainer = ServerTrainer(split_model, TrainingSettings(BATCH_SIZE), LAYOUT, torch.device("cpu"))
     batches = [
         (torch.randn(BATCH_SIZE, WIDTH), torch.randint(CLASSES, (BATCH_SIZE,))) for _ in range(STEP_COUNT)

@@ -82,6 +82,18 @@ def test_non_finite_value_is_detected(dtype, value):
     assert not is_finite(encode_rows(rows, dtype), RowType(dtype, (3, 5)))
 
 
+@pytest.mark.parametrize("value", [math.nan, math.inf, -math.inf])
+def test_non_finite_value_does_not_spread(dtype, value):
+    rows, row_type = generate_rows((3, 5)), RowType(dtype, (3, 5))
+    rows[4, 2], rows[4, 0] = torch.tensor([-1, value, 0, 0.4, 6]), value
+    data = encode_rows(rows, dtype)
+    assert data[: 4 * row_type.row_bytes] == encode_rows(rows[:4], dtype)
+    decoded = decode_rows(data, row_type)
+    assert decoded[:4].equal(decode_rows(data[: 4 * row_type.row_bytes], row_type))
+    assert decoded.isnan().equal(~rows.isfinite())
+    assert (decoded - rows)[4, 2].nan_to_num(0).abs().max() <= 3.5 / (2 ** QUANTIZED_BITS[dtype] - 2)
+
+
 @pytest.mark.parametrize("gradient_dtype", [None, "float32", "qint4"])
 def test_training_approximates_float32_and_is_bit_identical_after_failovers(dtype, gradient_dtype):
     config = {"variant": "cnn", "optimizer": "momentum"}

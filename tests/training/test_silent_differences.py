@@ -81,6 +81,32 @@ class RecorderTask(ConfigurableTask):
         return super().compute_loss(outputs, labels) + sum_penalties(self.recorder)
 
 
+class Recorder:
+    output = None
+
+    def __call__(self, module, inputs, output):
+        self.output = output
+
+    def compute_penalty(self):
+        return 0 if self.output is None else self.output.abs().mean()
+
+
+class RecorderListTask(ConfigurableTask):
+    def build_client_model(self):
+        self.recorders, layer = [Recorder(), Recorder()], nn.Linear(FEATURES, CUT)
+        self.server_recorder = self.recorders[1]
+        layer.register_forward_hook(self.recorders[0])
+        return layer
+
+    def compute_loss(self, outputs, labels):
+        return outputs.mean() + sum(recorder.compute_penalty() for recorder in self.recorders)
+
+
+class ServerRecorderTask(RecorderListTask):
+    def compute_loss(self, outputs, labels):
+        return self.recorders[-1].compute_penalty() + self.server_recorder.output.mean()
+
+
 class PenalizedSplitTask(ConfigurableTask):
     def build_halves(self):
         self.model = nn.Sequential(nn.Linear(FEATURES, CUT), nn.Tanh(), nn.Linear(CUT, CLASSES))
@@ -115,9 +141,8 @@ def test_client_side_hook_that_split_training_would_change_is_refused(hook, mess
     [
         HelperTask,
         InheritedLossTask,
-        pytest.param(
-            RecorderTask, marks=pytest.mark.xfail(strict=True, reason="other objects are not searched")
-        ),
+        RecorderTask,
+        RecorderListTask,
     ],
 )
 def test_client_side_tensor_that_the_loss_reads_indirectly_is_refused(task_class):
@@ -128,6 +153,12 @@ def test_client_side_tensor_that_the_loss_reads_indirectly_is_refused(task_class
 @pytest.mark.parametrize("hook", ["unread tensor", "dropout"])
 def test_harmless_client_side_hook_is_accepted(hook):
     engine = build_engine(hook)
+    engine.check_model(INPUTS[[0, 1]], INPUTS[[0, 2]])
+    assert engine.is_model_checked
+
+
+def test_loss_may_read_a_server_side_recorder_of_the_same_class():
+    engine = build_engine("", ServerRecorderTask)
     engine.check_model(INPUTS[[0, 1]], INPUTS[[0, 2]])
     assert engine.is_model_checked
 

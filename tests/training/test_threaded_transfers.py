@@ -1,3 +1,4 @@
+import contextlib
 import time
 from types import SimpleNamespace
 
@@ -26,8 +27,12 @@ def train_window(activation_dtype, gradient_dtype, channels_last):
         optimizer=torch.optim.SGD(model.parameters(), 0.1),
         advance_scheduler=lambda _: None,
         clip_gradients=lambda: None,
+        remove_rate_factor=contextlib.nullcontext,
+        remove_rate_factor_in_hooks=contextlib.nullcontext,
     )
-    halves = SimpleNamespace(server=server, task=SimpleNamespace(compute_loss=nn.functional.cross_entropy))
+    halves = SimpleNamespace(
+        client=server, server=server, task=SimpleNamespace(compute_loss=nn.functional.cross_entropy)
+    )
     layout = Layout(RowType(activation_dtype, SHAPE), RowType("int64", ()), "float32", gradient_dtype)
     training = TrainingSettings(BATCH_SIZE, channels_last=channels_last)
     rows = encode_rows(torch.randn(BATCH_SIZE * STEP_COUNT, *SHAPE), activation_dtype)

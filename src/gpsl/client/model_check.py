@@ -12,6 +12,7 @@ from torch.utils._pytree import tree_leaves
 
 from gpsl.errors import TaskError
 from gpsl.model.gradients import compute_gradient
+from gpsl.model.object_kinds import is_helper_class, is_installed_module, is_searched_module
 from gpsl.model.private_generators import iterate_code_names
 from gpsl.model.read_values import list_instructions
 from gpsl.model.task import Task
@@ -92,21 +93,47 @@ def _describe_named_loss(model: torch.nn.Module, task: Task, earlier_ids: Contai
 
 
 def _iterate_loss_variables(task: Task) -> Iterator[tuple[str, object]]:
-    """Yield the globals and Task attributes that `compute_loss` names, directly or in functions it names."""
-    task_scopes = [vars(task), *map(vars, type(task).__mro__)]
-    functions: list[Any] = [task.compute_loss]
-    for function in map(inspect.unwrap, functions):  # The list grows during the iteration.
-        for name in iterate_code_names(function.__code__) if hasattr(function, "__code__") else ():
-            for value in [scope[name] for scope in (*task_scopes, function.__globals__) if name in scope]:
-                yield name, _select_read_entries(function.__code__, name, value)
+    """Yield the variables and attributes that `compute_loss` names, directly or in functions it names."""
+    calls: list[tuple[Any, object]] = [(inspect.unwrap(task.compute_loss), task)]
+    visited: set[tuple[object, int]] = set()
+    owners: dict[int, object] = {id(task): task}
+    """The objects that the code has named, which it may also pass to a function."""
+    for function, instance in calls:  # The lists grow during the iteration.
+        names = list(iterate_code_names(function.__code__)) if hasattr(function, "__code__") else []
+        scopes = [(None, getattr(function, "__globals__", {}))]
+        own_owners = dict(owners) if instance is None or instance is task else {id(instance): instance}
+        scopes += (scope for owner in own_owners.values() for scope in _list_scopes(owner))
+        for owner, scope in scopes:
+            for name in filter(scope.__contains__, names and [*names, "__call__"]):
+                yield name, (value := _select_read_entries(function.__code__, name, scope[name]))
                 helper = value.fget if type(value) is property else value
                 helper = helper.__func__ if isinstance(helper, staticmethod | classmethod) else helper
-                if inspect.isfunction(helper) and helper not in functions:
-                    functions.append(helper)
+                if inspect.isfunction(helper) and (helper, id(owner)) not in visited:
+                    visited.add((helper, id(owner)))
+                    calls.append((inspect.unwrap(helper), owner))
+                for item in _list_helper_objects(value, names):
+                    if id(item) not in own_owners:
+                        owners[id(item)] = own_owners[id(item)] = item
+                        scopes += _list_scopes(item)
+
+
+def _list_scopes(owner: Any) -> list[tuple[Any, Any]]:
+    classes = (cls for cls in type(owner).__mro__ if is_searched_module(cls.__module__))
+    return [(owner, scope) for scope in (getattr(owner, "__dict__", {}), *map(vars, classes))]
+
+
+def _list_helper_objects(value: Any, names: Container[str]) -> list[object]:
+    """Return the objects in `value` whose attributes code with `names` can read."""
+    if inspect.ismodule(value) or inspect.isclass(value):
+        module_name = value.__name__ if inspect.ismodule(value) else value.__module__
+        return [value] if is_searched_module(module_name) and not is_installed_module(module_name) else []
+    if isinstance(value, torch.nn.Module) and ("modules" in names or "named_modules" in names):
+        return list(value.modules())
+    return [leaf for leaf in tree_leaves(value) if is_helper_class(type(leaf))]  # type: ignore[arg-type]
 
 
 def _select_read_entries(code: CodeType, name: str, value: object) -> object:
-    """Narrow a dictionary that `code` reads only by constant keys, which may be server-side layers' names."""
+    """Narrow a container that `code` reads only by constant keys, which may be server-side layers' names."""
     instructions, keys = list(list_instructions(code)), []
     for load, key, operation in zip(instructions, instructions[1:], [*instructions[2:], None], strict=False):
         if load.opcode in dis.hasname and load.argval == name:
@@ -116,6 +143,10 @@ def _select_read_entries(code: CodeType, name: str, value: object) -> object:
             keys.append(key.argval)
     if isinstance(value, dict) and keys:
         return list(map(value.get, keys))
+    has_indices = keys and all(type(key) is int for key in keys)
+    # A list to which the hooks append tensors has other indices in each half.
+    if isinstance(value, list | tuple) and has_indices and not any(map(torch.is_tensor, tree_leaves(value))):
+        return [value[key] for key in keys if -len(value) <= key < len(value)]
     return value
 
 

@@ -12,6 +12,7 @@ ElementType = Literal[
 ]  # fmt: skip
 QUANTIZED_BITS: dict[ElementType, int] = {"qint8": 8, "qint4": 4}
 _BFLOAT16_INFINITY, _BFLOAT16_NEGATIVE_INFINITY = 0x7F80, 0xFF80
+_FLOAT32_INFINITY = 0x7F80_0000
 
 
 class RowType(msgspec.Struct, frozen=True, array_like=True):
@@ -19,6 +20,7 @@ class RowType(msgspec.Struct, frozen=True, array_like=True):
 
     A quantized row holds the channels' float32 scales, their uint8 zero points, and then the codes.
     With 4 bits, a byte holds two adjacent codes, low nibble first, so compression uses their correlation.
+    In a channel whose scale is stored with a negative sign, the highest code stands for NaN.
     """
 
     dtype: ElementType
@@ -67,7 +69,8 @@ def is_finite(data: bytes | memoryview, row_type: RowType) -> bool:
     dtype = row_type.dtype
     if row_type.is_quantized:
         rows = np.frombuffer(data, np.uint8).reshape(-1, row_type.row_bytes)
-        return bool(np.isfinite(rows[:, : 4 * row_type.channel_count].copy().view("<f4")).all())
+        scales = rows[:, : 4 * row_type.channel_count].copy().view("<u4")
+        return bool(scales.max(initial=0) < _FLOAT32_INFINITY)  # That excludes negative scales too.
     if dtype == "bfloat16":
         # As integers, infinity and NaN are the largest values of each sign.
         return bool(

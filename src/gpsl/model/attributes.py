@@ -6,6 +6,7 @@ as a log file that a step has opened, outlives a restore. `ChangeGuard` refuses 
 
 import contextlib
 import copy
+import functools
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
@@ -14,9 +15,10 @@ import numpy as np
 import torch
 from torch.utils._pytree import tree_leaves, tree_map_only
 
+from gpsl.errors import TaskError
 from gpsl.model.change_guard import MAX_COPIED_BYTES, ChangeGuard, Objects
-from gpsl.model.container_types import ContainerTypes, describe_types, get_class_name, restore_types
-from gpsl.model.hidden_state import Queries
+from gpsl.model.container_types import ContainerTypes, describe_types, encode_reference, restore_types
+from gpsl.model.hidden_state import DESCRIPTOR, Queries
 from gpsl.model.model_part import join_path
 from gpsl.model.namespaces import AttributePath, IndexedItems, Namespaces, is_plain_data
 from gpsl.model.object_kinds import is_process_local
@@ -74,6 +76,7 @@ class AttributeStore:
         self._initial_values = _flatten_namespaces(namespaces)
         self._initial_objects = _select_objects(self._initial_values)
         self._guard = ChangeGuard(self._initial_objects, task, queries or {})
+        self._descriptor_names = {name for name, members in (queries or {}).items() if DESCRIPTOR in members}
         self._copies: dict[AttributePath, bytes] = {}
         self._uncopied_paths: set[AttributePath] = set()
         for path, value in self._initial_values.items():
@@ -129,6 +132,10 @@ class AttributeStore:
         for key, namespace in self._list_namespaces().items():
             values = {}
             for name, value in namespace.list_items():
+                if name in self._descriptor_names and isinstance(value, int) and value >= 0:
+                    if self._initial_values.get((key, name)) != value:
+                        raise build_descriptor_error(join_path(key, name))
+                    continue  # Each process keeps that of its own constructor.
                 if self._is_omitted((key, name), value, namespace.is_library_object):
                     continue
                 if is_plain_data(value):
@@ -137,7 +144,7 @@ class AttributeStore:
                     objects[key, name] = value
             deleted_names = sorted(self._initial_names.get(key, set()) - namespace.values.keys())
             if values or deleted_names:
-                saved[key] = values, self._describe_values(key, values), deleted_names
+                saved[key] = values, self._describe_values(key, values, namespace.instance), deleted_names
             if self._restored_keys is not None and key not in self._restored_keys:
                 late_namespaces[key] = namespace.owner, values
         local_paths = list(self._select_local_objects(objects))
@@ -185,11 +192,17 @@ class AttributeStore:
 
     def save_values(self, paths: Iterable[AttributePath]) -> dict[str, Any]:
         """Return a tree for `load_attributes` with only the plain data at `paths`."""
-        present_values, selected = _flatten_namespaces(self._list_namespaces()), dict[str, dict[str, Any]]()
+        namespaces = self._list_namespaces()
+        present_values, selected = _flatten_namespaces(namespaces), dict[str, dict[str, Any]]()
         for key, name in sorted(paths):
             if is_plain_data(value := present_values.get((key, name), _MISSING)):
                 selected.setdefault(key, {})[name] = value
-        return {self._name: {key: (v, self._describe_values(key, v), []) for key, v in selected.items()}}
+        return {
+            self._name: {
+                key: (v, self._describe_values(key, v, namespaces[key].instance), [])
+                for key, v in selected.items()
+            }
+        }
 
     def remove_saved_values(self, tree: dict[str, Any], contents: dict[AttributePath, bytes]) -> None:
         """Remove from `tree` each value that still has its content in `contents`."""
@@ -221,14 +234,15 @@ class AttributeStore:
         return not is_always_saved and _is_encoded_as(value, self._copies[path])
 
     def _describe_values(
-        self, key: str, values: dict[str, Any]
+        self, key: str, values: dict[str, Any], instance: object
     ) -> dict[str, tuple[bool, bool, ContainerTypes]]:
         """Return whether each value is the initial object, whether it stays on the CPU, and its types."""
+        encode = functools.partial(encode_reference, instance=instance)
         return {
             name: (
                 self._initial_values.get((key, name)) is value,
                 self._is_off_device(value),
-                describe_types(value, get_class_name),
+                describe_types(value, encode),
             )
             for name, value in values.items()
             if not isinstance(value, int | float | None)
@@ -236,6 +250,13 @@ class AttributeStore:
 
     def _is_off_device(self, value: Any) -> bool:
         return self._device.type != "cpu" and any(getattr(x, "is_cpu", False) for x in tree_leaves(value))
+
+
+def build_descriptor_error(path: str) -> TaskError:
+    return TaskError(
+        f"the attribute {path!r} is a file descriptor, which a failover would copy to another process; keep "
+        "the file object of open() or os.fdopen() instead"
+    )
 
 
 def load_attributes(namespaces: Namespaces, saved: dict[str, Any], device: torch.device) -> None:
@@ -251,7 +272,7 @@ def load_attributes(namespaces: Namespaces, saved: dict[str, Any], device: torch
             is_in_place, is_off_device, *types = flags.get(name, (False, False))
             is_in_place |= isinstance(namespace.values, IndexedItems)
             value = value if is_off_device else _move_tensors(value, device)
-            value = restore_types(value, types[0], current) if types else value
+            value = restore_types(value, types[0], current, namespace.instance) if types else value
             if not (is_in_place and _overwrite_value(current, value)):
                 namespace.values[name] = value
 

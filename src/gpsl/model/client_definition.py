@@ -10,6 +10,7 @@ from gpsl.model.loading import compute_fingerprint
 from gpsl.model.model_part import list_model_parts
 from gpsl.model.object_kinds import is_user_module
 from gpsl.model.task import Task
+from gpsl.model.task_modules import remove_comments
 
 _LAYER_ARGUMENTS = (
     *(
@@ -70,12 +71,12 @@ def _iterate_arguments(module: torch.nn.Module, task: Task) -> Iterator[tuple[st
             yield name, value
 
 
-def _read_forward(module: torch.nn.Module, task: Task) -> list[str]:
+def _read_forward(module: torch.nn.Module, task: Task) -> list[bytes]:
     forward = inspect.getattr_static(type(module), "forward")
     if not (inspect.isfunction(forward) and is_user_module(forward.__module__ or "", type(task))):
         return []
     try:
-        return inspect.getsource(forward).split()
+        return remove_comments(inspect.getsource(forward).encode()).split()
     except OSError:
         return []
 

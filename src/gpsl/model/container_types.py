@@ -8,6 +8,8 @@ from typing import Any
 
 import torch
 
+from gpsl.model.stored_functions import decode_function, encode_function
+
 _CONTAINER_TYPES = (dict, list, tuple, deque)
 _FACTORY_TYPES = (*_CONTAINER_TYPES, set, int, float, str)
 
@@ -28,11 +30,14 @@ def describe_types(value: Any, encode: Callable[[Any], Any] = lambda kind: kind)
     return (None, None, item_types) if item_types else None
 
 
-def get_class_name(kind: Any) -> str | None:
-    return f"{kind.__module__}:{kind.__qualname__}" if isinstance(kind, type) else None
+def encode_reference(kind: Any, instance: object) -> object:
+    """Convert a class or a factory in an attribute of `instance`. An unknown factory becomes `{}`."""
+    if isinstance(kind, type):
+        return f"{kind.__module__}:{kind.__qualname__}"
+    return None if kind is None else encode_function(kind, instance) or {}
 
 
-def restore_types(value: Any, types: ContainerTypes, template: Any = None) -> Any:
+def restore_types(value: Any, types: ContainerTypes, template: Any = None, instance: object = None) -> Any:
     """Return the decoded `value` with its `types`. `template` supplies those without a name."""
     if types is None:
         return value
@@ -42,16 +47,19 @@ def restore_types(value: Any, types: ContainerTypes, template: Any = None) -> An
         types[2],
     )
     if kind is defaultdict:
-        factory = factory or getattr(template, "default_factory", None)
+        initial_factory = getattr(template, "default_factory", None)
+        factory = factory if callable(factory) else decode_function(factory, instance, initial_factory)
     if isinstance(value, dict):
         templates = template if isinstance(template, dict) else {}
         for index, key in enumerate(value):
             if index in item_types:
                 item_template = factory() if factory and key not in templates else templates.get(key)
-                value[key] = restore_types(value[key], item_types[index], item_template)
+                value[key] = restore_types(value[key], item_types[index], item_template, instance)
     else:
         templates = dict(enumerate(template)) if isinstance(template, _CONTAINER_TYPES) else {}
-        items = [restore_types(item, item_types.get(i), templates.get(i)) for i, item in enumerate(value)]
+        items = [
+            restore_types(item, item_types.get(i), templates.get(i), instance) for i, item in enumerate(value)
+        ]
         value = deque(items, value.maxlen) if isinstance(value, deque) else type(value)(items)
     if kind is defaultdict:
         return defaultdict(factory, value)

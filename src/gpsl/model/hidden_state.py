@@ -18,7 +18,7 @@ import random
 import struct
 import types
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Set
+from collections.abc import Iterator, Set
 from typing import Any
 
 import numpy as np
@@ -30,8 +30,11 @@ Queries = dict[str, set[str]]
 """By the name of an attribute or a variable, those of its members whose value the code uses."""
 
 _WHOLE_OBJECT, ARGUMENT = "<object>", "<argument>"
+DESCRIPTOR = "<descriptor>"
+"""Marks a name to which the code assigns a file descriptor."""
+_DESCRIPTOR_FUNCTIONS = ("open", "dup", "memfd_create", "eventfd")
 _QUERY_FUNCTIONS = frozenset({"next", "len", "int", "float", "sum", "min", "max", "list", "tuple", "sorted"})
-_OUTPUT_MEMBERS = frozenset({ARGUMENT, "closed", "write", "writerow", "isEnabledFor"})
+_OUTPUT_MEMBERS = frozenset({ARGUMENT, DESCRIPTOR, "closed", "write", "writerow", "isEnabledFor"})
 _IGNORED_TYPES = (
     *(type, types.ModuleType, types.FunctionType, types.BuiltinFunctionType, logging.Logger),
     *(torch.nn.Module, torch.nn.Parameter, torch.utils.data.Dataset),
@@ -40,12 +43,15 @@ _IGNORED_TYPES = (
 _SEARCHED_TYPES = (dict, list, tuple, types.CellType, *WRAPPER_TYPES)
 
 
-def find_queries(codes: Iterable[types.CodeType]) -> Queries:
+def find_queries(codes: Set[types.CodeType]) -> Queries:
     queries: Queries = defaultdict(set)
     for code in codes:
         for function in _parse_functions(code.co_filename).get(code.co_firstlineno, ()):
             for name, member in _iterate_queries(function):
                 queries[name].add(member)
+    for file_name in {code.co_filename for code in codes}:  # That includes the constructors.
+        for name in _find_descriptor_names(file_name):
+            queries[name].add(DESCRIPTOR)
     return queries
 
 
@@ -132,6 +138,28 @@ def _is_extension_object(value: object) -> bool:
 
 def clear_source_cache() -> None:
     _parse_functions.cache_clear()
+    _find_descriptor_names.cache_clear()
+
+
+@functools.lru_cache(64)
+def _find_descriptor_names(file_name: str) -> set[str]:
+    """Return the attributes and globals that get the result of `fileno()` or `os.open`."""
+    names: set[str] = set()
+    for function in itertools.chain.from_iterable(_parse_functions(file_name).values()):
+        nodes, variables = list(ast.walk(function)), set[str]()
+        for node in sorted((x for x in nodes if isinstance(x, ast.Assign)), key=lambda x: x.lineno):
+            if _is_descriptor(node.value, variables):
+                names.update(target.attr for target in node.targets if isinstance(target, ast.Attribute))
+                variables.update(target.id for target in node.targets if isinstance(target, ast.Name))
+        names |= variables & {name for node in nodes if isinstance(node, ast.Global) for name in node.names}
+    return names
+
+
+def _is_descriptor(expression: ast.expr, variables: Set[str]) -> bool:
+    match expression:
+        case ast.Call(ast.Attribute(owner, name)):
+            return name == "fileno" or (getattr(owner, "id", "") == "os" and name in _DESCRIPTOR_FUNCTIONS)
+    return isinstance(expression, ast.Name) and expression.id in variables
 
 
 @functools.lru_cache(64)

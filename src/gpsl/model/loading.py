@@ -76,6 +76,7 @@ def load_task(settings: RunSettings) -> Task:
     with convert_task_errors(f"constructing task {settings.training.task!r}"):
         task = task_class.__new__(task_class)
         task.config, task.training_settings = decode_task_value(settings.task), settings.training
+        task._run_settings = settings
         task.__init__()  # type: ignore[misc]
     return task
 
@@ -87,7 +88,7 @@ def _find_module_generators(task_class: type[Task]) -> PrivateGenerators:
 
 
 def build_client_model(task: Task, seed: int, device: torch.device) -> torch.nn.Module:
-    seed_generators(device, seed, "client model", shares_seed=True)
+    seed_generators(device, seed, "client model", shares_seed=not task._run_settings.has_independent_seeds)
     with convert_task_errors("build_client_model"):
         model = _prepare_model(_check_module(task.build_client_model(), "build_client_model"), device)
     check_batch_independence(model)
@@ -96,7 +97,7 @@ def build_client_model(task: Task, seed: int, device: torch.device) -> torch.nn.
 
 
 def build_server_model(task: Task, seed: int, device: torch.device) -> torch.nn.Module:
-    seed_generators(device, seed, "server model", shares_seed=True)
+    seed_generators(device, seed, "server model", shares_seed=not task._run_settings.has_independent_seeds)
     with convert_task_errors("build_server_model"):
         return _prepare_model(_check_module(task.build_server_model(), "build_server_model"), device)
 

@@ -82,6 +82,8 @@ class Namespace(NamedTuple):
     internal_names: frozenset[str] = frozenset()
     """PyTorch's own attributes, whose state is in a `state_dict`."""
     is_library_object: bool = False
+    instance: object = None
+    """The object that has these attributes."""
 
     @property
     def owner(self) -> object:
@@ -121,7 +123,7 @@ def list_namespaces(roots: dict[str, object], task: object, halves: Iterable[tor
     while queue:
         path, owner = queue.popleft()
         if isinstance(owner, torch.nn.Module):
-            namespaces[path] = Namespace(vars(owner), _MODULE_NAMES)
+            namespaces[path] = Namespace(vars(owner), _MODULE_NAMES, instance=owner)
             kinds = ["_modules"] if id(owner) in own_modules else ["_modules", "_buffers", "_parameters"]
             for kind in kinds:
                 if isinstance(members := vars(owner).get(kind), dict):  # TorchScript has wrappers instead.
@@ -130,7 +132,7 @@ def list_namespaces(roots: dict[str, object], task: object, halves: Iterable[tor
             namespaces[path] = Namespace(vars(owner), _OPTIMIZER_NAMES)
         else:
             namespaces[path] = Namespace(
-                _get_attributes(owner), is_library_object=_is_library_object(owner, task)
+                _get_attributes(owner), is_library_object=_is_library_object(owner, task), instance=owner
             )
         for name, child in _iterate_children(owner, namespaces[path]):
             if id(child) not in visited and is_searched_object(child, task):

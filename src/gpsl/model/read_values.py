@@ -25,8 +25,8 @@ _Children = Iterable[tuple[str, object]]
 
 
 class ReadValues:
-    def __init__(self, modules: Mapping[str, nn.Module]) -> None:
-        """`modules` is by path, and includes the submodules."""
+    def __init__(self, modules: Mapping[str, nn.Module], functions: Iterable[object] = ()) -> None:
+        """`modules` is by path, and includes the submodules. `functions` are searched as their code is."""
         self._modules = modules
         self._names = {"forward", "__call__", "training"}
         self._excluded_names: set[str] = set()
@@ -37,7 +37,7 @@ class ReadValues:
             for path, module in modules.items()
             for name, parameter in module.named_parameters(recurse=False)
         }
-        self._find_namespaces()
+        self._find_namespaces(functions)
         self._names -= self._excluded_names
         self._initial_values = self._describe_values()
 
@@ -50,6 +50,15 @@ class ReadValues:
         changed_items = values.items() ^ self._initial_values.items()
         return {path.lstrip("."): values.get(path) for path, _ in sorted(changed_items)}
 
+    def describe_scalars(self) -> dict[str, str]:
+        """Omit the containers, to which the code may only append."""
+        return {
+            f"{path}.{name}": repr(namespace[name])
+            for path, namespace in self._namespaces.values()
+            for name in namespace.keys() & self._names
+            if isinstance(namespace[name], _SCALAR_TYPES) and name != "training"
+        }
+
     def _describe_values(self) -> dict[str, str]:
         values = {path: str(parameter.requires_grad) for path, parameter in self._parameters.items()}
         for path, namespace in self._namespaces.values():
@@ -60,12 +69,13 @@ class ReadValues:
             values[f"{path}.<hooks>"] = str([len(vars(module).get(name, ())) for name in _HOOK_NAMES])
         return values
 
-    def _find_namespaces(self) -> None:
+    def _find_namespaces(self, functions: Iterable[object]) -> None:
         """Code obtains a value only through the names and the strings in its code objects."""
         visited: dict[int, object] = {id(module): module for module in self._modules.values()}
         tensors = [tensor for module in self._modules.values() for tensor in _list_state_tensors(module)]
         storages = {tensor.untyped_storage() for tensor in tensors if _is_dense_tensor(tensor)}
         pending = [child for item in self._modules.items() for child in self._visit_module(*item)]
+        pending += [("self", function) for function in functions]
         while pending:
             for path, value in pending:
                 if id(value) not in visited:

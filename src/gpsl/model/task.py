@@ -13,7 +13,7 @@ from torch.optim.lr_scheduler import LRScheduler
 from torch.utils.data import ConcatDataset, Dataset, Subset
 
 from gpsl.model.metrics import compute_default_metrics
-from gpsl.settings import PipelineSettings, TrainingSettings
+from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings
 
 
 @dataclass(frozen=True)
@@ -39,6 +39,9 @@ class Task(ABC):
 
     pipeline: PipelineSettings = PipelineSettings()
     """The run's pipeline settings. They are set before the optimizers are built."""
+
+    _run_settings: RunSettings = RunSettings()
+    """For the properties of a stored run that its models depend on."""
 
     @abstractmethod
     def build_client_model(self) -> torch.nn.Module:

@@ -1,10 +1,13 @@
 """Tracks a Task's modules, so that a process that serves many runs has its new code."""
 
+import functools
 import hashlib
 import importlib
+import io
 import linecache
 import sys
 import time
+import tokenize
 from pathlib import Path
 from types import ModuleType
 
@@ -39,7 +42,11 @@ class TaskModules:
         """Return a digest of the imported code, or an empty string if the module is not tracked."""
         if module_name != self._module_name or not self._sources:
             return ""
-        return hashlib.sha256(repr(sorted(self._sources.items())).encode()).hexdigest()[:12]
+        codes = [(name, remove_comments(source)) for name, source in sorted(self._sources.items())]
+        return hashlib.sha256(repr(codes).encode()).hexdigest()[:12]
+
+    def contains_text(self, text: bytes) -> bool:
+        return any(text in source and text in remove_comments(source) for source in self._sources.values())
 
     def unload_changed_modules(self) -> bool:
         """Unload all modules if the file of one has changed since the import, and return whether one has."""
@@ -73,6 +80,22 @@ class TaskModules:
             if package != "gpsl" and origin.endswith(".py") and (is_own or _is_local_module(name)):
                 paths[name] = Path(origin)
         return paths
+
+
+@functools.lru_cache(1024)
+def remove_comments(source: bytes) -> bytes:
+    """Also remove the blank lines outside strings."""
+    lines = source.decode("latin-1").split("\n")
+    # Other characters occur only within tokens, so a replacement of equal length keeps the positions.
+    text = source.decode("ascii", "replace").replace("\ufffd", "_")
+    try:
+        for token in tokenize.generate_tokens(io.StringIO(text).readline):
+            if token.type in (tokenize.COMMENT, tokenize.NL, tokenize.NEWLINE):
+                row, column = token.start
+                lines[row - 1] = lines[row - 1][:column].rstrip(" \t") or "\0"
+    except (tokenize.TokenError, SyntaxError):
+        return source
+    return "\n".join(line for line in lines if line != "\0").encode("latin-1")
 
 
 def _is_local_module(name: str) -> bool:

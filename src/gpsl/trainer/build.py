@@ -10,7 +10,10 @@ import numpy as np
 import torch
 
 from gpsl.ledger.commands import Build
+from gpsl.model.precision import has_native_bfloat16
+from gpsl.model.task_modules import TASK_MODULES
 from gpsl.release import RELEASE
+from gpsl.settings import TrainingSettings, split_task_name
 
 _TORCH_REQUIREMENT = re.compile(r"^Requires-Dist: torch(?![\w.-])", re.MULTILINE)
 
@@ -25,6 +28,16 @@ def describe_build(device: torch.device, has_native_kernel: bool) -> Build:
     return Build(
         RELEASE, str(torch.__version__), cpu_class, has_native_kernel, device_name, _list_libraries()
     )
+
+
+def describe_task_code(training: TrainingSettings, device: torch.device) -> str:
+    """Return its digest, and the CPU's bfloat16 instructions if it may use them. Their rounding differs."""
+    digest = TASK_MODULES.compute_digest(split_task_name(training.task)[0])
+    names_bfloat16 = any(map(TASK_MODULES.contains_text, (b"bfloat16", b"autocast")))
+    if device.type != "cpu" or not (training.mixed_precision or names_bfloat16):
+        return digest
+    kind = "AMX" if torch.cpu._is_amx_tile_supported() else "AVX-512" if has_native_bfloat16() else "emulated"
+    return f"{digest} with {kind} bfloat16".lstrip()
 
 
 def _list_libraries() -> dict[str, str]:

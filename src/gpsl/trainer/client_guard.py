@@ -8,17 +8,61 @@ import torch
 from torch.optim import Optimizer
 
 from gpsl.errors import TaskError
+from gpsl.model.model_part import list_model_parts
+from gpsl.model.read_values import ReadValues
 from gpsl.model.tensors import WeightsCodec
 from gpsl.trainer.parameter_groups import describe_groups
+from gpsl.trainer.scheduler_state import list_scheduler_functions
+
+
+class ClientParameterError(TaskError):
+    """The loss depends on a client-side parameter other than through the activations."""
+
+
+class ClientGradientGuard:
+    """After `split_model`, each half may have an unsplit model of its own, whose other layers never train."""
+
+    def __init__(self, client: torch.nn.Module, server: torch.nn.Module) -> None:
+        unsplit_models = (
+            part.cut.model for half in (client, server) for part in list_model_parts(half).values()
+        )
+        server_parameters = set(server.parameters())
+        self._names = {
+            parameter: name
+            for owner in (*unsplit_models, client)
+            for name, parameter in owner.named_parameters()
+            if parameter not in server_parameters
+        }
+        self.clear_gradients()
+
+    def clear_gradients(self) -> None:
+        for parameter in self._names:
+            parameter.grad = None
+
+    def check_gradients(self) -> None:
+        """Raise if a backward pass has reached one of the parameters since `clear_gradients`."""
+        for parameter, name in self._names.items():
+            if parameter.grad is not None:
+                raise ClientParameterError(
+                    f"compute_loss or the server model uses the client-side parameter {name!r}, whose "
+                    "gradient comes only from the clients; use the optimizer's weight_decay, or add a "
+                    "penalty's gradient in its register_step_pre_hook"
+                )
 
 
 class ClientHalfGuard:
     def __init__(
-        self, model: torch.nn.Module, optimizer: Optimizer | None, codec: WeightsCodec, pipeline_depth: int
+        self,
+        model: torch.nn.Module,
+        optimizer: Optimizer | None,
+        codec: WeightsCodec,
+        pipeline_depth: int,
+        scheduler: object,
     ) -> None:
         self._model, self._optimizer, self._codec = model, optimizer, codec
         self._is_pipelined = pipeline_depth > 1
         self._tensors = self._list_tensors()
+        self._scheduler_values = ReadValues({}, list_scheduler_functions(scheduler).values())
         self.record_update()
 
     def record_update(self) -> None:
@@ -32,6 +76,7 @@ class ClientHalfGuard:
                 )
         if self._is_pipelined:
             self._weights, self._groups = self._codec.encode_weights(), describe_groups(self._optimizer)
+            self._scalars = self._scheduler_values.describe_scalars()
 
     def check_server_steps(self) -> None:
         """Call this before each client-side update."""
@@ -42,6 +87,12 @@ class ClientHalfGuard:
             change = f"tensor {key!r}"
         elif changed_options:
             change = f"optimizer's {changed_options[0][0]}"
+        elif changes := self._scheduler_values.describe_scalars().items() - self._scalars.items():
+            raise TaskError(
+                f"the client-side scheduler reads {min(changes)[0]!r}, which a server-side step has "
+                "changed, so the result would depend on timing; use the scheduler's own step argument, "
+                "or set training.window_steps = 1"
+            )
         else:
             return
         raise TaskError(

@@ -6,14 +6,14 @@ commit never waits for a whole window. `Restore` discards everything that is que
 
 import time
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from contextlib import nullcontext
 from typing import NamedTuple
 
 import numpy as np
 import torch
 
-from gpsl.errors import DivergenceError
+from gpsl.errors import DivergenceError, TaskError
 from gpsl.model.gradients import split_gradients
 from gpsl.model.loading import describe_exception
 from gpsl.model.state_codec import Snapshot
@@ -179,18 +179,22 @@ class Trainer:
         self._restore_request = request
         self._engine.restore_state(memoryview(self._read_blob(request.state_digest)), request.plan)
 
-    def _check_task(self, activations: memoryview, labels: memoryview) -> Iterator[None]:
+    def _check_task(
+        self, activations: memoryview, labels: memoryview
+    ) -> Generator[None, None, TaskError | None]:
         plan = self._engine.plan
         check = TaskCheck(self._settings, plan.layout, plan.total_steps, self._device, activations, labels)
-        yield from check.run_check(self._engine.model)
-        self._is_task_checked = True
+        error = yield from check.run_check(self._engine.model)
+        self._is_task_checked = error is None
         self._restore_state(self._restore_request)
+        return error
 
     def _train_window(self, request: messages.TrainWindow) -> Iterator[None]:
         buffer = WindowBuffer(self._arena, request.span)
         activations, labels = buffer.activations.reshape(-1).data, buffer.labels.reshape(-1).data
+        check_error = None
         if request.completed_steps == 0 and not self._is_task_checked:
-            yield from self._check_task(activations, labels)
+            check_error = yield from self._check_task(activations, labels)
         input_checksum = buffer.compute_input_checksum() if request.trains_client else b""
 
         def report_gradients(_: object) -> None:
@@ -200,12 +204,14 @@ class Trainer:
         batches = self._engine.server_trainer.decode_batches(
             activations,
             labels,
-            report_gradients if request.trains_client else None,
+            report_gradients if request.trains_client and not check_error else None,
             buffer.activation_gradients.reshape(-1).data,
         )
         window = Window(request.window, request.completed_steps, request.weights_version, request.weights)
         started_at = time.perf_counter()
         trained = yield from self._engine.train_server_half(window, batches)
+        if check_error:
+            raise check_error
         step_s = (time.perf_counter() - started_at) / trained.position.step_count
 
         def send_prefix(content: Content, byte_count: int) -> None:

@@ -9,6 +9,7 @@ from typing import Any
 import torch
 
 from gpsl.errors import TaskError
+from gpsl.model.attributes import build_descriptor_error
 from gpsl.model.namespaces import is_plain_data
 from gpsl.model.state_codec import encode_tree
 
@@ -47,10 +48,7 @@ class CreatedValueCheck:
 
     def check_restored_attributes(self, attributes: dict[str, Any]) -> None:
         if self._descriptor_paths:
-            raise TaskError(
-                f"the attribute {self._descriptor_paths[0]!r} is a file descriptor, which a failover would "
-                "copy to another process; keep the file object of open() or os.fdopen() instead"
-            )
+            raise build_descriptor_error(self._descriptor_paths[0])
         for path, digest in self._hash_created_tensors(attributes).items():
             if self._constants.get(path, digest) != digest:
                 raise TaskError(

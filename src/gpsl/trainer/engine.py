@@ -16,11 +16,12 @@ from gpsl.model.loading import load_task
 from gpsl.model.state_codec import Snapshot, decode_state
 from gpsl.protocol.trainer_messages import RunPlan
 from gpsl.settings import PipelineSettings, RunSettings, WindowSchedule
-from gpsl.trainer.client_guard import ClientHalfGuard
+from gpsl.trainer.client_guard import ClientGradientGuard, ClientHalfGuard
 from gpsl.trainer.client_update import ClientUpdater, TrainedWindow, WindowPosition
 from gpsl.trainer.cpu.threads import set_trainer_threads
 from gpsl.trainer.halves import SplitModel
 from gpsl.trainer.server_step import ServerTrainer, WindowBatches
+from gpsl.trainer.stored_restart import complete_restart
 
 CLIENT_TREE_COUNT = 3
 """The number of trees that `save_client_state` adds."""
@@ -46,6 +47,7 @@ class TrainingEngine:
         self.server_trainer: ServerTrainer
         self.client_updater: ClientUpdater
         self._client_guard: ClientHalfGuard
+        self._gradient_guard: ClientGradientGuard
         self._paired_window: Window | None = None
         """The last window of the server half, unless it had no staleness."""
 
@@ -62,6 +64,7 @@ class TrainingEngine:
 
     def restore_state(self, state: memoryview, plan: RunPlan) -> None:
         self.plan, model, change, trees = plan, self.model, plan.rate_change, decode_state(state)
+        trees = complete_restart(trees)
         self._set_threads(plan.pipeline)
         if change:
             previous_settings = replace(self._settings, training=change.previous_training or self._training)
@@ -74,8 +77,13 @@ class TrainingEngine:
         else:
             model.load_state(trees, plan.learning_rate_factor)
         self._client_guard = ClientHalfGuard(
-            model.client.model, model.client.optimizer, model.weights_codec, plan.pipeline.pipeline_depth
+            model.client.model,
+            model.client.optimizer,
+            model.weights_codec,
+            plan.pipeline.pipeline_depth,
+            model.client.scheduler,
         )
+        self._gradient_guard = ClientGradientGuard(model.client.model, model.server.model)
         self.server_trainer = ServerTrainer(model, self._training, plan.layout, self._device)
         self._reset_client_updater(plan.total_steps)
         if tree := trees.get("client_update"):
@@ -92,6 +100,7 @@ class TrainingEngine:
         losses, loss_curvature = yield from self.server_trainer.run_steps(
             window.number, window.completed_steps, batches, self.client_updater.needs_loss_curvature
         )
+        self._gradient_guard.check_gradients()
         self.model.server.update_average(len(losses))
         position = WindowPosition(window.completed_steps, len(losses), delay_windows)
         self._paired_window = None if position.is_exact else window
@@ -105,8 +114,10 @@ class TrainingEngine:
         `gradients` holds each parameter's mean over the window, or is None without a backward phase.
         """
         self._client_guard.check_server_steps()
+        self._gradient_guard.check_gradients()
         with self.model.isolate_client_update(window.number):
             schedule = self.client_updater.apply_window(window, gradients)
+        self._gradient_guard.clear_gradients()
         self._client_guard.record_update()
         self.model.client.update_average(window.position.step_count)
         return schedule

@@ -29,6 +29,8 @@ from gpsl.model.loading import (
 from gpsl.model.module_state import load_model_state
 from gpsl.model.namespaces import list_namespaces
 from gpsl.model.precision import select_precision
+from gpsl.model.private_generators import PrivateGenerators
+from gpsl.model.randomness import seed_generators
 from gpsl.model.state_codec import decode_state
 from gpsl.model.task import Task
 from gpsl.model.tensors import WeightsCodec, decode_rows, get_torch_dtype
@@ -62,6 +64,7 @@ class Evaluator:
         self._training = settings.training
         self._trained_model = torch.nn.ModuleList([trained.client.model, trained.server.model])
         self._preserve_shared_state = trained.preserve_shared_state
+        self._preserve_state_dict = trained.task_state.preserve_state_dict
         self._variables = trained.task_state.variables
         self._variables_tree: dict[str, Any] = {}
         self._halves: list[torch.nn.Module] = []
@@ -71,6 +74,7 @@ class Evaluator:
         """The layers without tensors that the trained model has too."""
         self._model: torch.nn.Module
         self._layout: Layout
+        self._generators = PrivateGenerators(())
 
     @functools.cached_property
     def _task(self) -> Task:
@@ -91,8 +95,12 @@ class Evaluator:
     def handle_request(
         self, request: messages.EvaluationRequest, read_blob: Callable[[bytes], bytes]
     ) -> messages.EvaluationReply | messages.StateUnreadable:
+        loads_state = isinstance(request, messages.BeginEvaluation)
         try:
-            with self._preserve_shared_state():
+            with (
+                self._preserve_state_dict() if loads_state else contextlib.nullcontext(),
+                self._preserve_shared_state(),
+            ):
                 match request:
                     case messages.BeginEvaluation():
                         # A new leader may evaluate before it restores a state.
@@ -136,6 +144,7 @@ class Evaluator:
         TaskState(self._task, self._variables, self._task_attributes).load_state(trees)
         self._variables_tree = trees.get("task", {})
         self._model.eval()
+        self._generators = PrivateGenerators((self._model, self._task))
         self._shared_modules = [module for module in self._model.modules() if module in modes]
         _set_modes(modes)
         set_trainer_threads(thread_count, self._device)  # The Task's constructor may set another count.
@@ -152,6 +161,7 @@ class Evaluator:
             decode_rows(labels, self._layout.label).split(batch_size),
             strict=True,
         ):
+            self._seed_generators(client, len(self._rows[client]))
             copy_count = 2 if len(batch) == 1 < batch_size else 1  # `squeeze()` would remove a single row.
             inputs = torch.cat([batch] * copy_count).to(self._device, dtype)
             with self._evaluate_shared_modules(), select_precision(self._training, self._device):
@@ -169,7 +179,13 @@ class Evaluator:
         finally:
             _set_modes(modes)
 
+    def _seed_generators(self, *keys: int | str) -> None:
+        """Their states would depend on how far training has run, and on the order of the clients' replies."""
+        seed_generators(self._device, self._training.seed, "validation", *keys)
+        self._generators.seed_all(self._training.seed, "validation", *keys)
+
     def _compute_batch_loss(self, outputs: Any, labels: torch.Tensor) -> float:
+        self._seed_generators("loss")
         try:
             return float(self._task.compute_loss(*_concatenate_rows([(outputs, labels)])))
         except Exception:  # The loss may be undefined for few rows. An error of all rows recurs when pooling.
@@ -244,6 +260,7 @@ class Evaluator:
         if not (batches := [batch for client in clients for batch in self._rows[client]]):
             return 0, {}
         self._load_variables()
+        self._seed_generators("metrics")
         parts = [(batch.outputs, batch.labels) for batch in batches]
         defined = [batch for batch in batches if not math.isnan(batch.loss)]
         loss, is_by_batch = 0.0, bool(defined) and self._has_auxiliary_loss()

@@ -50,6 +50,7 @@ from gpsl.trainer.parameter_groups import (
     find_group_indices,
     list_group_names,
 )
+from gpsl.trainer.rate_factor import unscale_rates, unscale_rates_in_hooks
 from gpsl.trainer.scheduled_keys import find_scheduled_keys, replan_groups
 from gpsl.trainer.scheduler_state import list_base_rates, list_scheduler_functions, list_scheduler_namespaces
 from gpsl.trainer.task_state import TaskState, create_local_objects
@@ -189,6 +190,14 @@ class ModelHalf:
         for group in self.optimizer.param_groups if self.optimizer and factor != 1 else ():
             group["lr"] = group["lr"] * factor
 
+    def remove_rate_factor(self) -> contextlib.AbstractContextManager[None]:
+        """Run the Task's code in the block with its own rates. One that it sets gets the factor too."""
+        return unscale_rates(self.optimizer, self._rate_factor)
+
+    def remove_rate_factor_in_hooks(self) -> contextlib.AbstractContextManager[None]:
+        """Do the same for the hooks of the optimizer's step in the block."""
+        return unscale_rates_in_hooks(self.optimizer, self._rate_factor)
+
     def update_average(self, step_count: int) -> None:
         """Call this once after each window, which had `step_count` steps."""
         if self._has_moving_average:
@@ -293,7 +302,7 @@ class ModelHalf:
 class SplitModel:
     def __init__(self, task: Task, seed: int, device: torch.device) -> None:
         self.task = task
-        self._seed, self._device = seed, device
+        self._seed, self.device = seed, device
         models = build_client_model(task, seed, device), build_server_model(task, seed, device)
         if name := find_shared_tensor(*models):
             raise TaskError(
@@ -338,7 +347,7 @@ class SplitModel:
         is_plain = not client.optimizer or (client.has_plain_optimizer and not client.scheduler_attributes)
         tracking = contextlib.nullcontext() if is_plain else self.task_state.track_client_changes()
         with tracking, preserve_generators(), self._generators.preserve_states():
-            seed_generators(self._device, self._seed, "client update", window)
+            seed_generators(self.device, self._seed, "client update", window)
             self._generators.seed_all(self._seed, "client update", window)
             yield
 
@@ -358,8 +367,12 @@ class SplitModel:
         self.server.reset_optimizer(total_steps)
         for half in (self.client, self.server):
             half.watch_scheduler(store for _, store in self._stores)
+        self._find_generators()
+
+    def _find_generators(self) -> None:
         optimizers = self.server.optimizer, self.client.optimizer
-        self._generators = PrivateGenerators((self.server.model, self.task, *optimizers))
+        schedulers = self.server.scheduler, self.client.scheduler
+        self._generators = PrivateGenerators((self.server.model, self.task, *optimizers, schedulers))
 
     def load_initial_weights(self, content: bytes) -> None:
         load_weights_file(content, self.task, self.client.model, self.server.model)
@@ -401,7 +414,7 @@ class SplitModel:
         """Return to the initial attributes and optimizers, but with the log files that `trees` relies on."""
         if not all(self._reset_objects(trees, pipeline, total_steps)):
             optimizers = [half.optimizer for half in (self.server, self.client) if half.optimizer]
-            create_local_objects(self.task, self.server.model, optimizers, layout, self._device)
+            create_local_objects(self.task, self.server.model, optimizers, layout, self.device)
             self._reset_objects(trees, pipeline, total_steps)
 
     def _reset_objects(
@@ -425,7 +438,7 @@ class SplitModel:
         """Remove from `trees` the attributes that a constructor or a builder derived from the old limits."""
         with self.preserve_shared_state():
             self.task_state.variables.reset_attributes()
-            previous = SplitModel(load_task(previous_settings), self._seed, self._device)
+            previous = SplitModel(load_task(previous_settings), self._seed, self.device)
             previous.reset_optimizers(pipeline, previous_total_steps)
             previous_values = [store.encode_values().items() for _, store in previous._stores]
         self._reset_objects(trees, pipeline, total_steps)
@@ -445,6 +458,7 @@ class SplitModel:
                 half.name: half.replan_rates(trees[half.name], replanned_steps, rate_factor, previous_factor)
                 for half in (self.client, self.server)
             }
+            self._find_generators()
         self.client.load_weights(trees["client"])  # A server-side attribute may be an alias of them.
         self.server.load_state(trees["server"], rate_factor)
         self.task_state.load_state(trees)

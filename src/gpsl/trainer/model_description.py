@@ -4,11 +4,10 @@ import torch
 
 from gpsl.model.client_definition import compute_definition_digest
 from gpsl.model.loading import compute_fingerprint
-from gpsl.model.task_modules import TASK_MODULES
 from gpsl.model.tensors import get_state_tensors
 from gpsl.protocol.trainer_messages import Prepared
 from gpsl.schedule.memory import TensorSizes
-from gpsl.settings import split_task_name
+from gpsl.trainer.build import describe_task_code
 from gpsl.trainer.evaluator import has_validation
 from gpsl.trainer.gradient_covariance import count_factor_elements
 from gpsl.trainer.halves import SplitModel
@@ -48,5 +47,5 @@ def describe_model(model: SplitModel, run_id: bytes = b"") -> Prepared:
         gradient_sizes=tuple(filter(None, map(torch.numel, model.client.parameters))),
         has_validation=has_validation(model.task),
         definition_digest=compute_definition_digest(model.task, model.client.model),
-        task_digest=TASK_MODULES.compute_digest(split_task_name(training.task)[0]),
+        task_digest=describe_task_code(training, model.device),
     )

@@ -2,7 +2,7 @@
 
 import contextlib
 import inspect
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 import torch
@@ -13,6 +13,7 @@ from torch.utils._pytree import tree_leaves, tree_map_only
 from gpsl.errors import TaskError
 from gpsl.schedule.staleness import SGD_RATE_PER_ADAM_RATE
 from gpsl.trainer.cpu.fused_step import is_unmodified
+from gpsl.trainer.parameter_groups import list_optimized_tensors
 
 _MOMENT_KEYS = ("exp_avg", "exp_avg_sq", "momentum_buffer")
 
@@ -25,14 +26,20 @@ def check_optimizer(optimizer: object, model: torch.nn.Module) -> None:
             f"build_optimizer returned {type(optimizer).__name__}, whose step() requires {name!r}; a step "
             "cannot evaluate the loss again, so choose an optimizer without a closure"
         )
-    model_ids = set(map(id, model.parameters()))
-    for parameter in (parameter for group in optimizer.param_groups for parameter in group["params"]):
-        if parameter.requires_grad and id(parameter) not in model_ids:
+    tensors, model_parameters = list_optimized_tensors(optimizer), set(model.parameters())
+    omitted = model_parameters.difference(tensors)
+    for parameter in tensors:
+        if parameter.requires_grad and not (parameter in model_parameters or _is_copy(parameter, omitted)):
             raise TaskError(
                 f"build_optimizer added a parameter of shape {list(parameter.shape)} that is not in the half "
                 "it was called for; use its `parameters` argument, and put a loss's parameters in the server "
                 "model"
             )
+
+
+def _is_copy(tensor: torch.Tensor, parameters: Iterable[torch.Tensor]) -> bool:
+    """An optimizer with master weights steps copies in place of the parameters."""
+    return any(p.shape == tensor.shape and torch.equal(p, tensor.to(p)) for p in parameters)
 
 
 def is_plain_optimizer(optimizer: Optimizer) -> bool:

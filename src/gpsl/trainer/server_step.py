@@ -42,6 +42,7 @@ class ServerTrainer:
         self, model: SplitModel, training: TrainingSettings, layout: Layout, device: torch.device
     ) -> None:
         self._server = server = model.server
+        self._client = model.client
         self._parameters = list(server.model.parameters())
         """Includes the frozen ones, which a step may unfreeze."""
         self._compute_loss = model.task.compute_loss
@@ -118,7 +119,11 @@ class ServerTrainer:
                 yield
             rows = transfers.read_activations(step)
             seed_torch(device, first_seed + step)
-            with transfers.overlap_pass(step):
+            with (
+                transfers.overlap_pass(step),
+                self._server.remove_rate_factor(),
+                self._client.remove_rate_factor(),
+            ):
                 labels = batches.read_labels(step)
                 if measures_curvature and batches.needs_gradients and step == batches.step_count - 1:
                     losses[step], input_gradient = self._run_eager_pass(
@@ -193,7 +198,8 @@ class ServerTrainer:
             for parameter in self._parameters if are_gradients_reused else ():
                 if parameter.grad is not None:  # The optimizer may keep it in its state.
                     parameter.grad = parameter.grad.clone()
-            step_optimizer(server.optimizer)
+            with server.remove_rate_factor_in_hooks():
+                step_optimizer(server.optimizer)
         server.advance_scheduler(1)
 
 

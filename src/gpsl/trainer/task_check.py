@@ -6,7 +6,7 @@ Validation then runs on the first batch. The clients check their own passes, in 
 """
 
 import logging
-from collections.abc import Generator, Iterator
+from collections.abc import Generator
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -16,13 +16,13 @@ from msgspec.structs import replace
 from gpsl.errors import TaskError
 from gpsl.ledger.layout import Layout
 from gpsl.model.loading import convert_task_errors, describe_exception, load_task
-from gpsl.model.model_part import list_model_parts
 from gpsl.model.module_state import load_model_state
 from gpsl.model.precision import select_precision
 from gpsl.model.randomness import derive_seed, seed_generators, seed_torch
 from gpsl.model.state_codec import Snapshot, decode_state
 from gpsl.model.tensors import decode_rows, get_state_tensors, get_torch_dtype
 from gpsl.settings import RunSettings
+from gpsl.trainer.client_guard import ClientGradientGuard, ClientParameterError
 from gpsl.trainer.cpu.fused_step import step_optimizer
 from gpsl.trainer.created_values import CreatedValueCheck, mark_descriptors
 from gpsl.trainer.evaluator import Evaluator, has_validation
@@ -41,10 +41,6 @@ _Results = dict[str, torch.Tensor]
 """Each step's loss and the final weights, by a description."""
 
 
-class _ClientParameterError(TaskError):
-    """The loss depends on a client-side parameter other than through the activations."""
-
-
 @dataclass(frozen=True)
 class TaskCheck:
     settings: RunSettings
@@ -55,18 +51,35 @@ class TaskCheck:
     labels: memoryview
     _created_values: CreatedValueCheck = field(default_factory=CreatedValueCheck)
 
-    def run_check(self, model: SplitModel) -> Iterator[None]:
-        """Yield between steps, and raise `TaskError` on a difference. Restore `model` afterwards."""
+    def run_check(self, model: SplitModel) -> Generator[None, None, TaskError | None]:
+        """Yield between steps, and raise `TaskError` on a difference. Restore `model` afterwards.
+
+        Return an error if the second instance cannot take a step. It applies unless the run's first step
+        fails too, which has the better message.
+        """
         initial_state = model.encode_state()
         batch_size = self.settings.training.batch_size
         for row_count in sorted({min(ROW_COUNT, batch_size), batch_size}):
+            losses: _Results = {}
             try:
-                with model.preserve_shared_state(), mark_descriptors():
-                    middle_state, expected = yield from self._train_plainly(model, initial_state, row_count)
-            except _ClientParameterError:
+                with (
+                    model.task_state.preserve_state_dict(),
+                    model.preserve_shared_state(),
+                    mark_descriptors(),
+                ):
+                    middle_state, expected = yield from self._train_plainly(
+                        model, initial_state, row_count, losses
+                    )
+            except ClientParameterError:
                 raise
-            except (Exception, SystemExit) as error:  # If the first step fails too, it reports the error.
-                logger.warning("the Task's check on %d rows failed: %s", row_count, describe_exception(error))
+            except (Exception, SystemExit) as error:
+                cause = describe_exception(error)
+                logger.warning("the Task's check on %d rows failed: %s", row_count, cause)
+                if row_count == batch_size and not losses and not isinstance(error, FloatingPointError):
+                    return TaskError(
+                        "a second instance of the Task cannot take a step, so its results after a failover "
+                        f"cannot be checked: {cause}; let several instances exist in one process"
+                    )
                 continue
             with convert_task_errors("continuing from a saved state"):
                 actual = yield from self._train_from_state(model, middle_state, row_count)
@@ -77,14 +90,19 @@ class TaskCheck:
                     "hooks share no changing value, and use no unseeded generator or nondeterministic kernel"
                 )
             self._created_values.check_restored_attributes(model.list_attributes())
-            if has_validation(model.task):
-                yield
-                self._check_validation(model, initial_state)
             break
+        if losses and has_validation(model.task):
+            yield
+            self._check_validation(model, initial_state)
+        return None
 
     def _check_validation(self, model: SplitModel, state: memoryview) -> None:
         evaluator = Evaluator(self.settings, model, self.device)
-        with model.preserve_shared_state(), convert_task_errors("validation on the first batch"):
+        with (
+            model.task_state.preserve_state_dict(),
+            model.preserve_shared_state(),
+            convert_task_errors("validation on the first batch"),
+        ):
             evaluator.load_state(state, self.layout)
             evaluator.add_rows(0, *self._select_rows(0, self.settings.training.batch_size))
             try:
@@ -93,8 +111,9 @@ class TaskCheck:
                 logger.warning("the first batch has no validation metrics: %s", describe_exception(error))
 
     def _train_plainly(
-        self, source: SplitModel, initial_state: memoryview, row_count: int
+        self, source: SplitModel, initial_state: memoryview, row_count: int, losses: _Results
     ) -> Generator[None, None, tuple[memoryview, _Results]]:
+        """Add each completed step to `losses`. Return the middle state, and the results after it."""
         seed, device = self.settings.training.seed, self.device
         model = SplitModel(load_task(self.settings), seed, device)
         trees = decode_state(initial_state)
@@ -102,14 +121,12 @@ class TaskCheck:
             load_model_state(half.model, trees[half.name], model.task, device)
         model.reset_optimizers(source.task.pipeline, self.total_steps)
         server = model.server
-        results: _Results = {}
-        snapshot = Snapshot()
+        snapshot, gradient_guard = Snapshot(), ClientGradientGuard(model.client.model, server.model)
         self._created_values.record_attributes(model.list_attributes(), 0)
         for step in range(STEP_COUNT):
             yield
             if step == STEPS_BEFORE_RESTORE:
                 model.save_client_state(snapshot)
-                results.clear()
             model.seed_private_generators(step)
             seed_generators(device, seed, "server window", step)
             seed_torch(device, derive_seed(seed, "server step") + step)
@@ -122,18 +139,19 @@ class TaskCheck:
                 outputs = server.model(inputs.clone())
                 loss = model.task.compute_loss(outputs, decode_rows(labels, self.layout.label).to(device))
             loss.backward()
-            _check_client_gradients(model)
+            gradient_guard.check_gradients()
             if not loss.isfinite():
                 raise FloatingPointError("the loss is not finite")
             if server.optimizer:
                 server.clip_gradients()
                 step_optimizer(server.optimizer)  # It may choose a kernel that rounds differently.
             server.advance_scheduler(1)
-            results[f"the loss of step {step + 1}"] = torch.tensor(loss.item())
+            losses[f"the loss of step {step + 1}"] = torch.tensor(loss.item())
             if step == STEPS_BEFORE_RESTORE - 1:
                 model.save_server_state(snapshot)
             self._step_client_half(model, step)
             self._created_values.record_attributes(model.list_attributes(), step + 1)
+        results = dict(list(losses.items())[STEPS_BEFORE_RESTORE:])
         return memoryview(snapshot.encode_state()), results | _copy_weights(model)
 
     def _train_from_state(
@@ -181,23 +199,6 @@ class TaskCheck:
             )
         )
         return activations.ravel().data, labels.ravel().data
-
-
-def _check_client_gradients(model: SplitModel) -> None:
-    """After `split_model`, each half may have an unsplit model of its own, whose other layers never train."""
-    client, server = model.client.model, model.server.model
-    owners = [
-        client,
-        *(part.cut.model for half in (client, server) for part in list_model_parts(half).values()),
-    ]
-    server_parameters = set(server.parameters())
-    for name, parameter in (item for owner in owners for item in owner.named_parameters()):
-        if parameter.grad is not None and parameter not in server_parameters:
-            raise _ClientParameterError(
-                f"compute_loss or the server model uses the client-side parameter {name!r}, whose gradient "
-                "comes only from the clients; use the optimizer's weight_decay, or add a penalty's gradient "
-                "in its register_step_pre_hook"
-            )
 
 
 def _copy_weights(model: SplitModel) -> _Results:

@@ -17,6 +17,7 @@ from gpsl.model.attributes import AttributeStore
 from gpsl.model.loading import convert_task_errors, describe_exception
 from gpsl.model.namespaces import AttributePath
 from gpsl.model.precision import select_precision
+from gpsl.model.state_codec import decode_tree, encode_tree
 from gpsl.model.task import Task
 from gpsl.model.tensors import get_torch_dtype
 
@@ -41,6 +42,18 @@ class TaskState:
         yield
         for store, paths in self._client_paths.items():
             paths.update(path for path, _ in store.encode_values().items() - previous[store].items())
+
+    @contextlib.contextmanager
+    def preserve_state_dict(self) -> Iterator[None]:
+        """Undo what another instance of the Task does in the block to a global that `state_dict` covers."""
+        with convert_task_errors("Task.state_dict"):
+            content = encode_tree(self._task.state_dict())
+        try:
+            yield
+        finally:
+            with convert_task_errors("Task.load_state_dict"):
+                if encode_tree(self._task.state_dict()) != content:
+                    self._task.load_state_dict(decode_tree(content))
 
     def save_state(self) -> dict[str, Any]:
         with convert_task_errors("Task.state_dict"):

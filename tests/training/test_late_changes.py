@@ -1,0 +1,296 @@
+"""What a Task does only after the steps that the leader checks, or only in a continued run."""
+
+import random
+import sys
+from collections import defaultdict
+
+import numpy as np
+import pytest
+import torch
+
+from gpsl.client.engine import ClientEngine
+from gpsl.model.state_codec import Snapshot, decode_state
+from gpsl.protocol import trainer_messages as messages
+from gpsl.settings import PipelineSettings, RateChange, RunSettings, TrainingSettings
+from gpsl.trainer.build import describe_task_code
+from tests.training.reference import assert_weights_close
+from tests.training.tasks import ConfigurableTask
+from tests.training.test_trainer import CPU, DIGEST, STEP_COUNT, SplitRun, TrainerFailedError, fail_over
+
+pytestmark = pytest.mark.filterwarnings("ignore:Detected call of")
+
+CHANGE_STEP = 7
+MEMORY_BANK = torch.zeros(2**15)
+
+
+def build_run(task_class, pipeline=None, **config):
+    return SplitRun(config, pipeline, task_name=f"{__name__}:{task_class.__name__}")
+
+
+def assert_same_weights(task_class, disturb=fail_over, **config):
+    expected = build_run(task_class, **config).train_windows()
+    assert_weights_close(build_run(task_class, **config).train_windows(before_window=disturb), expected, 0)
+    return expected
+
+
+class CountingTask(ConfigurableTask):
+    step = 0
+
+    def compute_loss(self, outputs, labels):
+        self.step += 1
+        loss = super().compute_loss(outputs, labels)
+        return self.change_loss(loss) if self.step >= CHANGE_STEP else loss
+
+    def change_loss(self, loss):
+        return loss
+
+
+class TwoGeneratorTask(ConfigurableTask):
+    def build_client_model(self):
+        self.draws = np.random.randint(2, size=64).tolist(), torch.randint(2, (64,)).tolist()
+        return super().build_client_model()
+
+
+@pytest.mark.parametrize("is_new_run", [True, False])
+def test_model_builder_draws_independently_from_numpy_and_torch_in_a_new_run(is_new_run):
+    training = TrainingSettings(task=f"{__name__}:TwoGeneratorTask")
+    numpy_draws, torch_draws = ClientEngine(
+        RunSettings(training, has_independent_seeds=is_new_run), CPU
+    ).task.draws
+    assert (numpy_draws != torch_draws) == is_new_run
+
+
+def get_default_count():
+    return 4
+
+
+class LateCounterTask(CountingTask):
+    counts = None
+
+    def change_loss(self, loss):
+        step, variant = self.step, self.variant
+        factories = {
+            "constant": lambda: 2,
+            "closure": lambda scale=0.5: scale * step,
+            "instance": lambda: self.step,
+            "function": get_default_count,
+            "object": lambda: len(variant),
+        }
+        self.counts = self.counts or defaultdict(factories[self.config["factory"]])
+        return loss * self.counts[step]
+
+
+@pytest.mark.parametrize("factory", ["constant", "closure", "instance", "function"])
+def test_defaultdict_that_a_step_creates_keeps_its_factory(factory):
+    assert_same_weights(LateCounterTask, factory=factory)
+
+
+def test_factory_that_a_state_cannot_store_is_named():
+    with pytest.raises(TrainerFailedError, match="create the defaultdict in __init__"):
+        build_run(LateCounterTask, factory="object").train_windows(before_window=fail_over)
+
+
+class DescriptorTask(CountingTask):
+    def __init__(self):
+        super().__init__()
+        self.own_descriptor = getattr(sys, self.config["stream"]).fileno()
+
+    def change_loss(self, loss):
+        descriptor = sys.__stderr__.fileno()
+        self.descriptor = descriptor
+        return loss
+
+
+def test_descriptor_of_the_constructor_is_not_copied_and_that_of_a_step_is_refused():
+    run = build_run(DescriptorTask, stream="__stdout__")
+    with pytest.raises(TrainerFailedError, match="'descriptor' is a file descriptor"):
+        run.train_windows()
+    assert run.completed_steps == CHANGE_STEP - 1
+    run.settings = RunSettings(run.settings.training, task={"stream": "__stderr__"})
+    fail_over(run)
+    assert run.trainer._engine.model.task.own_descriptor == sys.__stderr__.fileno()
+
+
+class LatePenaltyTask(CountingTask):
+    def build_client_model(self):
+        self.client = super().build_client_model()
+        return self.client
+
+    def change_loss(self, loss):
+        return loss + self.client[0].weight.abs().sum()
+
+
+@pytest.mark.parametrize("depth", [1, 2])
+def test_late_penalty_on_a_client_side_weight_is_refused_before_its_step_commits(depth):
+    run = build_run(LatePenaltyTask, PipelineSettings(1, depth))
+    with pytest.raises(TrainerFailedError, match=r"uses the client-side parameter '0\.weight'"):
+        run.train_windows()
+    assert run.completed_steps == CHANGE_STEP - 1
+
+
+class SharedCounterTask(CountingTask):
+    def build_scheduler(self, optimizer, total_steps):
+        return torch.optim.lr_scheduler.LambdaLR(optimizer, lambda _: 0.1 if self.step > CHANGE_STEP else 1)
+
+
+def test_scheduler_that_reads_the_server_side_step_count_is_refused_only_in_a_pipeline():
+    assert_same_weights(SharedCounterTask)
+    with pytest.raises(TrainerFailedError, match=r"scheduler reads 'self\.step'"):
+        build_run(SharedCounterTask, PipelineSettings(1, 2)).train_windows()
+
+
+class RandomRateTask(ConfigurableTask):
+    def build_scheduler(self, optimizer, total_steps):
+        generator = random.Random(0)
+        return torch.optim.lr_scheduler.LambdaLR(
+            optimizer, lambda step: generator.random() if step > CHANGE_STEP else 1
+        )
+
+
+def test_generator_in_the_closure_of_a_scheduler_is_seeded():
+    assert_same_weights(RandomRateTask)
+
+
+class SingleInstanceTask(ConfigurableTask):
+    def __init__(self):
+        super().__init__()
+        with open(self.config["path"], "x"):
+            pass
+
+
+def test_task_that_cannot_be_checked_is_refused(tmp_path):
+    class SeparateHostsRun(SplitRun):
+        def replace_trainer(self):
+            (tmp_path / "lock").unlink()
+            super().replace_trainer()
+
+    run = SeparateHostsRun({"path": str(tmp_path / "lock")}, task_name=f"{__name__}:SingleInstanceTask")
+    with pytest.raises(TrainerFailedError, match=r"a second instance .* FileExistsError"):
+        run.train_windows()
+    assert run.completed_steps == 0
+
+
+class MemoryBankTask(CountingTask):
+    def change_loss(self, loss):
+        return loss * MEMORY_BANK.add_(0.1)[0].item() * (1 + torch.rand(()))
+
+    def state_dict(self):
+        return {"bank": MEMORY_BANK}
+
+    def load_state_dict(self, state):
+        MEMORY_BANK.copy_(state["bank"])
+
+
+def test_validation_does_not_roll_back_a_large_global():
+    states = []
+
+    def validate_initial_state(run):
+        states.append(run.state)
+        evaluator = run.trainer._evaluator
+        request = messages.BeginEvaluation(
+            evaluation_id=0, state_digest=DIGEST, layout=run.layout, thread_count=1
+        )
+        assert isinstance(evaluator.handle_request(request, lambda _: states[0]), messages.EvaluationBegun)
+
+    MEMORY_BANK.zero_()
+    expected = build_run(MemoryBankTask).train_windows()
+    MEMORY_BANK.zero_()
+    assert_weights_close(
+        build_run(MemoryBankTask).train_windows(before_window=validate_initial_state), expected, 0
+    )
+
+
+class RandomLossTask(ConfigurableTask):
+    def compute_loss(self, outputs, labels):
+        return super().compute_loss(outputs + torch.randn_like(outputs), labels)
+
+
+def test_random_validation_loss_does_not_depend_on_the_progress_of_training():
+    run, losses = build_run(RandomLossTask), set()
+    state, evaluator, (inputs, labels) = run.state, run.trainer._evaluator, run.batches[0]
+    for batch in run.batches[:3]:
+        run.train_window([batch])
+        weights, _ = evaluator.load_state(state, run.layout)
+        evaluator.add_rows(0, run.engine.run_validation(weights, inputs), labels.numpy().data.cast("B"))
+        losses.add(evaluator.compute_metrics([0])[1]["loss"])
+    assert len(losses) == 1 and not evaluator._has_auxiliary_loss()
+
+
+class OwnRateTask(ConfigurableTask):
+    def build_optimizer(self, parameters):
+        def set_rate(*_):
+            group = optimizer.param_groups[0]
+            group["lr"] = group["lr"] * 0.9 if self.config["is_relative"] else self.config["rate"]
+
+        optimizer = torch.optim.SGD(parameters, self.config["rate"])
+        if self.config["caller"] == "loss":
+            self.rate_setters = [*getattr(self, "rate_setters", ())[-1:], set_rate]
+        else:
+            getattr(optimizer, f"register_step_{self.config['caller']}_hook")(set_rate)
+        return optimizer
+
+    def compute_loss(self, outputs, labels):
+        for set_rate in getattr(self, "rate_setters", ()):
+            set_rate()
+        return super().compute_loss(outputs, labels)
+
+
+@pytest.mark.parametrize("is_relative", [False, True])
+@pytest.mark.parametrize("caller", ["loss", "pre", "post"])
+def test_rate_factor_applies_once_to_a_rate_that_the_task_sets(caller, is_relative):
+    run, reference = (
+        build_run(OwnRateTask, caller=caller, is_relative=is_relative, rate=r) for r in (0.1, 0.3)
+    )
+    plan = messages.RunPlan(run.pipeline, STEP_COUNT, run.layout, 3.0, RateChange(0, STEP_COUNT, 1.0))
+    run.send_request(messages.Restore(run.attempt, plan, DIGEST))
+    assert_weights_close(run.train_windows(), reference.train_windows())
+
+
+class MasterWeightSgd(torch.optim.SGD):
+    def __init__(self, parameters):
+        self.pairs = [(p, p.detach().double().requires_grad_()) for p in parameters]
+        super().__init__([master for _, master in self.pairs], 0.02)
+
+    @torch.no_grad()
+    def step(self):
+        for parameter, master in self.pairs:
+            master.copy_(self.state[master].get("master", parameter))
+            master.grad = parameter.grad.double()
+        super().step()
+        for parameter, master in self.pairs:
+            self.state[master]["master"] = master.clone()
+            parameter.copy_(master)
+
+
+class MasterWeightTask(ConfigurableTask):
+    def build_optimizer(self, parameters):
+        return MasterWeightSgd(parameters)
+
+
+def test_optimizer_with_master_weights_trains():
+    assert_weights_close(assert_same_weights(MasterWeightTask), SplitRun({}).train_windows())
+
+
+def test_restart_that_an_earlier_release_has_begun_resets_the_server_half_too():
+    run, snapshot = SplitRun({"optimizer": "momentum"}), Snapshot()
+    initial_state, initial_weights = bytes(run.state), run.versions[0]
+    expected = run.train_windows()
+    controller = {"mode": "exact", "reason": "the trial has failed", "client_training_steps": None}
+    trees = decode_state(run.state) | {
+        "client_update": {"controller": controller, "initial_state": initial_state}
+    }
+    trees["client"]["model"] = decode_state(initial_state)["client"]["model"]
+    for name, tree in trees.items():
+        snapshot.add_tree(name, tree)
+    run.state, run.versions[-1] = memoryview(snapshot.encode_state()), initial_weights
+    fail_over(run)
+    assert_weights_close(run.train_windows(), expected, 0)
+
+
+@pytest.mark.parametrize("is_mixed", [False, True])
+def test_build_names_the_bfloat16_instructions_only_if_the_run_uses_them(monkeypatch, is_mixed):
+    descriptions = set()
+    for has_amx in (False, True):
+        monkeypatch.setattr(torch.cpu, "_is_amx_tile_supported", has_amx.__bool__)
+        descriptions.add(describe_task_code(TrainingSettings(mixed_precision=is_mixed), CPU))
+    assert len(descriptions) == 1 + is_mixed
