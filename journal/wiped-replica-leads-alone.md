@@ -12,3 +12,7 @@ Installing the bundle that the change wrote removes that risk.
 **Tests.** `test_an_earlier_set_must_not_become_a_minority`, `test_a_former_single_replica_on_an_empty_disk_recovers_from_the_added_one`.
 
 **Cost.** A single replica leads 0.8 s later.
+
+**The bundle.** That remedy was easy to miss. A replica whose checkpoint has more voters than its bundle now writes them to the bundle when it
+starts, and refuses to start if it cannot (`test_bundle_of_a_former_single_replica_gains_the_added_voter`). No fix exists for a directory that is
+lost before that start: the bundle, the empty directory and the silence are exactly those of a new single replica, which must lead. It has an `xfail` test.

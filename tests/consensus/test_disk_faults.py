@@ -181,8 +181,23 @@ def test_memory_and_blobs_stay_bounded_with_a_dead_follower(limits):
     file_system = cluster.nodes[0].file_system
     assert list_blobs(file_system) == [digest]
     assert all(read_packed_blob(file_system, number, digest) for number in list_packs(file_system))
+    assert len(list_packs(file_system)) <= 1
     cluster.wait_for_payloads(payloads)
     cluster.check_disks()
+    cluster.commit(b"release", [], [digest])
+    cluster.run_for(limits.pack_lifetime + 1)
+    assert not any(list_blobs(node.file_system) or list_packs(node.file_system) for node in cluster.nodes)
+
+
+def test_a_restart_without_peers_reads_each_old_segment_once(monkeypatch):
+    cluster = Scenario(1)
+    commit_states(cluster, 100)
+    file_system, paths = cluster.nodes[0].file_system, []
+    read = file_system.read
+    monkeypatch.setattr(file_system, "read", lambda path, *size: paths.append(path) or read(path, *size))
+    cluster.restart(0)
+    old_paths = list(map(get_segment_path, list_segments(file_system)[:-1]))
+    assert len(old_paths) > 4 and [path for path in paths if path in old_paths] == old_paths
 
 
 def test_a_restart_with_peers_reads_only_the_last_segment(monkeypatch):

@@ -1,10 +1,12 @@
 """A replica with another history never joins or leads. Times are in election timeouts."""
 
 import pytest
+from msgspec.structs import replace
 
 from gpsl.consensus import replica_set
 from gpsl.consensus.interface import OverrideRecovery, Subscribe
 from gpsl.consensus.log import ReplicatedLog
+from gpsl.consensus.log_segments import LogWriter
 from gpsl.storage.files import StorageError
 from tests.consensus.replica_sets import build_addresses, build_set, complete_change
 from tests.consensus.test_replica_changes import ChangingScenario
@@ -165,3 +167,58 @@ def test_a_former_single_replica_on_an_empty_disk_recovers_from_the_added_one(mo
         cluster.nodes[0].replace_disk()
         cluster.run_for(3)
         cluster.wait_for_payloads(payloads)
+
+
+@pytest.mark.xfail(strict=True, reason="with its first bundle and no peer, this equals a first start")
+def test_a_former_single_replica_on_an_empty_disk_waits_for_the_added_one(monkeypatch):
+    monkeypatch.setattr(replica_set, "_check_growth", lambda *_: None)
+    cluster = ChangingScenario(1)
+    cluster.begin_change(0, 1)
+    cluster.finish_change()
+    cluster.nodes[1].kill()
+    cluster.nodes[0].replace_disk()
+    cluster.nodes[0].start()
+    cluster.run_for(10)
+    assert cluster.get_status(0).role == "recovering"
+
+
+def test_the_only_voter_does_not_recover_with_a_corrupt_record():
+    cluster = ChangingScenario(1)
+    commit_payloads(cluster, b"entry", 3)
+    cluster.drop_messages(lambda *_: True)
+    cluster.begin_change(1, 2, 3)
+    cluster.run_for(5)
+    cluster.nodes[0].kill()
+    cluster.nodes[0].corrupt_record(2)
+    cluster.nodes[0].start()
+    cluster.run_for(10)
+    status = cluster.get_status(0)
+    assert status.role == "recovering" and "names no other voter" in status.problem
+
+
+@pytest.mark.parametrize("starts_late", [False, True])
+def test_a_log_in_which_an_earlier_release_merged_two_histories_stays_out(starts_late):
+    with omit_term_nonces():
+        cluster = Scenario(3)
+        payloads = commit_payloads(cluster, b"kept", 20)
+        cluster.nodes[2].kill()
+        payloads += commit_payloads(cluster, b"later", 2)
+    for node in cluster.nodes[:2]:
+        node.kill()
+    node = cluster.nodes[2]
+    entry = node.list_intact_entries()[3]
+    node.corrupt_record(entry.index)
+    lost_entry = replace(entry, payload=bytes(entry.payload).replace(b"kept", b"lost"))
+    LogWriter(node.file_system).repair([lost_entry], entry.index)
+    assert lost_entry in node.list_intact_entries() and lost_entry != entry
+    expect_exclusion(cluster, [node])
+    cluster.checker.check_conflicts = lambda process: None  # It compares positions, which are equal here.
+    for other in cluster.nodes[:2]:
+        other.start()
+        if starts_late:
+            other.process.send_message(OverrideRecovery())
+    cluster.run_for(10 * starts_late)
+    node.start()
+    cluster.run_for(10)
+    assert cluster.get_status(2).has_diverged
+    assert cluster.get_payloads(cluster.get_leader().replica_id) == payloads

@@ -1,13 +1,16 @@
 """The roster and the replicas that `gpsl reissue` reads from a state directory."""
 
+from unittest.mock import Mock
+
 import pytest
 
+from gpsl.consensus import replica_set
 from gpsl.consensus.interface import Entry
 from gpsl.consensus.log_segments import LogWriter
 from gpsl.consensus.metadata import LogSummary, Vote, store_metadata
-from gpsl.deployment.bundle import ClientRegistration, read_bundle_file
+from gpsl.deployment.bundle import ClientRegistration, load_bundle, read_bundle_file
 from gpsl.deployment.cluster_description import export_description, read_description
-from gpsl.deployment.roster import check_state_directory
+from gpsl.deployment.roster import check_state_directory, update_grown_bundle
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
 from gpsl.storage.files import LocalFileSystem
@@ -73,3 +76,24 @@ def test_another_cluster_is_refused_although_its_first_record_is_corrupt(tmp_pat
     check_state_directory(directory.path, directory.clients)
     with pytest.raises(GpslError, match="belongs to another cluster"):
         check_state_directory(directory.path, [ClientRegistration("North", 1)])
+
+
+def test_bundle_of_a_former_single_replica_gains_the_added_voter(tmp_path, monkeypatch):
+    """Release 0.3.0 accepted this change."""
+    monkeypatch.setattr(replica_set, "_check_growth", lambda *_: None)
+    directory = StateDirectory(tmp_path)
+    bundle = load_bundle(directory.bundle_path, "replica")
+    replicas = bundle.replicas.plan_change([bundle.replicas.addresses[0], replica_set.ReplicaAddress("x")])
+
+    def update_bundle():
+        store_metadata(directory.file_system, LogSummary(5, replicas=replicas))
+        update_grown_bundle(directory.path, directory.bundle_path, bundle)
+        return load_bundle(directory.bundle_path, "replica").replicas
+
+    assert update_bundle() == bundle.replicas
+    while replicas.phase != "stable":
+        replicas = replicas.advance_change()
+    with monkeypatch.context() as patch, pytest.raises(GpslError, match="Install the bundle"):
+        patch.setattr("gpsl.deployment.provision.write_file_atomically", Mock(side_effect=PermissionError))
+        update_bundle()
+    assert update_bundle() == replicas

@@ -36,13 +36,15 @@ def run_coordinator(
         context.fail(f"Missing option '{'--bundle' if bundle is None else '--state-dir'}'.")
     exit_on_signals()
     from gpsl.deployment.bundle import load_bundle
-    from gpsl.deployment.roster import check_state_directory
+    from gpsl.deployment.roster import check_state_directory, update_grown_bundle
     from gpsl.logs import configure_logging
     from gpsl.processes import raise_descriptor_limit, run_event_loop
     from gpsl.replica.process import ReplicaConfig, serve_replica
 
     metrics_address = None if metrics is None else parse_metrics_address(metrics)
-    check_state_directory(state_dir, load_bundle(bundle, "replica").clients)
+    contents = load_bundle(bundle, "replica")
+    if check_state_directory(state_dir, contents.clients):
+        update_grown_bundle(state_dir, bundle, contents)
     configure_logging("coordinator")
     raise_descriptor_limit()
     config = ReplicaConfig(str(bundle), str(state_dir), device, listen_host, gateways, metrics_address)

@@ -4,7 +4,7 @@
 so they never queue behind large messages.
 """
 
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from gpsl.consensus.interface import Entry, TermId
 from gpsl.consensus.replica_set import ReplicaSet
@@ -81,11 +81,18 @@ class AppendRejection(TermMessage):
     """The index to use in the next `previous_position`."""
 
 
+class PayloadChecksums(NamedTuple):
+    position: LogPosition
+    entry_checksum: int
+    log_checksum: int | None
+    """Of all payloads through `position`, unless one of their records is damaged."""
+
+
 class RecoveryRequest(TermMessage):
     nonce: int
     round_number: int
     stable_position: LogPosition
-    payload_checksum: tuple[LogPosition, int] | None
+    payload_checksum: PayloadChecksums | None
     """See `content_check`."""
 
 
@@ -98,7 +105,7 @@ class RecoveryReply(TermMessage):
     has_request_position: bool
     is_excluded: bool
     """A quorum has committed another history than the sender's."""
-    payload_checksum: tuple[LogPosition, int] | None
+    payload_checksum: PayloadChecksums | None
     has_other_content: bool
     """See `content_check`."""
 

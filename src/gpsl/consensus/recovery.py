@@ -85,7 +85,7 @@ class Recovery:
         if (rejoin := self.rejoin_position) and log.stable_index >= rejoin[1] and log.has_position(rejoin):
             return True
         self._update_polled_ids()
-        if self._target is None or self.has_diverged():
+        if self._target is None or self.has_diverged() or self._has_unconfirmed_log():
             return False
         if not self._polled_ids and (
             self._clock.now < self._start_time + UNREACHABLE_TIMEOUT or self._list_sources()
@@ -145,6 +145,11 @@ class Recovery:
                 self._fetch_deadline = self._clock.now
 
     def describe_problem(self) -> str:
+        if self._has_unconfirmed_log():
+            return (
+                f"{self._log.corruption}, and the log names no other voter. Unless a replica that is being "
+                "added has a copy, restore this cluster's directory from a backup"
+            )
         unreachable_ids = self._get_unreachable_ids()
         if not unreachable_ids or self.is_overridden or self.rejoin_position is not None:
             return "catching up with the other replicas' log and blobs"
@@ -159,6 +164,10 @@ class Recovery:
     def get_required_ids(self) -> set[int]:
         """Return the peers that must answer: all, or after an override the reachable ones."""
         return self._polled_ids.difference(self._get_unreachable_ids() if self.is_overridden else ())
+
+    def _has_unconfirmed_log(self) -> bool:
+        """A damaged log may be another cluster's, and its only voter compares it with no other."""
+        return not self._polled_ids and self._log.corruption is not None
 
     def _list_sources(self) -> list[tuple[LogPosition, int]]:
         """Return the position and the id of each reachable peer that has entries for this replica."""

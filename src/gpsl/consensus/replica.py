@@ -88,7 +88,7 @@ class Replica:
         self._reported_version = 0
         self._receiver = BlobReceiver(network, self.log, self.clock)
         self._repair_server = RepairServer(file_system, disk, network, limits)
-        self._content_check = ContentCheck(self.log, state.comparable_entry)
+        self._content_check = ContentCheck(self.log, state.payload_checksums, file_system, disk)
         store_vote = partial(store_metadata, file_system)
         self.raft = Raft(
             replica_id,

@@ -5,6 +5,7 @@ With peers, which can repair old records later, the time is independent of the l
 
 import errno
 import logging
+import zlib
 from collections import deque
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
@@ -22,6 +23,7 @@ from gpsl.consensus.log_segments import (
     scan_log,
     scan_records,
 )
+from gpsl.consensus.messages import PayloadChecksums
 from gpsl.consensus.metadata import LogSummary, Vote, load_metadata, read_metadata
 from gpsl.consensus.replica_set import ReplicaSet, select_latest_set
 from gpsl.storage.blobs import BLOB_DIRECTORY, BlobError, UnreadableBlobError, list_blobs, verify_blob
@@ -54,8 +56,8 @@ class StoredState:
     log_writer: LogWriter
     corruption: CorruptLogError | None
     """The first invalid record in the checkpoint's segment, if the checkpoint covers it."""
-    comparable_entry: Entry | None
-    """The last committed entry with a payload, if the committed entries have no term nonce."""
+    payload_checksums: PayloadChecksums | None
+    """At the last committed entry with a payload, if the committed entries have no term nonce."""
 
 
 @dataclass
@@ -173,7 +175,7 @@ def load_stored_state(
         pack_numbers,
         log_writer,
         corruption,
-        _find_comparable_entry(file_system, committed),
+        _compute_payload_checksums(file_system, committed),
     )
 
 
@@ -195,12 +197,27 @@ def read_recoverable_entries(file_system: FileSystem) -> Iterator[Entry]:
         raise StorageError(f"a later leader may have replaced the log entries from {commit_index + 1} on")
 
 
-def _find_comparable_entry(file_system: FileSystem, committed: LogSummary) -> Entry | None:
+def compute_log_checksum(file_system: FileSystem, last_index: int, last_term: int) -> int | None:
+    """Cover the payloads through `last_index`. Return None if one is damaged, or has just been replaced."""
+    checksum, term_id = 0, None
+    try:
+        for entry, _ in scan_log(file_system, 1, last_index):
+            checksum, term_id = zlib.crc32(entry.payload, checksum), entry.term_id
+    except (CorruptLogError, OSError):
+        return None
+    return checksum if term_id == (last_term, 0) else None
+
+
+def _compute_payload_checksums(file_system: FileSystem, committed: LogSummary) -> PayloadChecksums | None:
     if committed.index == 0 or any(committed.term_nonces.values()):
         return None
     records = scan_intact_records(file_system, find_segment(list_segments(file_system), committed.index))
     entries = [entry for entry, _ in records if entry.payload and entry.index <= committed.index]
-    return entries[-1] if entries else None
+    if not entries:
+        return None
+    last = entries[-1]
+    log_checksum = compute_log_checksum(file_system, last.index, last.term)
+    return PayloadChecksums((last.term, last.index, 0), zlib.crc32(last.payload), log_checksum)
 
 
 def _verify_old_records(

@@ -11,8 +11,10 @@ from pathlib import Path
 
 from gpsl.consensus.interface import Entry
 from gpsl.consensus.log_segments import read_entries
+from gpsl.consensus.metadata import LogSummary, read_metadata
 from gpsl.consensus.stored_state import read_recoverable_entries
-from gpsl.deployment.bundle import ClientRegistration
+from gpsl.deployment.bundle import Bundle, ClientRegistration
+from gpsl.deployment.provision import update_operator_bundle
 from gpsl.errors import ConfigurationError, GpslError
 from gpsl.ledger import commands
 from gpsl.ledger.replica_files import ReplicaFiles
@@ -49,8 +51,8 @@ def read_log(state_directory: Path) -> list[Entry]:
         ) from error
 
 
-def check_state_directory(state_directory: Path, initial_clients: list[ClientRegistration]) -> None:
-    """Refuse the log of another cluster. If its roster is damaged, recovery keeps the replica out instead."""
+def check_state_directory(state_directory: Path, initial_clients: list[ClientRegistration]) -> bool:
+    """Refuse the log of another cluster. Without an intact roster, return False; recovery then decides."""
     command = None
     with contextlib.suppress(GpslError):  # The replica creates an absent log, and reports an unreadable one.
         entries = read_entries(ReplicaFiles(state_directory).consensus_directory, 2)  # Entry 1 is empty.
@@ -60,6 +62,28 @@ def check_state_directory(state_directory: Path, initial_clients: list[ClientReg
             f"--state-dir {state_directory} belongs to another cluster than --bundle; each `gpsl init` "
             "creates a new cluster. Use the bundle of the directory's cluster, or an empty directory"
         )
+    return command is not None
+
+
+def update_grown_bundle(state_directory: Path, bundle_directory: Path, bundle: Bundle) -> None:
+    """Release 0.3.0 could add a voter to a single replica, whose bundle then still let it lead alone."""
+    try:
+        file_system = LocalFileSystem(ReplicaFiles(state_directory).consensus_directory)
+        replicas = read_metadata(file_system, LogSummary)[0].replicas
+    except GpslError:
+        return  # The replica reports or rebuilds the checkpoint.
+    addresses = bundle.replicas.addresses
+    if replicas is None or len(addresses) > 1 or replicas.version <= bundle.replicas.version:
+        return
+    if addresses.items() < {(i, replicas.addresses[i]) for i in replicas.voter_ids}:
+        try:
+            update_operator_bundle(bundle_directory, replicas)
+        except GpslError as error:
+            raise ConfigurationError(
+                f"--bundle lists only this replica, but the voters are {replicas.describe_voters()}, "
+                f"so it would start a second cluster after a disk loss; {error}. Install the bundle that "
+                "`gpsl replicas change` wrote for it, or make this one writable for one start"
+            ) from error
 
 
 def _list_registrations(state: ClusterState) -> list[ClientRegistration]:
