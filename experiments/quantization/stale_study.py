@@ -65,6 +65,7 @@ def main():
             "task": "stale_study:FindingsTask",
             "batch_size": study.BATCH_SIZE,
             "seed": arguments.seed,
+            "automatic_schedule": True,
             "channels_last": True,
             "mixed_precision": True,  # It saves a third of the CPU time.
         },

@@ -33,7 +33,7 @@ class Table(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class TrainingSettings(Table, frozen=True):
-    """The `[training]` table. None means automatic; see docs/configuration.md."""
+    """The `[training]` table. For the meaning of None, see docs/configuration.md."""
 
     batch_size: PositiveInt = 256
     epochs: PositiveInt = 1
@@ -74,6 +74,24 @@ class TrainingSettings(Table, frozen=True):
     """Its range holds every `seed` with other low bits, which a run from initial weights gets."""
     trial: bool = True
     """Whether the automatic schedule may begin with a trial, whose failure abandons the run."""
+    automatic_schedule: bool = False
+    """Chooses stale windows for the model, which can save most of the time under stalls. Off because some
+    models lose accuracy. Turn it on if `gpsl tune` selects it. See journal/exact-default.md."""
+
+    def __post_init__(self) -> None:
+        if self.automatic_schedule and self.has_explicit_windows:
+            raise ValueError(
+                "training.automatic_schedule = true conflicts with training.window_steps and "
+                "training.pipeline_depth; remove either it or them"
+            )
+
+    @property
+    def has_explicit_windows(self) -> bool:
+        return bool(self.window_steps or self.pipeline_depth)
+
+    def apply_former_default(self) -> "TrainingSettings":
+        """Up to release 0.3.0, a run without explicit windows had the automatic schedule."""
+        return msgspec.structs.replace(self, automatic_schedule=not self.has_explicit_windows)
 
     def get_order_seed(self) -> int:
         """Return the seed of the slots and of each client's permutation."""
@@ -221,6 +239,7 @@ def load_toml(path: Path, schema: type[T], overrides: Sequence[str] = ()) -> T:
 
 def convert_toml(document: dict[str, Any], schema: type[T], overrides: Sequence[str], source: str) -> T:
     """`source` names the origin of `document` in an error."""
+    _remove_overridden_schedule(document.get("training"), parse_overrides(overrides).get("training"))
     for override in overrides:
         _apply_override(document, override)
     if "task" in document:
@@ -271,6 +290,16 @@ def _encode_task_value(value: Any) -> Any:
     if isinstance(value, dict):
         return {key: _encode_task_value(item) for key, item in value.items()}
     return list(map(_encode_task_value, value)) if isinstance(value, list) else value
+
+
+def _remove_overridden_schedule(training: Any, overrides: Any) -> None:
+    """Explicit windows in `overrides` replace a file's automatic schedule, and the reverse."""
+    if isinstance(training, dict) and isinstance(overrides, dict):
+        for key in ("window_steps", "pipeline_depth"):
+            if key in overrides:
+                training.pop("automatic_schedule", None)
+            elif overrides.get("automatic_schedule"):
+                training.pop(key, None)
 
 
 def _apply_override(document: dict[str, Any], override: str) -> None:

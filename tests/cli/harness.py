@@ -83,7 +83,7 @@ class Deployment(contextlib.ExitStack):
         )
         self.cluster_file.write_text(
             f'[training]\ntask = "{TASK_NAME}"\nbatch_size = 8\ncheckpoint_interval_steps = 10\n'
-            f"[task]\nclasses = {CLASSES}\nlearning_rate = 0.02\n"
+            f"automatic_schedule = true\n[task]\nclasses = {CLASSES}\nlearning_rate = 0.02\n"
             f"[cluster]\nelection_timeout_ms = 1000\n{replica_tables}"
         )
         clients_file = directory / "clinics.csv"

@@ -14,7 +14,11 @@ from tests.cluster_simulation.simulation import run_scenario
 from tests.cluster_simulation.test_liveness import SCENARIO, disable_logging  # noqa: F401
 from tests.deterministic.checker import SafetyViolation
 
-SHORT_SCENARIO = replace(SCENARIO, sample_counts=[4] * 4, runs=[RunSettings(TrainingSettings(batch_size=4))])
+SHORT_SCENARIO = replace(
+    SCENARIO,
+    sample_counts=[4] * 4,
+    runs=[RunSettings(TrainingSettings(batch_size=4, automatic_schedule=True))],
+)
 
 
 class ContinuationInjector(ClusterFaultInjector):

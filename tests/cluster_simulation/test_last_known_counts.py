@@ -37,8 +37,10 @@ def test_status_counts_a_client_that_departs_before_the_first_epoch(run_count, h
                 self._scheduler.schedule(0.0, clients[2].start)
                 self._pause_client(clients[0], 25.0)
 
-    settings = RunSettings(TrainingSettings(batch_size=4, epochs=2))
-    runs = [RunSettings(TrainingSettings(batch_size=4, max_steps=1)), settings][-run_count:]
+    settings = RunSettings(TrainingSettings(batch_size=4, epochs=2, automatic_schedule=True))
+    runs = [RunSettings(TrainingSettings(batch_size=4, max_steps=1, automatic_schedule=True)), settings][
+        -run_count:
+    ]
     simulation = run_scenario(
         1, replace(SCENARIO, sample_counts=[120, 120, 20], runs=runs), DepartureInjector
     )

@@ -52,7 +52,9 @@ def test_failing_chain_writes_time_out_no_client():
             hold_commands(node.process.application, simulation.cluster.scheduler)
 
     cluster = ClusterSettings(departure_timeout_s=3, max_drop_fraction=1.0)
-    scenario = replace(SCENARIO, runs=[RunSettings(TrainingSettings(batch_size=4), cluster)])
+    scenario = replace(
+        SCENARIO, runs=[RunSettings(TrainingSettings(batch_size=4, automatic_schedule=True), cluster)]
+    )
     assert run_with_fault(fail_chain_writes, scenario=scenario)[0] > 15
 
 

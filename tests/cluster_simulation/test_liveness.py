@@ -27,7 +27,7 @@ SCENARIO = replace(
     initial_client_count=4,
     failing_clients=[],
     unreadable_samples=[],
-    runs=[RunSettings(TrainingSettings(batch_size=4))],
+    runs=[RunSettings(TrainingSettings(batch_size=4, automatic_schedule=True))],
     has_validation=False,
     max_client_delay=0.1,
     fault_duration=400.0,
@@ -105,7 +105,9 @@ def silence_running_gateways(_, leader):
 @pytest.mark.parametrize("inject_fault", [stop_gateways_before_reconnection, silence_running_gateways])
 def test_unresponsive_gateway_times_out_no_client(inject_fault):
     cluster = ClusterSettings(departure_timeout_s=3, max_drop_fraction=1.0)
-    scenario = replace(SCENARIO, runs=[RunSettings(TrainingSettings(batch_size=4), cluster)])
+    scenario = replace(
+        SCENARIO, runs=[RunSettings(TrainingSettings(batch_size=4, automatic_schedule=True), cluster)]
+    )
     gap_s, election_count = run_with_fault(inject_fault, scenario=scenario)
     assert gap_s > 4 and election_count == 0
 
@@ -161,7 +163,9 @@ def test_end_of_the_training_hours_discards_windows_and_times_out_nobody():
         scheduler.schedule(5 - scheduler.now, cut_links, simulation, pairs, 30)
 
     cluster = ClusterSettings(departure_timeout_s=6, training_hours="00:00:50-00:00:05", time_zone="UTC")
-    scenario = replace(SCENARIO, runs=[RunSettings(TrainingSettings(batch_size=2), cluster)])
+    scenario = replace(
+        SCENARIO, runs=[RunSettings(TrainingSettings(batch_size=2, automatic_schedule=True), cluster)]
+    )
     gap_s, election_count = run_with_fault(cut_off_all_clients, scenario=scenario)
     assert 44 < gap_s < 50 and election_count == 0
 
@@ -183,7 +187,9 @@ def test_checkpoint_that_is_deleted_before_its_evaluation_begins_costs_no_electi
                 handle_request(trainer, delayed_requests[0])
 
     monkeypatch.setattr(HashTrainer, "handle_request", delay_first_evaluation)
-    training = TrainingSettings(batch_size=2, checkpoint_interval_steps=3, keep_checkpoints=1, trial=False)
+    training = TrainingSettings(
+        batch_size=2, checkpoint_interval_steps=3, keep_checkpoints=1, trial=False, automatic_schedule=True
+    )
     scenario = replace(SCENARIO, runs=[RunSettings(training)], has_validation=True)
     _, election_count = run_with_fault(lambda *_: None, scenario=scenario)
     assert is_deleted and election_count == 0

@@ -34,7 +34,7 @@ def run_with_initial_fault(inject_fault, epochs=1):
             inject_fault(self, self._simulation.clients[0])
 
     cluster = ClusterSettings(departure_timeout_s=3.0, max_drop_fraction=0.5)
-    runs = [RunSettings(TrainingSettings(batch_size=4, epochs=epochs), cluster)]
+    runs = [RunSettings(TrainingSettings(batch_size=4, epochs=epochs, automatic_schedule=True), cluster)]
     scenario = replace(
         SCENARIO, sample_counts=[12] * 4, runs=runs, max_return_fraction=100.0, fault_duration=0.0
     )

@@ -1,10 +1,20 @@
-"""Release 0.2.0 stored a last client-side step and stale limits for every automatic schedule."""
+"""Up to release 0.3.0, the automatic schedule was the default.
+
+Release 0.2.0 stored a last client-side step and stale limits for it.
+"""
+
+import shutil
+from pathlib import Path
 
 import pytest
 import torch
 from torch import optim
 
+from gpsl.coordinator.abandonment import plan_successor
+from gpsl.ledger.replica_files import ReplicaFiles
 from gpsl.settings import PipelineSettings
+from gpsl.simulation.directory import SimulationDirectory
+from gpsl.simulation.workload_files import load_workload
 from tests.training.test_client_update import build_updater, build_window, draw_gradients, flatten_weights
 
 PIPELINE = PipelineSettings(25, 8, is_automatic=True, client_update="natural", client_training_steps=990)
@@ -46,3 +56,22 @@ def test_exact_training_stays_exact(build_optimizer, state):
 def test_stored_run_with_a_large_client_half_becomes_exact():
     pipeline = PipelineSettings(32, 2, is_automatic=True, client_update="integrated", round_factor=22.89)
     assert str(build_updater(optim.Adam, pipeline, 117_188)[1].get_schedule(50_000)).startswith("1 x 1")
+
+
+@pytest.mark.parametrize(
+    ("name", "is_automatic"),
+    [
+        ("263f9ca-unfinished", True),
+        ("77b8ade-trial-unfinished", True),
+        ("72dc0bd-trial-unfinished", True),
+        ("72dc0bd-unfinished", False),
+    ],
+)
+def test_stored_run_and_its_successor_keep_the_former_default(name, is_automatic, tmp_path):
+    shutil.copytree(Path(__file__).with_name(name), tmp_path, dirs_exist_ok=True)
+    directory = SimulationDirectory(tmp_path / "output")
+    run = ReplicaFiles(directory.get_replica_state(0)).load_state().run
+    assert run.settings.training.automatic_schedule == is_automatic
+    assert plan_successor(run, "").settings.training.automatic_schedule == is_automatic
+    for overrides in ([], [f"training.automatic_schedule={str(is_automatic).lower()}"]):
+        assert directory.claim(load_workload(tmp_path / "workload.toml", overrides, None), None)

@@ -14,7 +14,7 @@ from tests.end_to_end.command import COMMAND_TIMEOUT_S, Simulation
 STEP_COUNT = 100_000
 FAULT_GROUP_COUNT = 4
 TIMEOUT_PER_FAULT_S = 15
-AUTOMATIC = {"window_steps": None, "pipeline_depth": None}
+AUTOMATIC = {"automatic_schedule": True, "window_steps": None, "pipeline_depth": None}
 SLOW_TASK = {
     "sample_counts": [14_000] * CLIENT_COUNT,
     "variant": "wide_server",

@@ -14,7 +14,16 @@ RESNET_SIZES = TensorSizes(802_824, 38_000, 38_000, 130_000_000, 11_000_000, cut
 
 
 def choose_settings(total_steps=117_188, sizes=MLP_SIZES, sample_counts=SAMPLE_COUNTS, **training):
+    """The schedule is automatic unless `training` has explicit windows."""
+    training.setdefault("automatic_schedule", training.keys().isdisjoint(("window_steps", "pipeline_depth")))
     return choose_pipeline_settings(TrainingSettings(**training), total_steps, sample_counts, sizes)
+
+
+@pytest.mark.parametrize("sizes", [MLP_SIZES, RESNET_SIZES])
+def test_default_is_exact_training_with_the_optimizer_of_the_task(sizes):
+    settings = choose_pipeline_settings(TrainingSettings(), 117_188, SAMPLE_COUNTS, sizes)
+    assert settings == choose_settings(sizes=sizes, window_steps=1, pipeline_depth=1)
+    assert (settings.max_staleness_steps, settings.is_integrated, settings.trial) == (1, False, False)
 
 
 def test_explicit_values_are_kept():

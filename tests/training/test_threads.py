@@ -67,7 +67,7 @@ def test_thread_count_follows_the_work_of_a_step(
     batch_size, parameter_count, cut_value_count, expected, window_steps
 ):
     sizes = TensorSizes(100, 100, 100, 100, parameter_count, cut_value_count=cut_value_count)
-    training = TrainingSettings(batch_size, window_steps=window_steps)
+    training = TrainingSettings(batch_size, window_steps=window_steps, automatic_schedule=not window_steps)
     pipeline = choose_pipeline_settings(training, 1000, np.full(10, 10**6), sizes)
     assert pipeline.get_trainer_threads(training) == expected
 

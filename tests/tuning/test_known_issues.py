@@ -62,7 +62,7 @@ def measure_r2(**training):
 @pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="staleness costs this Task about 0.009")
 def test_short_regression_on_unscaled_targets_keeps_the_accuracy_of_exact_training():
-    deficits = [measure_r2(seed=seed, window_steps=1) - measure_r2(seed=seed) for seed in (1, 2, 3)]
+    deficits = [measure_r2(seed=seed) - measure_r2(seed=seed, automatic_schedule=True) for seed in (1, 2, 3)]
     assert sum(deficits) / len(deficits) < 0.005
 
 

@@ -78,9 +78,9 @@ def advance_clock(seconds=1e-6):
     return ClockedTask.clock.now
 
 
-def build_request(task, step_s=None):
+def build_request(task, step_s=None, is_automatic=True):
     document = {
-        "training": {"task": task},
+        "training": {"task": task, "automatic_schedule": is_automatic},
         "population": {"sample_counts": [2_000_000] * 2},
         "network": {"round_trip_ms": 100},
     }
@@ -116,6 +116,16 @@ def test_headline_includes_a_failed_trial(monkeypatch):
     lines = format_plan(plan, request.workload)
     assert format_duration(plan.train_s) in lines[0]
     assert any("Links:" in line and "unlimited" in line for line in lines)
+
+
+@pytest.mark.usefixtures("short_measurements")
+def test_default_plan_is_exact_and_has_the_times_of_the_automatic_schedule():
+    request = build_request(f"{__name__}:LowRateTask", is_automatic=False)
+    plan = build_plan(request)
+    assert (plan.schedule, plan.best_case, plan.train_s) == ("1 x 1", None, plan.exact_train_s)
+    assert plan.automatic_best_case.train_s < plan.automatic.train_s < plan.train_s / 10
+    text = "\n".join(format_plan(plan, request.workload))
+    assert format_duration(plan.automatic.train_s) in text and "training.automatic_schedule = true" in text
 
 
 @pytest.mark.usefixtures("short_measurements")

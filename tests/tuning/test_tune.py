@@ -76,7 +76,7 @@ def test_disabled_trial_stays_disabled_in_rehearsals_and_verdicts():
         CostRequest(workload, [], "cpu", 1e4, None),
     )
     *_, verdict = tune_schedule(pool, request, MEASUREMENT, 2, [], 0.005)
-    assert verdict.settings == {"trial": False}
+    assert verdict.settings == {"automatic_schedule": True, "trial": False}
     assert "automatic, without a trial" in _format_verdict(verdict)
 
 

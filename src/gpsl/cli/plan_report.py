@@ -46,6 +46,11 @@ def _build_summary(plan: Plan, workload: Workload) -> Table:
         rows.append(["Best case:", text])
         if best.simulation_s is not None:
             rows.append(["", f"{format_duration(best.simulation_s)} in gpsl simulate"])
+    if automatic := plan.automatic:
+        rows.append(["Automatic schedule:", f"{format_duration(automatic.train_s)}: {automatic.schedule}"])
+        if best := plan.automatic_best_case:
+            rows.append(["", f"{format_duration(best.train_s)}, if the trial passes"])
+        rows.append(["", "training.automatic_schedule = true can cost accuracy; check it with gpsl tune"])
     round_trips_ms = (
         network.round_trip_ms if isinstance(network.round_trip_ms, list) else [network.round_trip_ms]
     )

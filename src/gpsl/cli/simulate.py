@@ -12,7 +12,7 @@ DEMO_WORKLOAD = Path(__file__).parents[1] / "simulation" / "demo.toml"
 def run_simulate(
     output_dir: Annotated[Path, typer.Option(help="Receives the model, summary and logs. A rerun resumes.")],
     workload_path: Annotated[
-        Path | None, typer.Argument(metavar="[WORKLOAD.toml]", help="Default: a one-minute demo.")
+        Path | None, typer.Argument(metavar="[WORKLOAD.toml]", help="Default: a three-minute demo.")
     ] = None,
     overrides: Annotated[
         list[str] | None, typer.Option("--set", metavar="SECTION.KEY=VALUE", help="Override a setting.")

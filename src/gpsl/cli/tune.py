@@ -71,9 +71,7 @@ def run_tune(
         print_json({"training": verdicts[-1].settings, "verdicts": verdicts})
     else:
         lines = [f"{key} = {json.dumps(value)}" for key, value in verdicts[-1].settings.items()]
-        print_lines(
-            "[training]", *lines or ["# No window_steps and no pipeline_depth: the automatic schedule."]
-        )
+        print_lines("[training]", *lines)
 
 
 def _describe_cost(cost: "TuneCost", length: "RunLength", seed_count: int, job_count: int) -> Iterator[str]:

@@ -596,8 +596,10 @@ def _upgrade_command(command: Command) -> Command:
     if isinstance(command, ReadmitClient):
         return msgspec.structs.replace(command, limits_share=False)
     if isinstance(command, StartRun):
-        cluster = command.settings.cluster.remove_former_default()
-        return msgspec.structs.replace(
-            command, settings=msgspec.structs.replace(command.settings, cluster=cluster)
+        settings = msgspec.structs.replace(
+            command.settings,
+            training=command.settings.training.apply_former_default(),
+            cluster=command.settings.cluster.remove_former_default(),
         )
+        return msgspec.structs.replace(command, settings=settings)
     return command

@@ -90,7 +90,7 @@ def _choose_window_settings(
 
     if obstacle and training.client_update == "integrated":
         raise ConfigurationError(f'training.client_update cannot be "integrated", because {obstacle}')
-    if training.window_steps or training.pipeline_depth:
+    if not training.automatic_schedule:
         pipeline = PipelineSettings(window_steps, depth)
     elif obstacle:
         pipeline = PipelineSettings(is_automatic=True, limit_reason=f"exact training, because {obstacle}")

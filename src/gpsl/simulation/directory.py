@@ -33,6 +33,8 @@ class Manifest(msgspec.Struct):
         for key, default in FORMAT_1_DEFAULTS.items() if self.format_version == 1 else ():
             if getattr(training, key) == default and getattr(other.workload.training, key) is None:
                 training = replace(training, **{key: None})
+        if self.format_version < 3 and other.workload.training.automatic_schedule:
+            training = training.apply_former_default()
         cluster = self.workload.cluster
         if self.format_version < 3 and other.workload.cluster.deferral_timeout_s is None:
             cluster = cluster.remove_former_default()

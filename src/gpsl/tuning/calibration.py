@@ -106,6 +106,7 @@ async def _measure_window(cluster: LocalCluster, workload: Workload, window_step
     """Return the mean of a few windows. At a depth of 1, no window's work spans a commit."""
     training = replace(
         workload.training,
+        automatic_schedule=False,
         window_steps=window_steps,
         pipeline_depth=1,
         window_ramp_steps=0,

@@ -20,6 +20,7 @@ from gpsl.tuning.search import Candidate, Settings
 from gpsl.tuning.timing import Costs, estimate_timing
 
 SCHEDULE_KEYS = (
+    "automatic_schedule",
     "window_steps",
     "pipeline_depth",
     "window_ramp_steps",

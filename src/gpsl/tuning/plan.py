@@ -3,6 +3,7 @@
 import functools
 import math
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import torch
@@ -21,6 +22,7 @@ from gpsl.schedule.windows import WindowPlan
 from gpsl.settings import PipelineSettings
 from gpsl.simulation.cluster import LaunchOptions
 from gpsl.simulation.population import build_population
+from gpsl.simulation.workload import Workload
 from gpsl.trainer.halves import SplitModel
 from gpsl.trainer.optimizers import compute_adam_rate
 from gpsl.tuning.calibration import measure_machine
@@ -58,6 +60,9 @@ class Plan(Forecast, frozen=True):
 
     best_case: Forecast | None
     """For a trial that passes. None if the run has no trial."""
+    automatic: Forecast | None
+    automatic_best_case: Forecast | None
+    """The same two with `training.automatic_schedule`. None unless the run has the default schedule."""
     total_steps: int
     epoch_s: float
     exact_train_s: float
@@ -74,6 +79,11 @@ class Plan(Forecast, frozen=True):
     """None if the inputs have no tensor."""
 
 
+class _Schedule(NamedTuple):
+    description: str
+    windows: list[WindowPlan]
+
+
 def build_plan(request: PlanRequest) -> Plan:
     workload, training, length = request.workload, request.workload.training, request.workload.length
     sample_counts = build_population(workload.population, training.seed).sample_counts
@@ -81,40 +91,27 @@ def build_plan(request: PlanRequest) -> Plan:
     measurement = measure_costs(request, engine, loader)
     costs, sizes = measurement.costs, measurement.sizes
     trains_client = sizes.client_gradient_bytes > 0
-    pipeline = choose_pipeline_settings(training, length.total_steps, sample_counts, sizes)
-    frozen_steps: list[int] = []
-    if pipeline.is_automatic and pipeline.is_integrated:
-        frozen_steps, sizes = _run_client_scheduler(engine, pipeline, length.total_steps, sizes)
-        pipeline = choose_pipeline_settings(training, length.total_steps, sample_counts, sizes)
-    forecast = functools.partial(
-        forecast_windows, length, trains_client=trains_client, frozen_steps=frozen_steps
-    )
-    best_windows = list(forecast(pipeline, is_best_case=True))
-    windows, schedule = best_windows, _describe_schedule(pipeline, best_windows)
-    machine = _calibrate_machine(request, windows, measurement) if request.calibrates else None
+    (schedule, windows), best_schedule = _forecast_schedules(workload, engine, sizes)
+    best_windows = best_schedule.windows if best_schedule else windows
+    machine = _calibrate_machine(request, best_windows, measurement) if request.calibrates else None
 
-    def build_forecast(schedule: str, windows: list[WindowPlan], train_s: float) -> Forecast:
+    def build_forecast(schedule: str, windows: list[WindowPlan], train_s: float | None = None) -> Forecast:
         simulation_s = estimate_timing(workload, windows, costs, machine).train_s if machine else None
-        return Forecast(schedule, train_s, simulation_s)
+        return Forecast(schedule, train_s or estimate_timing(workload, windows, costs).train_s, simulation_s)
 
-    best_case = None
-    if pipeline.trial:  # It can fail for as long as it trains the client layers.
-        if max(frozen_steps) < Trial(length.total_steps).compute_staleness(0):
-            best_case = build_forecast(schedule, windows, estimate_timing(workload, windows, costs).train_s)
-        else:  # It fails after its first round.
-            windows = [window for window in windows if window.weights_version == 0]
-        successor = workload.disable_trial().training
-        pipeline = choose_pipeline_settings(successor, length.total_steps, sample_counts, sizes)
-        successor_windows = list(forecast(pipeline))
-        schedule = f"a failed trial, then {_describe_schedule(pipeline, successor_windows)}"
-        windows = [window for window in windows if window.trains_client] + successor_windows
+    automatic = automatic_best = None
+    if trains_client and not (training.automatic_schedule or training.has_explicit_windows):
+        automatic_workload = replace(workload, training=replace(training, automatic_schedule=True))
+        automatic, automatic_best = _forecast_schedules(automatic_workload, engine, sizes)
     timing = estimate_timing(workload, windows, costs)
     bounds_s = timing.busy_s | {WAITING: estimate_timing(workload, windows, Costs()).train_s}
     clients = list_client_loads(workload, request.client_names, timing)
     exact_windows = [WindowPlan(1, 0, trains_client)] * length.total_steps
     return Plan(
         **msgspec.structs.asdict(build_forecast(schedule, windows, timing.train_s)),
-        best_case=best_case,
+        best_case=build_forecast(*best_schedule) if best_schedule else None,
+        automatic=build_forecast(*automatic) if automatic else None,
+        automatic_best_case=build_forecast(*automatic_best) if automatic_best else None,
         total_steps=length.total_steps,
         epoch_s=timing.train_s * length.pool_size / (length.total_steps * length.batch_size),
         exact_train_s=estimate_timing(workload, exact_windows, costs).train_s,
@@ -137,6 +134,34 @@ def build_plan(request: PlanRequest) -> Plan:
         cuts=_measure_cuts(engine, loader, request.reconstruction_iterations),
         exposure=_measure_exposure(request, windows, loader, sizes.client_gradient_bytes // 4),
     )
+
+
+def _forecast_schedules(
+    workload: Workload, engine: ClientEngine, sizes: TensorSizes
+) -> tuple[_Schedule, _Schedule | None]:
+    """Return the schedule that the run reaches whatever it measures, and that of a trial that can pass."""
+    training, length = workload.training, workload.length
+    sample_counts = build_population(workload.population, training.seed).sample_counts
+    pipeline = choose_pipeline_settings(training, length.total_steps, sample_counts, sizes)
+    frozen_steps: list[int] = []
+    if pipeline.is_automatic and pipeline.is_integrated:
+        frozen_steps, sizes = _run_client_scheduler(engine, pipeline, length.total_steps, sizes)
+        pipeline = choose_pipeline_settings(training, length.total_steps, sample_counts, sizes)
+    forecast = functools.partial(
+        forecast_windows, length, trains_client=sizes.client_gradient_bytes > 0, frozen_steps=frozen_steps
+    )
+    windows = list(forecast(pipeline, is_best_case=True))
+    schedule = _Schedule(_describe_schedule(pipeline, windows), windows)
+    if not pipeline.trial:
+        return schedule, None
+    # It can fail for as long as it trains the client layers. If it cannot pass, it fails after one round.
+    can_pass = max(frozen_steps) < Trial(length.total_steps).compute_staleness(0)
+    trial_windows = [w for w in windows if w.trains_client and (can_pass or w.weights_version == 0)]
+    successor = workload.disable_trial().training
+    pipeline = choose_pipeline_settings(successor, length.total_steps, sample_counts, sizes)
+    successor_windows = list(forecast(pipeline))
+    description = f"a failed trial, then {_describe_schedule(pipeline, successor_windows)}"
+    return _Schedule(description, trial_windows + successor_windows), schedule if can_pass else None
 
 
 def _run_client_scheduler(

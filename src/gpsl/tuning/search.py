@@ -22,6 +22,7 @@ Settings = dict[str, Any]
 """Keys of the `[training]` table."""
 
 EXACT_SETTINGS: Settings = {"window_steps": 1, "pipeline_depth": 1}
+AUTOMATIC_SETTINGS: Settings = {"automatic_schedule": True}
 SCREENING_FACTOR = 1.5
 """One seed is noisy, so screening rejects only a deficit of this many tolerances."""
 MINIMIZED_WORDS = {"loss", "error", "mse", "rmse", "mae", "mape", "nll", "perplexity", "brier"}

@@ -22,7 +22,14 @@ from gpsl.tuning.candidates import (
 from gpsl.tuning.costs import CostRequest, Measurement, measure_costs, open_dataset
 from gpsl.tuning.pooled_data import PooledData
 from gpsl.tuning.rehearsal import Rehearsal, limit_threads, rehearse_run
-from gpsl.tuning.search import EXACT_SETTINGS, Candidate, Settings, Verdict, search_candidates
+from gpsl.tuning.search import (
+    AUTOMATIC_SETTINGS,
+    EXACT_SETTINGS,
+    Candidate,
+    Settings,
+    Verdict,
+    search_candidates,
+)
 from gpsl.tuning.workers import WorkerPool
 
 
@@ -101,7 +108,8 @@ def tune_schedule(
             )
         return futures[key]
 
-    automatic_settings: Settings = {} if workload.training.trial else {"trial": False}
+    no_trial_settings = AUTOMATIC_SETTINGS | {"trial": False}
+    automatic_settings = AUTOMATIC_SETTINGS if workload.training.trial else no_trial_settings
     automatic = submit_rehearsal(automatic_settings, seeds[0])
     for seed in seeds:
         submit_rehearsal(EXACT_SETTINGS, seed)
@@ -110,7 +118,7 @@ def tune_schedule(
         submit_rehearsal(candidate.settings, seeds[0])
     with contextlib.suppress(GpslError):  # The automatic schedule's time is known only after a rehearsal.
         rehearsal = automatic.result()
-        no_trial = build_candidate(workload, {"trial": False}, measurement)
+        no_trial = build_candidate(workload, no_trial_settings, measurement)
         automatic_s = no_trial.train_s  # Every candidate's time covers all planned steps.
         if sum(window.step_count for window in rehearsal.windows) == workload.length.total_steps:
             automatic_s = estimate_train_s(workload, rehearsal.abandoned_windows + rehearsal.windows, costs)
