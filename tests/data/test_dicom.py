@@ -188,3 +188,47 @@ def test_overlay_bits_of_a_compressed_frame_are_cleared(compression, encode_fram
     pixels = PIXELS_12.copy()
     pixels[:2, :2] |= 0x8000
     assert_dicom_decodes(build_dicom(PIXELS_12, bits=12, compression=compression, frame=encode_frame(pixels)))
+
+
+@pytest.mark.parametrize(
+    ("pixels", "stored_bits"), [(PIXELS_12, 10), (PIXELS_16, 12), (PIXELS_12 + (PIXELS_12 == 4095), 12)]
+)
+def test_values_beyond_bits_stored_do_not_wrap(pixels, stored_bits):
+    dataset = build_dicom(pixels, bits=16, BitsStored=stored_bits, HighBit=stored_bits - 1)
+    assert_dicom_decodes(dataset, expected=pixels / pixels.max())
+
+
+@pytest.mark.parametrize("density", [0.001, 0.05, 0.5, 1])
+def test_undeclared_overlay_next_to_the_high_bit_is_cleared(density):
+    overlay = np.random.default_rng(0).random(PIXELS_12.shape) < density
+    assert_dicom_decodes(
+        build_dicom(PIXELS_12 | overlay * np.uint16(4096), bits=16, BitsStored=12, HighBit=11)
+    )
+
+
+def test_declared_overlay_is_cleared_although_it_resembles_a_carry():
+    pixels = PIXELS_12 + (PIXELS_12 == 4095)
+    dataset = build_dicom(pixels, bits=16, BitsStored=12, HighBit=11)
+    dataset.add_new((0x6002, 0x0102), "US", 12)
+    assert_dicom_decodes(dataset, expected=pixels % 4096 / (pixels % 4096).max())
+
+
+def test_overshoot_of_a_signed_lossy_frame_stays_bright():
+    frame = imagecodecs.jpeg2k_encode(SIGNED_12 + (SIGNED_12 == 2047))
+    assert_dicom_decodes(build_dicom(SIGNED_12, bits=12, compression=uid.JPEG2000, frame=frame))
+
+
+@pytest.mark.parametrize("pixels", [PIXELS_12, PIXELS_12.T])
+def test_swapped_dimensions_of_an_rle_frame_name_the_tags(pixels):
+    pixels = np.ascontiguousarray(np.pad(pixels, 4))
+    dataset = build_dicom(pixels, bits=12, compression=uid.RLELossless)
+    dataset.Columns, dataset.Rows = pixels.shape
+    with pytest.raises(ValueError, match="Rows and Columns"):
+        assert_dicom_decodes(dataset)
+
+
+def test_rle_runs_may_ignore_the_ends_of_rows():
+    pixels = np.random.default_rng(0).integers(256, size=(128, 48), dtype=np.uint8)
+    header = np.array([1, 64, *[0] * 14], "<u4").tobytes()
+    frame = header + b"".join(b"\x7f" + run.tobytes() for run in pixels.reshape(-1, 128))
+    assert_dicom_decodes(build_dicom(pixels, compression=uid.RLELossless, frame=frame), 8, pixels / 255)

@@ -109,3 +109,23 @@ def test_blank_no_finding_is_negative_unless_the_file_writes_negatives(tmp_path,
         tmp_path, f"Path,No Finding,Edema\na,1.0,0.0\nb,,1.0\n{last_row}", ["No Finding", "Edema"]
     )
     assert labels == [list(row) for row in zip(expected, [0, 1, -1], strict=True)]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "path,findings,labels\na,Fluid in both lungs,Edema\nb,Clear lungs,No Finding\n",
+        "path,findings,labels\na,,Edema\nb,,No Finding\n",
+        "path,findings,label\na,Edema,1\nb,Normal,0\n",
+        "path,findings,labels\na,edema,Edema|Mass\nb,Normal,No Finding\n",
+        "path,findings,Finding Labels\na,Normal,Edema\nb,Edema,No Finding\n",
+    ],
+)
+def test_column_that_lists_the_classes_is_selected(tmp_path, text):
+    assert load_labels(tmp_path, text, ["Edema"]) == [[1], [0]]
+
+
+def test_columns_that_list_different_findings_are_refused(tmp_path):
+    text = "path,findings,labels\na,Fluid in both lungs,Edema\nb,Normal,No Finding\n"
+    with pytest.raises(ConfigurationError, match="'findings' and 'labels' list different findings"):
+        load_labels(tmp_path, text, ["Edema"])

@@ -26,6 +26,7 @@ _LOSSY_TRANSFER_SYNTAXES = {
     uid.JPEG2000,
     uid.HTJ2K,
 }
+_OVERLAY_BIT_POSITION_TAGS = [(group, 0x0102) for group in range(0x6000, 0x6020, 2)]
 
 
 def read_dicom(contents: bytes) -> pydicom.Dataset:
@@ -103,14 +104,42 @@ def _clear_unused_bits(pixels: Pixels, dataset: pydicom.Dataset) -> tuple[Pixels
         return pixels, pixels
     allocated_bits, stored_bits = 8 * pixels.itemsize, int(dataset.BitsStored)
     used_bits = min(max(int(_get_number(dataset, "HighBit", 0)) + 1, stored_bits), allocated_bits)
-    if pixels.dtype.kind == "u" and dataset.file_meta.TransferSyntaxUID in _LOSSY_TRANSFER_SYNTAXES:
+    is_lossy = dataset.file_meta.TransferSyntaxUID in _LOSSY_TRANSFER_SYNTAXES
+    if is_lossy and pixels.min() < 0:  # The decoder has extended the sign.
+        pixels = pixels.clip(-(2 ** (used_bits - 1)), 2 ** (used_bits - 1) - 1)
+    elif is_lossy and pixels.dtype.kind == "u":
         pixels = pixels.clip(0, 2**used_bits - 1)  # A lossy decoder overshoots, and no overlay survives it.
-    elif unused_bits := allocated_bits - used_bits:
+    elif unused_bits := allocated_bits - _count_image_bits(pixels, used_bits, dataset):
         pixels = pixels << unused_bits
         pixels >>= unused_bits
     if pixels.dtype.kind == "u" and is_compressed and not is_rle:
         return pixels, pixels  # The values of a JPEG frame start at bit 0.
     return pixels, pixels >> (used_bits - stored_bits) if used_bits > stored_bits else pixels
+
+
+def _count_image_bits(pixels: Pixels, declared_bits: int, dataset: pydicom.Dataset) -> int:
+    """Return `declared_bits`, plus the bits above them into which the values carry.
+
+    Where a carry bit changes between neighbors, the lower bits jump the opposite way by most of their range.
+    An overlay bit changes independently of them. Clearing a carry bit would turn the brightest areas black.
+    """
+    if pixels.dtype.kind != "u":
+        return declared_bits
+    bit_count, max_bit_count = declared_bits, int(pixels.max()).bit_length()
+    while bit_count < max_bit_count and not _is_overlay_bit(bit_count, dataset):
+        bit_changes = np.diff(((pixels >> bit_count) & 1).astype(np.int8), axis=1)
+        is_edge, lower_bits = bit_changes != 0, pixels & (2**bit_count - 1)
+        drops = (lower_bits[:, :-1][is_edge].astype(np.int64) - lower_bits[:, 1:][is_edge]) * bit_changes[
+            is_edge
+        ]
+        if 2 * np.count_nonzero(drops > 2 ** (bit_count - 1)) <= len(drops):
+            break
+        bit_count += 1
+    return bit_count
+
+
+def _is_overlay_bit(bit_index: int, dataset: pydicom.Dataset) -> bool:
+    return any(tag in dataset and dataset[tag].value == bit_index for tag in _OVERLAY_BIT_POSITION_TAGS)
 
 
 def _apply_palette(values: Pixels, dataset: pydicom.Dataset) -> Pixels:

@@ -27,6 +27,10 @@ DECODER_DEPENDENCIES = dict.fromkeys(
 """pydicom requires this name and `is_available` of a plugin's module."""
 
 START_OF_SCAN, END_OF_IMAGE = b"\xff\xda", b"\xff\xd9"
+RLE_NO_OPERATION = 128
+RLE_MAX_SCANNED_BYTES = 2**16
+RLE_MIN_FULL_RUN_LENGTH = 126
+"""Encoders end a run at the format's limit of 128 bytes, or just below it."""
 
 
 def is_available(transfer_syntax: str) -> bool:
@@ -71,4 +75,43 @@ def _decompress_frame(frame: bytes, runner: DecodeRunner) -> NDArray[Any]:
     pixel_count = runner.rows * runner.columns
     if planes.shape[1] not in (pixel_count, pixel_count + pixel_count % 2):
         raise ValueError(f"Rows and Columns give {pixel_count} pixels, but the frame has {planes.shape[1]}")
+    if _has_swapped_dimensions(frame, runner.rows, runner.columns):
+        raise ValueError(
+            f"Rows and Columns are {runner.rows} and {runner.columns}, but the frame's rows have "
+            f"{runner.rows} pixels"
+        )
     return planes[:, :pixel_count].T.reshape(runner.rows, runner.columns, -1)
+
+
+def _has_swapped_dimensions(frame: bytes, row_count: int, column_count: int) -> bool:
+    """Return whether the first RLE segment is valid only with Rows and Columns exchanged.
+
+    No run may cross the end of a row (PS3.5 G.3.1). Some encoders ignore that rule. Their runs end at every
+    multiple of `row_count` only if all have one length or the content changes there, so that is no evidence.
+    """
+    if row_count == column_count:
+        return False
+    offset = int.from_bytes(frame[4:8], "little")
+    pixel_count, crosses_row, has_split_run = 0, False, False
+    previous_value, previous_length = b"", RLE_MIN_FULL_RUN_LENGTH
+    stop_offset = min(len(frame), offset + RLE_MAX_SCANNED_BYTES)
+    while offset < stop_offset and pixel_count < row_count * column_count:
+        if (header := frame[offset]) == RLE_NO_OPERATION:
+            offset += 1
+            continue
+        is_literal = header < RLE_NO_OPERATION
+        length = header + 1 if is_literal else 257 - header
+        if pixel_count % row_count + length > row_count:
+            return False
+        value = b"" if is_literal else frame[offset + 1 : offset + 2]
+        crosses_row |= pixel_count % column_count + length > column_count
+        if (
+            pixel_count % row_count == 0
+            and previous_length < RLE_MIN_FULL_RUN_LENGTH
+            and value == previous_value
+        ):
+            has_split_run = True  # The previous run could have continued.
+        previous_value, previous_length = value, length
+        offset += 1 + (length if is_literal else 1)
+        pixel_count += length
+    return crosses_row and has_split_run

@@ -42,6 +42,12 @@ def parse_findings(text: str, class_keys: frozenset[str]) -> tuple[frozenset[str
     return keys | _NORMAL_KEYS if is_synonym else keys, bool(unknown_names)
 
 
+@functools.lru_cache(maxsize=4096)
+def parse_known_findings(text: str, class_keys: frozenset[str]) -> frozenset[str]:
+    """Return the folded names in `text` that are classes, or that mean no finding."""
+    return parse_findings(text, class_keys)[0] & (class_keys | _NORMAL_KEYS)
+
+
 def check_findings(csv_path: Path, class_names: Sequence[str], line_numbers: dict[str, int]) -> None:
     """`line_numbers` has the first line of each listed name."""
     class_keys = set(map(fold_column_name, class_names))

@@ -15,7 +15,13 @@ from pathlib import Path
 import torch
 
 from gpsl.data.csv_table import Column, fold_column_name, read_csv_header, read_csv_rows
-from gpsl.data.findings import NO_FINDING_KEYS, UNKNOWN_WORDS, check_findings, parse_findings
+from gpsl.data.findings import (
+    NO_FINDING_KEYS,
+    UNKNOWN_WORDS,
+    check_findings,
+    parse_findings,
+    parse_known_findings,
+)
 from gpsl.errors import ConfigurationError
 from gpsl.model.metrics import MASKED_LABEL
 
@@ -51,8 +57,9 @@ def read_labels(
     if blank_label not in (None, 0, MASKED_LABEL):
         raise ConfigurationError(f"blank_label must be 0 (negative) or -1 (unknown), not {blank_label!r}")
     path_names = PATH_COLUMN if path_column is None else [path_column]
-    is_list = _has_findings_list(csv_path, path_names, class_keys)
-    label_columns: list[Column] = [FINDINGS_COLUMN] if is_list else [[name] for name in class_names]
+    findings_column = _select_findings_column(csv_path, path_names, frozenset(class_keys))
+    is_list = findings_column is not None
+    label_columns: list[Column] = [[findings_column]] if findings_column else [[name] for name in class_names]
     directory_prefix = posixpath.join(image_dir.absolute(), "")
     row_by_path: dict[str, tuple[int, tuple[int, ...]]] = {}
     finding_line_numbers: dict[str, int] = {}
@@ -122,13 +129,33 @@ def _fill_blanks(
     return labels.masked_fill_(labels == _BLANK, MASKED_LABEL)
 
 
-def _has_findings_list(csv_path: Path, path_names: Column, class_keys: list[str]) -> bool:
-    """Return whether the file has one column that lists each image's findings, and no column of a class."""
+def _select_findings_column(csv_path: Path, path_names: Column, class_keys: frozenset[str]) -> str | None:
+    """Return the column that lists each image's findings, if the file has one and no column of a class.
+
+    Of several candidates, one may hold a report's text or a number. Such a column lists no known finding.
+    """
     try:
         header = read_csv_header(csv_path, [path_names, FINDINGS_COLUMN])
     except ConfigurationError:
-        return False
-    return set(class_keys).isdisjoint(map(fold_column_name, header))
+        return None
+    name_by_key = {fold_column_name(name): name for name in header}
+    if not class_keys.isdisjoint(name_by_key):
+        return None
+    names = [name_by_key[key] for key in map(fold_column_name, FINDINGS_COLUMN) if key in name_by_key]
+    if len(names) == 1 or fold_column_name(FINDINGS_COLUMN[0]) in name_by_key:
+        return names[0]
+    findings_by_name: dict[str, list[frozenset[str]]] = {name: [] for name in names}
+    for _, (_, *texts) in read_csv_rows(csv_path, [path_names, *([name] for name in names)]):
+        for name, text in zip(names, texts, strict=True):
+            findings_by_name[name].append(parse_known_findings(text, class_keys))
+    first, *others = [name for name in names if any(findings_by_name[name])] or names
+    for other in others:
+        if findings_by_name[other] != findings_by_name[first]:
+            raise ConfigurationError(
+                f"{csv_path}: the columns {first!r} and {other!r} list different findings; rename the one "
+                f"with the labels to {FINDINGS_COLUMN[0]!r}"
+            )
+    return first
 
 
 def _normalize_path(text: str, directory_prefix: str) -> str:
