@@ -1,4 +1,4 @@
-"""The rule of early stopping, stated apart from the ledger, for the hash model's metric."""
+"""The rule of early stopping and its promises, stated apart from the ledger, for the hash model's metric."""
 
 from fractions import Fraction
 
@@ -23,13 +23,30 @@ class StoppingChecker:
         clients, best = frozenset(results), self._best_by_clients
         is_record = all(_is_better(results, other) for other in self._history if other.keys() == clients)
         has_best_clients = [clients] == list(best)[-1:]
-        self._history.append(results)
+        previous_best = next(reversed(best.values()), None)
         if is_record:
             best.pop(clients, None)
-        if is_record and (has_best_clients or all(_is_better(results, other) for other in best.values())):
+        is_best = is_record and (
+            has_best_clients or all(_is_better(results, other) for other in best.values())
+        )
+        check_verdict(is_best, results, previous_best, self._history)
+        self._history.append(results)
+        if is_best:
             best[clients], self._unimproved_count = results, 0
         elif evaluation.step > self._restart_step:
             self._unimproved_count += 1
+
+
+def check_verdict(is_best, results, previous_best, history):
+    """Check what users rely on, whichever rule resolves comparisons that are not transitive."""
+    unbeaten = [other for other in history if not _is_better(results, other)]
+    if is_best:
+        assert previous_best not in unbeaten, "the new best result does not beat the previous one"
+        assert all(other.keys() != results.keys() for other in unbeaten), (
+            "the same clients had as good a result"
+        )
+    else:
+        assert unbeaten, "a result that beats all earlier ones is not the best"
 
 
 def _is_better(results, other):

@@ -4,8 +4,11 @@ Pooled values are comparable only if they cover the same samples. Other evaluati
 clients that both cover, by the mean of those clients' own values, weighted by their sample counts.
 """
 
+import hashlib
 import math
 from typing import NamedTuple, Self
+
+import msgspec
 
 from gpsl.errors import ConfigurationError
 from gpsl.ledger.commands import ClientMetrics, RecordEvaluation
@@ -79,6 +82,12 @@ class MetricGoal(NamedTuple):
 
 def has_same_samples(evaluation: RecordEvaluation, other: RecordEvaluation) -> bool:
     return _get_sample_counts(evaluation) == _get_sample_counts(other)
+
+
+def hash_sample_counts(evaluation: RecordEvaluation) -> str:
+    """Return a key that is equal for evaluations for which `has_same_samples` holds."""
+    counts = sorted(_get_sample_counts(evaluation).items())
+    return hashlib.blake2b(msgspec.msgpack.encode(counts), digest_size=12).hexdigest()
 
 
 def _get_sample_counts(evaluation: RecordEvaluation) -> dict[int, int]:

@@ -8,28 +8,35 @@ import msgspec
 from msgspec.structs import replace
 
 from gpsl.ledger.commands import RecordEvaluation
-from gpsl.ledger.metric_goal import LOSS, MetricGoal, has_same_samples
+from gpsl.ledger.metric_goal import LOSS, MetricGoal, has_same_samples, hash_sample_counts
 
 
 class Ranking(msgspec.Struct):
     records: list[RecordEvaluation] = []
-    """The best evaluation on each set of samples."""
+    """The evaluations that have been the best one, and that none on the same samples has beaten."""
     best_steps: list[int] = []
-    """The steps of those records that have been the best evaluation. The last one is the best now."""
+    """The steps of `records` when its last one, which is the best now, was added."""
+    other_scores: dict[str, float] = {}
+    """The best score on each other set of samples, by `hash_sample_counts`."""
 
     def add_evaluation(self, evaluation: RecordEvaluation, goal: MetricGoal) -> bool:
         """Return whether `evaluation`, which must have a score, is the new best one."""
+        key, score = hash_sample_counts(evaluation), goal.get_score(evaluation)
+        assert score is not None
         previous = next((record for record in self.records if has_same_samples(record, evaluation)), None)
-        if previous and goal.compute_improvement(evaluation, previous) <= 0:
+        previous_score = goal.get_score(previous) if previous else self.other_scores.get(key)
+        if previous_score is not None and score <= previous_score:
             return False
-        others = [record for record in self.records if record is not previous]
-        rivals = [record for record in others if record.step in self.best_steps]
+        self.records = [record for record in self.records if record is not previous]
         is_best = (previous is not None and previous.step == self.best_steps[-1]) or all(
-            goal.compute_improvement(evaluation, rival) > 0 for rival in rivals
+            goal.compute_improvement(evaluation, record) > 0 for record in self.records
         )
-        self.records = [*others, _select_metrics(evaluation, {goal.name, LOSS})]
         if is_best:
-            self.best_steps = [*(rival.step for rival in rivals), evaluation.step]
+            self.records.append(_select_metrics(evaluation, {goal.name, LOSS}))
+            self.best_steps = [record.step for record in self.records]
+            self.other_scores.pop(key, None)
+        else:
+            self.other_scores[key] = score
         return is_best
 
 
