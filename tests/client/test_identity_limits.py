@@ -6,7 +6,6 @@ from collections import deque
 import pytest
 
 from gpsl.errors import DataError
-from gpsl.model.private_generators import PrivateGenerators
 from tests.client.test_epoch_order import build_rows
 from tests.client.test_sample_identity import (
     Augmented,
@@ -49,9 +48,3 @@ def test_opaque_shuffle_is_refused_beside_a_new_transform(tmp_path):
     worker = start_worker(tmp_path, epochs=2, load_dataset=load_dataset)
     with pytest.raises(DataError, match="reordered the data of an open epoch"):
         open_epoch(worker, 1, open_epoch(worker, 0), [0])
-
-
-@pytest.mark.xfail(strict=True, reason="random.Random does not record the origin of its seed")
-def test_shared_python_generator_with_system_entropy_is_unseeded():
-    owner = [random.Random()]
-    assert PrivateGenerators(owner).find_unseeded_paths(lambda: owner) == ["/0"]

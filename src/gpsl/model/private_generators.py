@@ -22,6 +22,7 @@ import torch
 
 from gpsl.model.object_kinds import UNSEARCHED_PACKAGES, is_installed_module, is_module_namespace
 from gpsl.model.randomness import derive_seed
+from gpsl.model.seed_recovery import has_explicit_seed
 
 MAX_VISITED_ITEMS = 10_000
 """Of one container. A longer one holds samples, not transforms."""
@@ -56,8 +57,8 @@ class PrivateGenerators:
     def find_unseeded_paths(self, build_owner: Callable[[], object]) -> list[str]:
         """Return the paths of the generators whose initial state differs between processes.
 
-        `build_owner` returns a second instance of the owner. Of a generator that both instances share,
-        only NumPy records the seed's origin.
+        `build_owner` returns a second instance of the owner. A generator that both instances share is
+        judged by the length of its seed.
         """
         other_generators = dict(_find_generators(build_owner())) if self._generators else {}
         paths = []
@@ -170,6 +171,8 @@ def _seed_generator(generator: _Generator, seed: int) -> None:
 
 
 def _has_system_entropy(generator: _Generator) -> bool:
+    if isinstance(generator, random.Random):
+        return not has_explicit_seed(generator)
     seed_sequence = getattr(getattr(generator, "_bit_generator", None), "seed_seq", None)
     entropy = getattr(seed_sequence, "entropy", None)
     return isinstance(entropy, int) and entropy >= MIN_SYSTEM_ENTROPY
