@@ -97,6 +97,16 @@ def test_label_magnitude_ignores_zeros_and_a_single_value(tmp_path, nonzero_coun
     assert worker.take_inventory(wire.InventoryRequest(1, 0, None, [])).label_magnitude == expected
 
 
+@pytest.mark.parametrize("period", [50, 1000])
+def test_label_magnitude_covers_very_sparse_labels(tmp_path, period):
+    inputs = torch.rand(4000, IMAGE_SIZE**2)
+    inputs[1::10] = torch.nan
+    dataset = TensorDataset(inputs, 1000.0 * (torch.arange(4000) % period == 7))
+    worker = start_worker(tmp_path, load_dataset=lambda _: dataset)
+    worker._engine.departure_timeout_s = 1e6
+    assert worker.take_inventory(wire.InventoryRequest(1, 0, None, [])).label_magnitude == 1000
+
+
 class MergingLayer(torch.nn.Linear):
     """Like a LoRA layer, it adds an adapter to its weight in evaluation mode."""
 

@@ -129,3 +129,8 @@ def test_columns_that_list_different_findings_are_refused(tmp_path):
     text = "path,findings,labels\na,Fluid in both lungs,Edema\nb,Normal,No Finding\n"
     with pytest.raises(ConfigurationError, match="'findings' and 'labels' list different findings"):
         load_labels(tmp_path, text, ["Edema"])
+
+
+def test_report_beside_the_labels_may_mention_a_short_class(tmp_path):
+    text = "path,findings,labels\na,Signs of TB,TB\nb,No signs of TB,No Finding\n"
+    assert load_labels(tmp_path, text, ["TB"]) == [[1], [0]]

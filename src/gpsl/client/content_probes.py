@@ -7,6 +7,7 @@ scale do not affect it, and it tells nothing useful about the sample.
 import contextlib
 import functools
 import statistics
+import time
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -15,10 +16,15 @@ import torch
 from gpsl.client.inputs import check_finite, iterate_tensors, measure_magnitude
 from gpsl.client.sample_list import SampleList
 from gpsl.client.sample_loader import SampleLoader
+from gpsl.client.sample_search import draw_rows
 from gpsl.sampling.draws import Array
 
 PROBE_COUNT = 8
-MAX_LABEL_PROBE_COUNT = 64
+MIN_LABEL_PROBE_COUNT = 64
+MAX_LABEL_PROBE_COUNT = 4096
+MAX_LABEL_PROBE_BYTES = 8 * 2**20
+"""Of the inputs, which a dataset loads together with the labels."""
+LABEL_PROBE_BATCH_ROWS = 16
 MIN_NONZERO_LABELS = 3
 MAX_PROJECTED_VALUES = 2**14
 UNITS_PER_DEVIATION = 32
@@ -64,14 +70,24 @@ def is_other_content(first: bytes, second: bytes) -> bool:
 
 def _probe_nonzero_labels(loader: SampleLoader, samples: SampleList) -> list[float]:
     """A label of 0 is the same in every unit. Return no magnitude if there are too few for a median."""
-    count, magnitudes = min(samples.sample_count, MAX_LABEL_PROBE_COUNT), list[float]()
-    for row in samples.get_rows(np.linspace(0, samples.sample_count - 1, count, dtype=int)):
-        with contextlib.suppress(Exception):  # Training reports the sample when it reaches it.
-            if magnitude := measure_magnitude(loader.load_rows(np.array([row]), "probe")[1]):
-                magnitudes.append(magnitude)
-        if len(magnitudes) == PROBE_COUNT:
+    indices = np.array(draw_rows(range(samples.sample_count), MAX_LABEL_PROBE_COUNT))
+    magnitudes, byte_count, deadline = list[float](), 0, time.monotonic() + loader.probe_timeout_s
+    for start in range(0, len(indices), LABEL_PROBE_BATCH_ROWS):
+        is_over_budget = byte_count > MAX_LABEL_PROBE_BYTES or time.monotonic() > deadline
+        if len(magnitudes) >= PROBE_COUNT or (start >= MIN_LABEL_PROBE_COUNT and is_over_budget):
             break
-    return magnitudes if len(magnitudes) >= MIN_NONZERO_LABELS else []
+        rows = samples.get_rows(indices[start : start + LABEL_PROBE_BATCH_ROWS])
+        for inputs, labels in _load_readable_batches(loader, rows):
+            byte_count += sum(tensor.numel() * tensor.element_size() for tensor in iterate_tensors(inputs))
+            magnitudes += filter(None, map(measure_magnitude, labels)) if measure_magnitude(labels) else ()
+    return magnitudes[:PROBE_COUNT] if len(magnitudes) >= MIN_NONZERO_LABELS else []
+
+
+def _load_readable_batches(loader: SampleLoader, rows: Array) -> list[tuple[Any, torch.Tensor]]:
+    with contextlib.suppress(Exception), loader.prefetch_rows(rows):  # Training reports an unreadable sample.
+        return [check_finite(loader.load_rows(rows, "probe"))]
+    single_rows = rows[:, None] if len(rows) > 1 else ()
+    return [batch for row in single_rows for batch in _load_readable_batches(loader, row)]
 
 
 def _project_inputs(inputs: Any) -> int:

@@ -92,6 +92,7 @@ class ClientEngine:
     def __init__(self, settings: RunSettings, device: torch.device, cache: PassCache | None = None) -> None:
         self._settings = settings
         self.training = settings.training
+        self.departure_timeout_s = settings.cluster.departure_timeout_s
         self.has_independent_seeds = settings.has_independent_seeds
         self.device = device
         torch.set_num_threads(self.training.client_threads)

@@ -2,13 +2,19 @@
 
 import contextlib
 import copy
-from collections.abc import Iterable, Iterator, Sized
+from collections.abc import Iterator, Mapping, Sequence, Sized
 
 from torch.utils.data import ConcatDataset, Subset
 
 from gpsl.client.row_mapping import copy_wrappers, record_order
 from gpsl.client.row_reader import RowReader
-from gpsl.client.sample_search import MAX_SEARCHED_ROWS, compute_fingerprints, has_moved_rows, has_same_labels
+from gpsl.client.sample_search import (
+    MAX_SEARCHED_ROWS,
+    compute_fingerprints,
+    draw_rows,
+    has_moved_rows,
+    has_same_labels,
+)
 
 PROBE_COUNT = 16
 """For every `MAX_SEARCHED_ROWS` rows, so that a search after a shuffle finds about as many."""
@@ -17,19 +23,22 @@ MAX_PROBE_COUNT = 1024
 
 
 @contextlib.contextmanager
-def preserve_orders(readers: Iterable[RowReader]) -> Iterator[None]:
-    """If the block reorders a reader's dataset, remap its rows, or else make its `check_order` raise."""
+def preserve_orders(pending_rows: Mapping[RowReader, Sequence[int]]) -> Iterator[None]:
+    """If the block reorders a reader's dataset, remap its rows, or else make its `check_order` raise.
+
+    `pending_rows` has, for each reader, rows that a step is known to need. They are probed too.
+    """
     with contextlib.ExitStack() as stack:
-        for reader in readers:
+        for reader, rows in pending_rows.items():
             if not reader.order_error:
-                stack.enter_context(_preserve_order(reader))
+                stack.enter_context(_preserve_order(reader, rows))
         yield
 
 
 @contextlib.contextmanager
-def _preserve_order(reader: RowReader) -> Iterator[None]:
+def _preserve_order(reader: RowReader, pending_rows: Sequence[int]) -> Iterator[None]:
     reader.dataset = copy_wrappers(reader.dataset)
-    probes = compute_fingerprints(reader, _list_probe_rows(reader))
+    probes = compute_fingerprints(reader, _list_probe_rows(reader, pending_rows), reader.probe_timeout_s)
     build_view = record_order(reader.dataset)
     try:
         yield
@@ -43,12 +52,14 @@ def _preserve_order(reader: RowReader) -> Iterator[None]:
         )
 
 
-def _list_probe_rows(reader: RowReader) -> list[int]:
-    """Return evenly spaced rows, and the last row of each part."""
+def _list_probe_rows(reader: RowReader, pending_rows: Sequence[int] = ()) -> list[int]:
+    """Return evenly spaced rows, `pending_rows` and the last row of each part, the most important first."""
     stride = min(reader.row_count, MAX_SEARCHED_ROWS) // PROBE_COUNT + 1
     stride = max(stride, reader.row_count // MAX_PROBE_COUNT + 1)
     ends = reader.dataset.cumulative_sizes if type(reader.dataset) is ConcatDataset else [reader.row_count]
-    return sorted({*range(0, reader.row_count, stride), *(end - 1 for end in ends if end)})
+    rows = draw_rows(range(0, reader.row_count, stride), MAX_PROBE_COUNT)
+    rows[PROBE_COUNT:PROBE_COUNT] = [*pending_rows, *(end - 1 for end in ends)]
+    return [row for row in dict.fromkeys(rows) if row >= 0]
 
 
 def _restore_order(reader: RowReader, view: object, probes: dict[int, bytes]) -> bool:

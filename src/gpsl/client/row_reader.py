@@ -15,6 +15,11 @@ from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import seed_generators
 from gpsl.sampling.draws import Array
 
+PROBE_TIMEOUT_FRACTION = 0.01
+SEARCH_TIMEOUT_FRACTION = 0.1
+"""Of `departure_timeout_s`. A client sends no heartbeat while it loads samples to check its data."""
+MIN_BASE_TIMEOUT_S = 60.0
+
 
 class RowReader:
     def __init__(self, dataset: Dataset[Any], engine: ClientEngine) -> None:
@@ -25,6 +30,9 @@ class RowReader:
         self.dataset: Any = dataset
         """`preserve_orders` may replace it with a view."""
         self.order_error: str | None = None
+        base_timeout_s = max(engine.departure_timeout_s, MIN_BASE_TIMEOUT_S)
+        self.probe_timeout_s = PROBE_TIMEOUT_FRACTION * base_timeout_s
+        self.search_timeout_s = SEARCH_TIMEOUT_FRACTION * base_timeout_s
         self._has_load_batch = hasattr(dataset, "load_batch")
         self._generators = PrivateGenerators(dataset)
 

@@ -5,6 +5,8 @@ A fingerprint hashes a sample's input and label, loaded from a fixed random stat
 
 import hashlib
 import math
+import random
+import time
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
@@ -18,6 +20,7 @@ from gpsl.client.sample_loader import raise_if_host_error
 from gpsl.model.tensors import encode_tensor
 
 MAX_SEARCHED_ROWS = 4096
+MIN_ROWS_BEFORE_TIMEOUT = 20
 SIGNATURE_GROUP_ROWS = 6
 MAX_CONTROL_ROWS = 512
 MAX_COINCIDENCE_PROBABILITY = 1e-4
@@ -37,13 +40,23 @@ def compute_signature(reader: RowReader) -> Signature:
     return Signature(len(rows), compute_fingerprints(reader, sorted(selected_rows)))
 
 
-def compute_fingerprints(reader: RowReader, rows: Sequence[int]) -> dict[int, bytes]:
-    """Return the fingerprint of each readable one of `rows`."""
-    return dict(_iterate_fingerprints(reader, rows))
+def compute_fingerprints(
+    reader: RowReader, rows: Sequence[int], timeout_s: float = math.inf
+) -> dict[int, bytes]:
+    """Return the fingerprint of each readable one of `rows` that is reached within `timeout_s`."""
+    return dict(_iterate_fingerprints(reader, rows, timeout_s))
+
+
+def draw_rows(rows: range, max_count: int) -> list[int]:
+    """Return a fixed random selection of `rows`. A stride could alias with a period of the data."""
+    return random.Random(0).sample(rows, min(len(rows), max_count))
 
 
 def find_samples(
-    fingerprints: Mapping[int, bytes], reader: RowReader, other_rows: Iterable[int] = ()
+    fingerprints: Mapping[int, bytes],
+    reader: RowReader,
+    other_rows: Iterable[int] = (),
+    timeout_s: float = math.inf,
 ) -> dict[int, int]:
     """Map the former row of each sample that is found to its row in `reader`.
 
@@ -59,7 +72,7 @@ def find_samples(
             missing_rows.setdefault(fingerprint[compared], []).append(row)
     if missing_rows:
         rows = [row for row in dict.fromkeys([*current, *other_rows]) if row not in found_rows]
-        for row, fingerprint in _iterate_fingerprints(reader, rows):
+        for row, fingerprint in _iterate_fingerprints(reader, rows, timeout_s):
             if former_rows := missing_rows.get(fingerprint[compared]):
                 found_rows[former_rows.pop()] = row
                 if len(found_rows) == len(fingerprints):
@@ -81,8 +94,9 @@ def has_moved_rows(former: Mapping[int, bytes], current: Mapping[int, bytes], re
         return False
     if len(set(former.values())) < len(former) and not _has_changed_label(former, current):
         return False  # Among equal rows, a match is no evidence.
-    rows = range(0, reader.row_count, reader.row_count // MAX_SEARCHED_ROWS + 1)
-    return any(fingerprint in replaced for _, fingerprint in _iterate_fingerprints(reader, rows))
+    rows = draw_rows(range(reader.row_count), MAX_SEARCHED_ROWS)
+    fingerprints = _iterate_fingerprints(reader, rows, reader.search_timeout_s)
+    return any(fingerprint in replaced for _, fingerprint in fingerprints)
 
 
 def estimate_match_probability(
@@ -122,10 +136,15 @@ def _select_compared_bytes(fingerprints: Mapping[int, bytes]) -> slice:
     return slice(_HASH_BYTES if input_count == len(fingerprints) > 1 else None)
 
 
-def _iterate_fingerprints(reader: RowReader, rows: Sequence[int]) -> Iterator[tuple[int, bytes]]:
+def _iterate_fingerprints(
+    reader: RowReader, rows: Sequence[int], timeout_s: float
+) -> Iterator[tuple[int, bytes]]:
+    deadline = time.monotonic() + timeout_s
     rows = [row for row in rows if row < reader.row_count]
     with reader.prefetch_rows(rows):
-        for row in rows:
+        for index, row in enumerate(rows):
+            if index >= MIN_ROWS_BEFORE_TIMEOUT and time.monotonic() > deadline:
+                return
             try:
                 fingerprint = b"".join(map(_hash_values, reader.load_rows(np.array([row]), "fingerprint")))
             except Exception as error:  # Training or validation reports the sample.

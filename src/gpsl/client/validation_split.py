@@ -124,6 +124,11 @@ class CheckedDatasets:
                 raise SplitOverlapError(len(shared_keys))
         return validation
 
+    def has_recorded_validation_samples(self) -> bool:
+        """Return whether a load in this run has found validation samples."""
+        saved = self._file.read_value()
+        return bool(saved and (saved.validation_keys or saved.validation_signature.row_count))
+
     def _load_validation_dataset(self) -> tuple[Dataset[Any] | None, list[int]]:
         self._source.restore_task_datasets()
         with _PermutationRecorder() as recorder:
@@ -242,7 +247,7 @@ def _has_moved_samples(saved: Signature, own_reader: RowReader, other_reader: Ro
         if len(searched := missing) < MIN_MOVED_SAMPLES:
             return False
         rows = list(iterate_nearby_rows(searched, saved.row_count, reader.row_count))
-        found_rows = find_samples(searched, reader, rows)
+        found_rows = find_samples(searched, reader, rows, reader.search_timeout_s)
         missing = {row: fingerprint for row, fingerprint in searched.items() if row not in found_rows}
     if len(found_rows) < MIN_MOVED_SAMPLES:
         return False

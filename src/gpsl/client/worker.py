@@ -7,7 +7,7 @@ import itertools
 import logging
 import math
 from collections import deque
-from collections.abc import Generator, Iterable, Iterator
+from collections.abc import Generator, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -173,7 +173,11 @@ class ClientWorker:
         # A slow load can outlast its connection, and the request is then repeated.
         is_repeated = request.request_id == self._inventory_id and request.epoch in self._epochs
         previous_count = request.previous_allocation.sample_count if request.previous_allocation else 0
-        data = self._epochs[request.epoch] if is_repeated else self._load_epoch(request.epoch, previous_count)
+        data = (
+            self._epochs[request.epoch]
+            if is_repeated
+            else self._load_epoch(request.epoch, previous_count, self._list_tail_rows(request))
+        )
         samples, previous_allocation = data.current_list, request.previous_allocation
         # The epoch after the last one only lends samples to the last step, so it may be empty.
         is_empty = not samples.sample_count and request.epoch < self._engine.training.epochs
@@ -334,6 +338,7 @@ class ClientWorker:
             _join_parts(activation_parts),
             _join_parts(label_parts),
             layout=loader.layout if loader else None,
+            had_samples=not total_rows and self._datasets.has_recorded_validation_samples(),
         )
 
     def _check_output_shape(self, loader: SampleLoader) -> TaskError | None:
@@ -350,11 +355,24 @@ class ClientWorker:
             dataset = self._datasets.load_validation_dataset()
             return None if dataset is None else SampleLoader(dataset, self._engine)
 
-    def _preserve_orders(self, first_epoch: int = 0) -> contextlib.AbstractContextManager[None]:
-        return preserve_orders(data.loader for epoch, data in self._epochs.items() if epoch >= first_epoch)
+    def _preserve_orders(
+        self, first_epoch: int = 0, tail_rows: Sequence[int] = ()
+    ) -> contextlib.AbstractContextManager[None]:
+        """`tail_rows` are the dataset rows of `first_epoch` that its boundary step needs."""
+        loaders = {data.loader: epoch for epoch, data in self._epochs.items() if epoch >= first_epoch}
+        return preserve_orders(
+            {loader: tail_rows if epoch == first_epoch else () for loader, epoch in loaders.items()}
+        )
 
-    def _load_epoch(self, epoch: int, previous_count: int = 0) -> _EpochData:
-        with self._preserve_orders(epoch - 1), convert_task_errors("load_dataset"):
+    def _list_tail_rows(self, request: wire.InventoryRequest) -> list[int]:
+        allocation = request.previous_allocation
+        data = self._epochs.get(request.epoch - 1)
+        if not (allocation and data and data.allocation == allocation):
+            return []
+        return list(map(int, data.committed_list.get_rows(data.order[request.tail_positions])))
+
+    def _load_epoch(self, epoch: int, previous_count: int = 0, tail_rows: Sequence[int] = ()) -> _EpochData:
+        with self._preserve_orders(epoch - 1, tail_rows), convert_task_errors("load_dataset"):
             dataset = self._datasets.load_training_dataset(epoch, previous_count)
             loader = SampleLoader(dataset, self._engine)
         with convert_task_errors("get_sample_ids"):
@@ -420,7 +438,7 @@ class ClientWorker:
             return previous.committed_list.translate_indices(tail, samples)
 
         def load_in_previous_order() -> RowReader | None:
-            with self._preserve_orders(epoch - 1), convert_task_errors("load_dataset"):
+            with self._preserve_orders(epoch - 1, tail), convert_task_errors("load_dataset"):
                 dataset = self._source.load_in_previous_order(epoch)
                 return None if dataset is None else RowReader(dataset, self._engine)
 

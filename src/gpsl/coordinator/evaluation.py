@@ -129,7 +129,7 @@ class Evaluation:
         detail = self._check_reply(reply, row_count)
         if detail:
             problem: Problem | None = Problem(detail)
-        elif reply.total_rows == 0 and client in self._run.validated_clients:
+        elif reply.total_rows == 0 and (reply.had_samples or client in self._run.validated_clients):
             problem = self._check_emptied_set(client)
         else:
             problem = self._check_burst(client, unreadable_count)

@@ -3,6 +3,7 @@
 A class that a cell does not list is negative, so any other spelling of it would train as a wrong label.
 """
 
+import contextlib
 import functools
 import logging
 import re
@@ -45,7 +46,9 @@ def parse_findings(text: str, class_keys: frozenset[str]) -> tuple[frozenset[str
 @functools.lru_cache(maxsize=4096)
 def parse_known_findings(text: str, class_keys: frozenset[str]) -> frozenset[str]:
     """Return the folded names in `text` that are classes, or that mean no finding."""
-    return parse_findings(text, class_keys)[0] & (class_keys | _NORMAL_KEYS)
+    with contextlib.suppress(ValueError):  # A report's text may contain a class's name.
+        return parse_findings(text, class_keys)[0] & (class_keys | _NORMAL_KEYS)
+    return frozenset()
 
 
 def check_findings(csv_path: Path, class_names: Sequence[str], line_numbers: dict[str, int]) -> None:

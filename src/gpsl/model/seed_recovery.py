@@ -35,10 +35,10 @@ def has_explicit_seed(generator: random.Random) -> bool:
 
 def _recover_seed_words(state: _Words, initial_state: _Words) -> _Words:
     """Invert both passes of `init_by_array`, except for the words at which they wrap around."""
-    first_pass = (state[3:] + np.arange(3, _WORD_COUNT, dtype=np.uint32)) ^ _mix_words(
-        state[2:-1], 1566083941
-    )
-    return first_pass[1:] - (initial_state[4:] ^ _mix_words(first_pass[:-1], 1664525))
+    indices = np.arange(_WORD_COUNT, dtype=np.uint32)
+    first_pass: _Words = np.add(state, indices)[3:] ^ _mix_words(state[2:-1], 1566083941)
+    words: _Words = np.subtract(first_pass[1:], initial_state[4:] ^ _mix_words(first_pass[:-1], 1664525))
+    return words
 
 
 def _mix_words(words: _Words, multiplier: int) -> _Words:

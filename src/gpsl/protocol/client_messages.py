@@ -196,6 +196,8 @@ class ValidationReply(Message):
     error: Detail = ""
     layout: Layout | None = None
     """As in `ForwardReply`."""
+    had_samples: bool = False
+    """Whether a validation set that is now empty had samples when an epoch of the run was loaded."""
 
 
 class Leave(Message):

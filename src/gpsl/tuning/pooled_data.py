@@ -82,7 +82,7 @@ class PooledData:
         with convert_task_errors("load_dataset"), preserve_generators(), contextlib.ExitStack() as stack:
             for source in self._sources:
                 self._loaders.append(SampleLoader(source.load_training_dataset(epoch), self._engine))
-                stack.enter_context(preserve_orders(self._loaders[-1:]))
+                stack.enter_context(preserve_orders(dict.fromkeys(self._loaders[-1:], ())))
         for loader in self._loaders:
             loader.check_order()
         self.row_counts = [loader.row_count for loader in self._loaders]
