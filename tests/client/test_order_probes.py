@@ -1,5 +1,6 @@
 """The check of an open epoch's order has a bounded cost, and probes the rows that matter."""
 
+import errno
 from collections import deque
 from unittest.mock import Mock
 
@@ -10,6 +11,7 @@ from gpsl.client import content_probes, sample_search
 from gpsl.client.epoch_order import _list_probe_rows
 from gpsl.errors import DataError
 from gpsl.settings import ClusterSettings
+from tests.cli.image_task import ImageTask
 from tests.client.test_sample_identity import NumberedSamples, get_numbers, open_epoch, request_rows
 from tests.client.test_worker import run_validation, start_worker
 
@@ -74,3 +76,41 @@ def test_swap_of_two_rows_keeps_the_samples_of_the_boundary_step(tmp_path):
     swaps += get_numbers(request_rows(worker, first, [999]))
     open_epoch(worker, 1, first, [999])
     assert get_numbers(request_rows(worker, first, [999])) == swaps
+
+
+class FailingSamples(NumberedSamples):
+    error_number = None
+
+    def __getitem__(self, index):
+        if self.error_number:
+            raise OSError(self.error_number, "outage")
+        return super().__getitem__(index)
+
+
+@pytest.mark.parametrize("error_number", [errno.EIO, errno.ENOENT])
+@pytest.mark.parametrize("reverses_rows", [False, True])
+def test_check_that_an_outage_interrupts_is_repeated(tmp_path, error_number, reverses_rows):
+    dataset = FailingSamples(range(100))
+
+    def start_outage(client):
+        dataset.error_number = error_number
+        if reverses_rows:
+            dataset.numbers.reverse()
+
+    worker = start_worker(tmp_path, load_dataset=lambda _: dataset)
+    allocation = open_epoch(worker, 0)
+    expected = get_numbers(request_rows(worker, allocation, range(100)))
+    worker._engine.task.load_validation_dataset = start_outage
+    run_validation(worker)
+    with pytest.raises(DataError):
+        request_rows(worker, allocation, range(100))
+    dataset.error_number = None
+    assert get_numbers(request_rows(worker, allocation, range(100))) == expected
+
+
+def test_task_without_validation_loads_no_sample_for_an_evaluation(tmp_path, monkeypatch):
+    monkeypatch.delattr(ImageTask, "load_validation_dataset")
+    worker = start_worker(tmp_path, load_dataset=lambda _: SlowSamples(range(100)))
+    open_epoch(worker, 0)
+    started_at = SlowSamples.elapsed_s
+    assert run_validation(worker).total_rows == 0 and SlowSamples.elapsed_s == started_at

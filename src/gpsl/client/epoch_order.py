@@ -2,7 +2,8 @@
 
 import contextlib
 import copy
-from collections.abc import Iterator, Mapping, Sequence, Sized
+import functools
+from collections.abc import Callable, Iterator, Mapping, Sequence, Sized
 
 from torch.utils.data import ConcatDataset, Subset
 
@@ -15,6 +16,7 @@ from gpsl.client.sample_search import (
     has_moved_rows,
     has_same_labels,
 )
+from gpsl.errors import DataError
 
 PROBE_COUNT = 16
 """For every `MAX_SEARCHED_ROWS` rows, so that a search after a shuffle finds about as many."""
@@ -30,6 +32,7 @@ def preserve_orders(pending_rows: Mapping[RowReader, Sequence[int]]) -> Iterator
     """
     with contextlib.ExitStack() as stack:
         for reader, rows in pending_rows.items():
+            reader.complete_order_check()
             if not reader.order_error:
                 stack.enter_context(_preserve_order(reader, rows))
         yield
@@ -43,13 +46,20 @@ def _preserve_order(reader: RowReader, pending_rows: Sequence[int]) -> Iterator[
     try:
         yield
     finally:
-        reader.order_error = "an error interrupted the check of an open epoch's order"
-        reader.order_error = (
-            None
-            if _restore_order(reader, build_view(), probes)
-            else "load_dataset or load_validation_dataset reordered the data of an open epoch in place; "
-            "shuffle a copy, or return a Subset with shuffled indices"
-        )
+        reader.pending_order_check = functools.partial(_find_order_error, reader, build_view, probes)
+        with contextlib.suppress(DataError):  # The next use of `reader` reports the outage.
+            reader.complete_order_check()
+
+
+def _find_order_error(
+    reader: RowReader, build_view: Callable[[], object], probes: dict[int, bytes]
+) -> str | None:
+    if _restore_order(reader, build_view(), probes):
+        return None
+    return (
+        "load_dataset or load_validation_dataset reordered the data of an open epoch in place; "
+        "shuffle a copy, or return a Subset with shuffled indices"
+    )
 
 
 def _list_probe_rows(reader: RowReader, pending_rows: Sequence[int] = ()) -> list[int]:
@@ -64,16 +74,25 @@ def _list_probe_rows(reader: RowReader, pending_rows: Sequence[int] = ()) -> lis
 
 def _restore_order(reader: RowReader, view: object, probes: dict[int, bytes]) -> bool:
     """Switch `reader` to `view` if that reproduces `probes`. Return False if the order is lost."""
-    dataset, current = reader.dataset, compute_fingerprints(reader, list(probes))
-    if current == probes:  # A permuted column need not determine the order.
+    current = compute_fingerprints(reader, list(probes))
+    if _reproduces_probes(current, probes):  # A permuted column need not determine the order.
         return True
-    if view is not dataset:
-        reader.dataset = view
-        if compute_fingerprints(reader, list(probes)) == probes:
-            return True
-        reader.dataset = dataset
-        return has_same_labels(probes, current)
     base = copy.copy(reader)  # It shares the generators, whose paths determine the augmentations.
+    if view is not reader.dataset:
+        base.dataset = view
+        if _reproduces_probes(remapped := compute_fingerprints(base, list(probes)), probes):
+            reader.dataset = view
+            return True
+        if has_same_labels(probes, current):
+            return True
+        if remapped.items() < probes.items() or current.items() < probes.items():
+            raise DataError("samples became unreadable during the check of an open epoch's order")
+        return False
     while type(base.dataset) is Subset and isinstance(base.dataset.dataset, Sized):
         base.row_count, base.dataset = len(base.dataset.dataset), base.dataset.dataset
     return not has_moved_rows(probes, current, base)
+
+
+def _reproduces_probes(fingerprints: dict[int, bytes], probes: dict[int, bytes]) -> bool:
+    """Up to half of the probed samples may have become unreadable."""
+    return fingerprints.items() <= probes.items() and 2 * len(fingerprints) >= len(probes)

@@ -1,7 +1,7 @@
 """Loads rows of a Task's dataset from a keyed random state."""
 
 import contextlib
-from collections.abc import Iterable, Iterator, Sized
+from collections.abc import Callable, Iterable, Iterator, Sized
 from typing import Any
 
 import numpy as np
@@ -30,13 +30,20 @@ class RowReader:
         self.dataset: Any = dataset
         """`preserve_orders` may replace it with a view."""
         self.order_error: str | None = None
+        self.pending_order_check: Callable[[], str | None] | None = None
+        """Returns the new `order_error`. It raises during an outage, and is then repeated."""
         base_timeout_s = max(engine.departure_timeout_s, MIN_BASE_TIMEOUT_S)
         self.probe_timeout_s = PROBE_TIMEOUT_FRACTION * base_timeout_s
         self.search_timeout_s = SEARCH_TIMEOUT_FRACTION * base_timeout_s
         self._has_load_batch = hasattr(dataset, "load_batch")
         self._generators = PrivateGenerators(dataset)
 
+    def complete_order_check(self) -> None:
+        if self.pending_order_check:
+            self.order_error, self.pending_order_check = self.pending_order_check(), None
+
     def check_order(self) -> None:
+        self.complete_order_check()
         if self.order_error:
             raise DataError(self.order_error)
 

@@ -351,6 +351,8 @@ class ClientWorker:
 
     @functools.cached_property
     def _validation_loader(self) -> SampleLoader | None:
+        if not self._source.has_validation:
+            return None
         with self._preserve_orders(), convert_task_errors("load_validation_dataset"):
             dataset = self._datasets.load_validation_dataset()
             return None if dataset is None else SampleLoader(dataset, self._engine)

@@ -16,7 +16,8 @@ DOWNLINK_NAMES = ("downlink", "download")
 """Like `UPLINK_NAMES`, in order of preference."""
 
 _HEADER_SUFFIX = (
-    r"(?:speed|rate|bandwidth)?(?:(?:in)?([kmg])(?!(?-i:Bps))(?:bits?(?:/?s|/sec)?|bps|(?-i:b)/s))?"
+    r"(?:speed|rate|bandwidth)?"
+    r"(?:(?:in)?([kmg])(?!(?-i:Bps))(?:bits?(?:(?:/|per)?s(?:ec(?:ond)?)?)?|bps|(?-i:b)/s))?"
 )
 _HEADER_RATE_UNIT = re.compile(r"bit|byte|bps|b/?s", re.IGNORECASE)
 _BANDWIDTH_UNIT = re.compile(r"\s*([kKmMgG])(?:b/s|bps|(?i:bit(?:/s)?))$")  # "MB/s" would be bytes.
