@@ -131,7 +131,9 @@ class RunSettings(Table, frozen=True):
     cluster: ClusterSettings = ClusterSettings()
     task: dict[str, Any] = {}
     has_independent_seeds: bool = False
-    """Set for every new run. Without it, NumPy and PyTorch share a seed while the datasets are built."""
+    """Set for every new run. Without it, NumPy and PyTorch share a seed in the Task's builders."""
+    has_first_read_order: bool = False
+    """The client half orders its layers as release 0.2.0 did. A replica infers it from the fingerprint."""
 
     def disable_trial(self) -> "RunSettings":
         """Return the settings of the run that replaces this one if it is abandoned."""

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from gpsl.client.engine import ClientEngine
 from gpsl.ledger.commands import Build
-from gpsl.model.task_modules import TASK_MODULES
+from gpsl.model.task_modules import TASK_MODULES, remove_comments
 from gpsl.settings import RunSettings, TrainingSettings
 from gpsl.trainer.fresh_engine import build_fresh_engine
 from gpsl.trainer.model_description import describe_model
@@ -67,6 +67,13 @@ def test_next_run_has_the_changed_code_and_another_build(engine, tmp_path):
     assert model.server.optimizer.param_groups[0]["lr"] == 0.25
     assert not replace(build, task_digest=describe_model(model).task_digest).has_same_arithmetic(build)
     assert build.has_same_arithmetic(replace(build, task_digest=""))
+
+
+def test_comments_and_blank_lines_change_no_digest(engine, tmp_path):
+    expected = describe_model(engine.model)
+    (tmp_path / "edited_task.py").write_text(SOURCE.replace("\n", "  # \u00e4\n\n"), encoding="utf-8")
+    assert describe_model(build_fresh_engine(SETTINGS, CPU, None).model) == expected
+    assert remove_comments(string := 'x = """\u00e4 # a\n\n"""'.encode()) == string
 
 
 def test_next_run_does_not_start_from_the_weights_of_a_global_model(engine):

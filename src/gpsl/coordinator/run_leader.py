@@ -9,6 +9,8 @@ import contextlib
 import enum
 from collections.abc import Iterator
 
+import msgspec
+
 from gpsl.coordinator.abandonment import plan_successor
 from gpsl.coordinator.activity import ActivityRecorder
 from gpsl.coordinator.admissions import Admissions
@@ -96,9 +98,10 @@ class RunLeader:
         )
         environment.write_links(run.run_id, 0, b"")  # The gateways open the chain, and cannot create it.
         fingerprint = prepared.definition_digest or prepared.fingerprint
+        settings = msgspec.structs.replace(run.settings, has_first_read_order=prepared.has_first_read_order)
         broadcast_command(
             environment,
-            local.Leadership(proposer.term, run.run_id, run.settings, fingerprint, run.link_count),
+            local.Leadership(proposer.term, run.run_id, settings, fingerprint, run.link_count),
         )
 
     @property

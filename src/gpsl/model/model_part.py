@@ -32,6 +32,8 @@ class Cut:
     """The paths of the tensors of the `state_dict` that are used before the cut, outside those modules."""
     true_conditions: dict[bool, frozenset[Condition]]
     """By training mode, the assumptions with which a placeholder reaches the cut."""
+    first_read_paths: tuple[str, ...] = ()
+    """The members before the cut by their first read, even of a dtype. Release 0.2.0 used that order."""
     watched_values: list[ReadValues] = field(default_factory=list)
 
     def list_ancestors(self) -> dict[str, nn.Module]:
@@ -162,7 +164,8 @@ def join_path(*names: str) -> str:
 
 
 def build_call_count_error(name: str, count: int) -> CutError:
-    return CutError(f"the model calls {name!r} {count} times; name a module that runs once")
+    advice = "" if count else ", such as its last child if gradient checkpointing calls the children directly"
+    return CutError(f"the model calls {name!r} {count} times; name a module that runs once{advice}")
 
 
 @contextlib.contextmanager

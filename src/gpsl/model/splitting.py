@@ -33,6 +33,7 @@ def split_model(model: nn.Module, name: str) -> tuple[nn.Module, nn.Module]:
         tuple(key for key, member in client_members.items() if isinstance(member, nn.Module) and key != name),
         tuple(key for key in client_members if key in state),
         {mode: paths[0].get_true_conditions(True) for mode, paths in paths_by_mode.items()},
+        tuple(_list_members(model, name, paths, True, counts_metadata=True)),
     )
     client, server = ModelPart(cut, is_client=True), ModelPart(cut, is_client=False)
     _add_members(client, client_members)
@@ -66,7 +67,8 @@ def _select_paths(paths: list[ForwardPath], name: str) -> list[ForwardPath]:
             raise build_call_count_error(name, 0)
         raise CutError(
             f"the server half has no inputs, and the code before {name!r} cannot run without them: "
-            f"{describe_exception(error)}; move that code into a submodule or the dataset"
+            f"{describe_exception(error)}; name a module before that code, such as the patch embedding, or "
+            "move the code into a submodule or the dataset"
         ) from error
     if isinstance(selected[0].error, CutError):
         raise selected[0].error
@@ -87,7 +89,7 @@ def _select_paths(paths: list[ForwardPath], name: str) -> list[ForwardPath]:
 
 
 def _list_members(
-    model: nn.Module, name: str, paths: list[ForwardPath], is_before_cut: bool
+    model: nn.Module, name: str, paths: list[ForwardPath], is_before_cut: bool, counts_metadata: bool = False
 ) -> dict[str, Member]:
     """The order of first use is that of the half's parameters, on which stored states depend."""
     named_members = (*model.named_modules(), *model.named_parameters(), *model.named_buffers())
@@ -96,7 +98,7 @@ def _list_members(
         names[member_id]: member
         for path in paths
         for member_id, member in path.members[is_before_cut].items()
-        if member_id in path.used_ids[is_before_cut] and member_id in names
+        if (counts_metadata or member_id in path.used_ids[is_before_cut]) and member_id in names
     }
 
 

@@ -124,6 +124,9 @@ class Prepared(Message):
     """What a client must match. Unlike `fingerprint`, the ledger does not store it."""
     task_digest: str = ""
     """See `Build`."""
+    first_read_fingerprint: bytes | None = None
+    """The `fingerprint` with `RunSettings.has_first_read_order`."""
+    has_first_read_order: bool = False
 
     def get_tensor_sizes(self, layout: Layout) -> TensorSizes:
         return msgspec.structs.replace(
