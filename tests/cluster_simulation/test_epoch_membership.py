@@ -186,3 +186,19 @@ def test_client_whose_dataset_was_empty_enters_when_its_data_is_back():
         (match_command(commands.DrawBlock, epoch=1), restart_without_data),
     )
     assert 0 in simulation.clients[2].saved_sample_counts and list_dropped_counts(simulation)[1] == 0
+
+
+def test_announcement_after_a_timeout_is_on_record():
+    def kill_client(_, clients):
+        clients[2].mark_disturbed(1000.0)
+        clients[2].kill(resets_connections=True)
+
+    def leave_run(faults, clients):
+        clients[2].start()
+        faults._announce_departure(clients[2], 1000.0)
+
+    simulation = run_with_triggers(
+        (match_command(commands.CommitWindow), kill_client),
+        (match_command(commands.DepartClients), leave_run),
+    )
+    assert simulation.coverage["departures: no_contact"] == simulation.coverage["departures: announced"] == 1

@@ -8,10 +8,12 @@ import pytest
 
 from gpsl.coordinator.pipeline import (
     MAX_PACING_DELAY_S,
+    MAX_REVISION_S,
     MAX_UNANSWERED_WEIGHTS_BYTES,
     Pipeline,
 )
 from gpsl.coordinator.row_changes import RowChanges
+from gpsl.coordinator.sample_reports import SampleReports
 from gpsl.coordinator.seals import Seals
 from gpsl.coordinator.sessions import Sessions
 from gpsl.coordinator.spans import Spans
@@ -21,6 +23,7 @@ from gpsl.ledger.commands import Allocation
 from gpsl.ledger.run_state import RunState
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import trainer_messages as trainer
+from gpsl.protocol.gateway_messages import UnreadableResult
 from gpsl.sampling.draws import SLOT_DTYPE
 from gpsl.schedule.memory import TensorSizes
 from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings, WindowSchedule
@@ -305,3 +308,33 @@ def test_unchanged_weights_reach_each_gateway_and_the_trainer_once():
     leader.advance_pipeline()
     for requests in (batches, leader.trainer_requests[1:]):
         assert [request.weights for request in requests] == [leader.weights, None, None, None]
+
+
+def test_slow_revision_leaves_the_later_windows_to_the_next_attempt():
+    leader = Leader(depth=10)
+    pipeline, select_samples = leader.pipeline, leader.pipeline._select_samples
+    leader.advance_pipeline()
+
+    def select_slowly(step_count):
+        leader.now += 0.4 * MAX_REVISION_S
+        return select_samples(step_count)
+
+    pipeline._select_samples = select_slowly
+    departure = commands.Departure(0, "operator", 0, STEP_COUNT, False)
+    leader.run.apply_command(commands.DepartClients([departure], commands.Withdrawal(0, 10, 1)), b"")
+    pipeline.revise_windows()
+    assert leader.advance_pipeline() == [0, 1, 2] and leader.now < 2 * MAX_REVISION_S
+
+
+@pytest.mark.parametrize("is_used", [False, True])
+def test_queued_error_drops_no_sample_that_a_repeated_request_has_used(is_used):
+    leader, changes = Leader(depth=1), Mock(is_idle=False, submit_change=lambda action: action())
+    changes.seals.is_exposed.return_value = False
+    reports = SampleReports(leader.run, Mock(), changes, Mock())
+    leader.advance_pipeline()
+    reports.handle_unreadable_samples(leader.pipeline, UnreadableResult(0, 1, 0, [0], "", 0), 0.0)
+    if is_used:
+        leader.run.apply_command(leader.finish_window(0), b"")
+    changes.is_idle = True
+    reports.process_errors()
+    assert changes.propose_change.called != is_used

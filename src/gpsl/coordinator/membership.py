@@ -125,6 +125,11 @@ class Membership:
                 # It tries again, and unless its data is restored it times out.
                 self.report_problem(client, SAMPLE_LIST_CHANGED, is_outage=True)
             elif leave.reason == "announced":
+                if (
+                    not self._run.is_finished
+                    and self._run.departures[client].reason in commands.GUARDED_REASONS
+                ):
+                    return True  # The drop guard counts it until its announcement is on record.
                 self._proposer.call_when_committed(
                     lambda: self._sessions.send_request(client, wire.Departed("announced"))
                 )
@@ -231,7 +236,7 @@ class Membership:
     def _may_return(self, client: int, reason: commands.DepartureReason) -> bool:
         """A client that keeps failing while it is connected must not cost one timeout after another."""
         run = self._run
-        if reason == "accepted" and not run.is_present(client):
+        if reason in ("accepted", "announced") and not run.is_present(client):
             return run.departures[client].may_return
         if reason == "no_progress" or (reason == "accepted" and client in self._sessions):
             has_defect = client in self.problems and client not in self.outage_clients

@@ -36,6 +36,8 @@ from gpsl.schedule.windows import PlannedWindow
 
 MAX_OPENING_S = 0.5
 """Further windows open in the next call. Hundreds with substitutes would look like a hung leader."""
+MAX_REVISION_S = 2.0
+"""After this long, a change of rows closes the remaining untrained windows. The next attempt opens them."""
 MAX_UNANSWERED_WEIGHTS_BYTES = 16 * 2**20
 MIN_REQUEST_BYTES = 2**12
 """What a request without weights counts for: the gateways' and the clients' work on it."""
@@ -322,8 +324,11 @@ class Pipeline:
                 suspended.spec.window,
             )
             selections = {i: (w.start, w.selection) for i, w in self.windows.items() if i < first_window}
+        deadline = self._environment.get_time() + MAX_REVISION_S
         for index in range(first_window, self._next_to_open):
             plan, window = run.planned_windows[index - run.window_count], self.windows.get(index)
+            if window and window.phase is Phase.FORWARD and self._environment.get_time() > deadline:
+                break
             remaining_samples = int(self._schedule.get_remaining_counts(self.cursor).sum())
             step_count = self._get_step_count(plan, completed_steps, remaining_samples)
             if window and (step_count, plan.trains_client) != (window.step_count, window.spec.trains_client):

@@ -22,6 +22,9 @@ from gpsl.sampling.draws import draw_admission_offsets, draw_return_offsets
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.sampling.returns import can_return_after
 
+MAX_KEPT_ROWS = 2**22
+"""A return selects its kept windows in one call, which must not look like a hung leader."""
+
 
 def plan_admission(run: RunState, client: int, allocation: Allocation) -> AdmitClient:
     """Return the entry after which `client` has the slots of a member that departed at the opening."""
@@ -51,6 +54,8 @@ def plan_keeping_return(run: RunState, client: int, append_block: Callable[[], N
     assert run.epoch
     schedule, steps = run.epoch.schedule, run.list_planned_steps()
     row_count = (steps[-1] - run.step_count) * run.settings.training.batch_size
+    if row_count > MAX_KEPT_ROWS:
+        return None
     stop_row = int(schedule.used_counts.sum()) + row_count
     can_return = can_return_after(schedule, row_count)
     if not all(

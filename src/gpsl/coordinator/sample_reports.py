@@ -5,6 +5,7 @@ that its window waits and its request is repeated:
 - for a burst of unreadable samples, until `departure_timeout_s` has passed, because it may be an outage;
 - while a second process of the client may have the samples;
 - while the drop guard refuses the loss, or the sum of the window may have been read;
+- until the evaluation before its window, since early stopping may end the run there;
 - for inputs above the epoch's limit, until an operator accepts them or drops the client.
 """
 
@@ -41,6 +42,7 @@ class _HeldReport:
     """How long consecutive reports have shown an outage. A gap counts as two retry intervals at most."""
     guarded_loss: GuardedLoss | None = None
     has_outlier: bool = False
+    awaits_evaluation: bool = False
 
 
 @dataclasses.dataclass
@@ -118,6 +120,9 @@ class SampleReports:
             and held.window.phase is held.phase
             and client in held.window.missing_clients
         }
+        for (client, _), held in self._held.items():
+            if held.awaits_evaluation and not self._run.is_evaluation_due(held.window.spec.completed_steps):
+                held.awaits_evaluation, self._retry_times[client] = False, now
         for client in [client for client, time in self._retry_times.items() if time <= now]:
             del self._retry_times[client]
             pipeline.requests.repeat_requests(client)
@@ -144,6 +149,9 @@ class SampleReports:
             detail = f"a sample is unreadable ({event.detail}), but its other process may have it; retrying"
             self._report_problem(client, detail, is_outage=True)
             self._hold_report(window, client, now)
+            return
+        if run.is_evaluation_due(window.spec.completed_steps):
+            self._hold_report(window, client, now).awaits_evaluation = True
             return
         head_allocation = run.opening.allocations[client] if run.opening else None
         tail_count = len(positions) - (head_allocation.head_count if head_allocation else 0)
@@ -194,6 +202,7 @@ class SampleReports:
             if (
                 run.epoch
                 and run.epoch.schedule.is_active[client]
+                and window.spec.window >= run.window_count  # Or else a repeated request has read the sample.
                 and window.computes_sample(client, position)
             ):
                 groups.setdefault((client, detail), set()).add(position)
