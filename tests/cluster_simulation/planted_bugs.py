@@ -183,8 +183,8 @@ def unseal_windows_after_their_key(monkeypatch):
 
 
 def keep_samples_of_discarded_windows(monkeypatch):
-    def plan_unsealing(run):
-        return UnsealWindows(run.window_count)
+    def plan_unsealing(run, kept_window_count):
+        return UnsealWindows(run.window_count + kept_window_count)
 
     monkeypatch.setattr(seals, "plan_discard", plan_unsealing)
     monkeypatch.setattr(operations, "plan_discard", plan_unsealing)

@@ -12,7 +12,7 @@ from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.registration import check_registration
 from gpsl.coordinator.row_changes import build_withdrawal
 from gpsl.coordinator.run_leader import RunLeader
-from gpsl.coordinator.seals import changes_sealed_rows, plan_discard
+from gpsl.coordinator.seals import count_unchanged_windows, plan_discard
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
 from gpsl.ledger.metric_goal import MetricGoal
@@ -56,15 +56,18 @@ def _may_change_windows(request: api.ChangeRequest) -> bool:
 def _discard_sealed_windows(
     clients: list[int], operator: str, proposer: Proposer, run_leader: RunLeader | None
 ) -> None:
-    """Drop the samples of the sealed windows, if the departure of `clients` would change their rows."""
+    """Discard the sealed windows, from the first whose rows the departure of `clients` changes."""
     run = proposer.proposed.run
     assert run
     departures = [build_departure(run, client, "operator", False) for client in clients]
-    if clients and changes_sealed_rows(run, commands.DepartClients(departures, build_withdrawal(run))):
+    if not departures:
+        return
+    kept_count = count_unchanged_windows(run, commands.DepartClients(departures, build_withdrawal(run)))
+    if kept_count < len(run.sealed_windows):
         if run_leader:
-            run_leader.changes.discard_sealed_windows(run.sealed_windows[0].attempt, operator)
+            run_leader.changes.discard_sealed_windows(run.sealed_windows[0].attempt, operator, kept_count)
         else:
-            proposer.propose(plan_discard(run), operator=operator)
+            proposer.propose(plan_discard(run, kept_count), operator=operator)
 
 
 def _exclude_clients(

@@ -114,10 +114,10 @@ class RowChanges:
             elif self._get_time() > window.phase_started_at + retry_s:
                 self._leader.discard_speculation()
 
-    def discard_sealed_windows(self, attempt: int, operator: str = "") -> None:
+    def discard_sealed_windows(self, attempt: int, operator: str = "", kept_window_count: int = 0) -> None:
         """Drop their samples, if `attempt` has sealed one of them. Call it in an action."""
         if any(seal.attempt == attempt for seal in self._run.sealed_windows):
-            self.seals.discard_windows(operator)
+            self.seals.discard_windows(operator, kept_window_count)
             self._leader.discard_speculation()
 
     def propose_change(self, command: commands.Command, operator: str = "", first_window: int = -1) -> None:

@@ -7,11 +7,12 @@ Rules:
 - A window is exposed if its key has arrived, or if an earlier leader has sealed it. Only the leader that has
   sealed a window can unseal it, while it is not exposed and no connection can still deliver its key.
 - An exposed window keeps its rows, activations and labels. If it cannot be repeated with them, training waits
-  until an operator drops its samples.
+  until an operator drops its samples, and those of the later sealed windows, whose gradients depend on it.
 """
 
 import copy
 import functools
+import itertools
 import logging
 from collections import Counter
 
@@ -124,10 +125,10 @@ class Seals:
     def resume_sealing(self) -> None:
         self._is_unsealing = False
 
-    def discard_windows(self, operator: str) -> None:
+    def discard_windows(self, operator: str, kept_window_count: int) -> None:
         """Drop the samples of the exposed windows. Call it as a `RowChanges` action."""
-        self._proposer.propose(plan_discard(self._run), operator=operator)
-        self._first_unexposed_window = self._run.window_count
+        self._proposer.propose(plan_discard(self._run, kept_window_count), operator=operator)
+        self._first_unexposed_window = self._run.first_unsealed_window
         self.guarded_loss = self._changed_window = None
 
     def find_changed_window(self, pipeline: Pipeline | None) -> Window | None:
@@ -169,20 +170,33 @@ class Seals:
         self._uncommitted_seals -= Counter([window_index])
 
 
-def changes_sealed_rows(run: RunState, command: commands.Command) -> bool:
+def count_unchanged_windows(run: RunState, command: commands.Command) -> int:
+    """Count the oldest sealed windows whose rows survive both `command` and the discard of the later ones."""
     if not run.sealed_windows:
-        return False
-    changed_run = copy.deepcopy(run)
-    changed_run.apply_command(command, b"")
-    selections, new_selections = run.select_sealed_samples(), changed_run.select_sealed_samples()
-    return len(selections) != len(new_selections) or not all(map(has_same_rows, selections, new_selections))
+        return 0
+    selections = run.select_sealed_samples()
+
+    def count_equal_selections(*changes: commands.Command) -> int:
+        changed_run = copy.deepcopy(run)
+        for change in changes:
+            changed_run.apply_command(change, b"")
+        return sum(
+            itertools.takewhile(bool, map(has_same_rows, selections, changed_run.select_sealed_samples()))
+        )
+
+    count = count_equal_selections(command)
+    if count == len(selections):
+        return len(run.sealed_windows)
+    return count if count and count_equal_selections(plan_discard(run, count), command) == count else 0
 
 
-def plan_discard(run: RunState) -> commands.DiscardSealedWindows:
+def plan_discard(run: RunState, kept_window_count: int) -> commands.DiscardSealedWindows:
     """A boundary step loses only its tail. The next epoch's order is independent of its head."""
     positions: dict[int, list[int]] = {}
     rows = slice(run.get_remaining_samples() if run.opening else None)
-    for clients, window_positions, *_ in run.select_sealed_samples():
+    for clients, window_positions, *_ in run.select_sealed_samples()[kept_window_count:]:
         for client, position in zip(clients[rows].tolist(), window_positions[rows].tolist(), strict=True):
             positions.setdefault(client, []).append(position)
-    return commands.DiscardSealedWindows(run.step_count, {c: sorted(positions[c]) for c in sorted(positions)})
+    return commands.DiscardSealedWindows(
+        run.step_count, {c: sorted(positions[c]) for c in sorted(positions)}, kept_window_count
+    )

@@ -243,6 +243,10 @@ class Gateway:
         for peer in list(self._peers.values()):
             if peer.client is not None and roster.replicas != previous_replicas:
                 peer.channel.send(wire.Admission(peer.client, roster.replicas))
+                if peer.is_silent:  # The client would take that message for a working connection.
+                    peer.channel.close()
+                    self.remove_peer(peer)
+                    continue
             if peer.identity.role == "client" and peer.has_sent_hello:
                 self._admit_client(peer)
 

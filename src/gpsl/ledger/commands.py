@@ -332,11 +332,13 @@ class UnsealWindows(_Command, frozen=True, tag="UnsealWindows"):
 
 
 class DiscardSealedWindows(_Command, frozen=True, tag="DiscardSealedWindows"):
-    """Drops the samples of all sealed windows, so that no later sum of this epoch contains one of them."""
+    """Drops the samples of sealed windows, so that no later sum of this epoch contains one of them."""
 
     step: int
     positions: dict[int, list[int]]
     """By client. Their slots are holes."""
+    kept_window_count: int = 0
+    """This many of the oldest stay sealed."""
 
     @property
     def sample_count(self) -> int:

@@ -437,7 +437,7 @@ class RunState(msgspec.Struct):
                     self.epoch.schedule.drop_samples(client, positions)
                     counts[client] = counts.get(client, 0) + len(positions)
                 self.discarded_sample_count += command.sample_count
-                self._unseal_windows(self.window_count)
+                self._unseal_windows(self.window_count + command.kept_window_count)
                 self.gradient_exponents = self.committed_gradient_exponents
             case _:
                 assert isinstance(command, commands.VoidOpening)
