@@ -164,3 +164,12 @@ def test_run_of_another_task_is_refused_before_the_task_is_imported(monkeypatch,
     assert "'other:Task'" in str(failure) and "'clinic:Task'" in str(failure)
     send.assert_called_once_with(LEADER, wire.Problem(str(failure)))
     resources.get_engine.assert_not_called()
+
+
+def test_refused_process_tells_the_next_leader():
+    client = Client()
+    assert client.sent_messages[-1].refusal_age_s is None
+    client.get_time = Mock(side_effect=[10.0, 13.0])
+    client.receive_message(wire.Refusal(wire.SECOND_PROCESS_DETAIL))
+    client.receive_message(wire.Announcement(2, RUN_ID, RunSettings(), 0, 5))
+    assert client.sent_messages[-1].refusal_age_s == 3.0

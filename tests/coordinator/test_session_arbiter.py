@@ -68,3 +68,12 @@ def test_second_process_drops_no_sample_until_the_first_has_been_gone_for_the_ti
     assert not leader.arbiter.confirm_unreadable_samples(CLIENT, ["a"])
     leader.now = 301
     assert leader.arbiter.confirm_unreadable_samples(CLIENT, ["a"])
+
+
+@pytest.mark.parametrize(("refusal_age_s", "has_conflict"), [(1.0, True), (301.0, False), (None, False)])
+def test_new_leader_learns_of_the_first_process_from_the_refused_one(refusal_age_s, has_conflict):
+    arbiter = Leader().arbiter
+    assert arbiter.admit_session(CLIENT, 0, SECOND_PROCESS, refusal_age_s)
+    assert arbiter.get_conflicting_clients() == [CLIENT] * has_conflict
+    assert arbiter.confirm_unreadable_samples(CLIENT, ["a"]) != has_conflict
+    assert arbiter.admit_session(CLIENT, 1, FIRST_PROCESS) == has_conflict

@@ -107,6 +107,7 @@ class ClientProtocol:
         self.uploads = UploadQueue()
         self._environment = environment
         self._process_id = process_id
+        self._refused_at: float | None = None
         self._masker = masker
         self._neighbor_keys: dict[int, MaskingKey] = {}
         self._announcements: dict[int, wire.Announcement] = {}
@@ -164,6 +165,8 @@ class ClientProtocol:
                 if message.unreachable_replica is not None:
                     self._replace_connection(message.unreachable_replica)
             elif isinstance(message, wire.Refusal):
+                if message.detail == wire.SECOND_PROCESS_DETAIL:
+                    self._refused_at = self._environment.get_time()
                 self._environment.report_failure(
                     RefusedError(f"replica {replica} refused the client: {message.detail}")
                 )
@@ -218,6 +221,7 @@ class ClientProtocol:
                 self._chain_hash,
                 self._masker.own_key,
                 self._process_id,
+                None if self._refused_at is None else self._environment.get_time() - self._refused_at,
             )
         )
         if self._is_leaving:

@@ -384,7 +384,7 @@ class RunLeader:
         client = event.client
         self.membership.timers.record_contact(client)  # A restarted client may be refused at first.
         is_new_process = self.arbiter.is_new_process(client, event.process_id)
-        if not self.arbiter.admit_session(client, gateway, event.process_id):
+        if not self.arbiter.admit_session(client, gateway, event.process_id, event.refusal_age_s):
             return
         has_new_key = self.sessions.record_masking_key(client, event.masking_key)
         if has_new_key and self._has_masks_in_flight(client):

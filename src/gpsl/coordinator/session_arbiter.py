@@ -41,8 +41,14 @@ class SessionArbiter:
     def is_new_process(self, client: int, process_id: int) -> bool:
         return self._process_ids.get(client, process_id) != process_id
 
-    def admit_session(self, client: int, gateway: int, process_id: int) -> bool:
+    def admit_session(
+        self, client: int, gateway: int, process_id: int, refusal_age_s: float | None = None
+    ) -> bool:
         """Open the session that `gateway` has accepted, or close it. Return whether it is open."""
+        if refusal_age_s is not None and client not in self._process_ids:  # An earlier leader has refused it.
+            refused_at = self._get_time() - refusal_age_s
+            self._conflict_ends[client] = refused_at + self._conflict_duration_s
+            self._takeover_ends[client] = refused_at + self._get_timeout_s()
         is_new_process = self.is_new_process(client, process_id)
         if is_new_process and self._sessions.get_gateway(client) not in (None, gateway):
             self.record_conflict(client)

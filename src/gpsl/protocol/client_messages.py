@@ -92,6 +92,8 @@ class Join(Message):
     masking_key: MaskingKey
     process_id: int = 0
     """Random for each start of the client. It tells a reconnection from a second host."""
+    refusal_age_s: Annotated[float, Meta(ge=0)] | None = None
+    """The time since a leader last refused this process in favour of another one."""
 
 
 class Inventory(Message):

@@ -152,6 +152,7 @@ class SessionOpened(Message):
     client: int
     masking_key: MaskingKey
     process_id: int = 0
+    refusal_age_s: float | None = None
 
 
 class SessionRefused(Message):
