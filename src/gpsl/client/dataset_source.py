@@ -22,6 +22,8 @@ class DatasetSource:
     """Whether the validation set depends on the random state, which every epoch must then repeat."""
     _deterministic_epoch: int | None = None
     """The epoch that was loaded last, if loading it drew no random numbers."""
+    _last_call: tuple[int, int] | None = None
+    """The arguments of `call_load_dataset`."""
 
     @property
     def has_validation(self) -> bool:
@@ -30,7 +32,7 @@ class DatasetSource:
 
     def load_training_dataset(self, epoch: int) -> Dataset[Any]:
         validation = self._try_load_validation_dataset() if epoch and not self.is_split_random else None
-        seed_epoch = 0 if self.is_split_random else epoch
+        seed_epoch = self._get_seed_epoch(epoch)
         dataset, is_random = self.call_load_dataset(epoch, seed_epoch)
         self._deterministic_epoch = None if is_random else epoch
         # `load_dataset` may store the rest of a `random_split` for `load_validation_dataset`.
@@ -45,6 +47,17 @@ class DatasetSource:
             return None
         dataset, is_random = self.call_load_dataset(epoch, epoch - 1)
         return dataset if is_random else None
+
+    def is_last_loaded(self, epoch: int) -> bool:
+        return self.engine.last_loaded_epoch == epoch and self._last_call == (
+            epoch,
+            self._get_seed_epoch(epoch),
+        )
+
+    def repeat_load(self, epoch: int) -> None:
+        """Repeat the calls that opened `epoch`, for their effect on objects that the Task reuses."""
+        self.call_load_dataset(epoch, self._get_seed_epoch(epoch))
+        self._try_load_validation_dataset()
 
     def restore_task_datasets(self) -> None:
         """Call `load_dataset` if the Task lacks what that stores for this client's validation."""
@@ -64,11 +77,16 @@ class DatasetSource:
         """Return the dataset, and whether loading it drew random numbers."""
         task, initial_states = self.engine.task, self._seed_construction(seed_epoch)
         attributes = dict(vars(task))
+        self._last_call, self.engine.last_loaded_epoch = None, epoch
         dataset = task.load_dataset(dataclasses.replace(self.context, epoch=epoch))
+        self._last_call = epoch, seed_epoch
         if any(attributes.get(name, value) is not value for name, value in vars(task).items()):
             self.engine.loaded_clients.clear()
         self.engine.loaded_clients.add(self.client_index)
         return dataset, self._encode_states() != initial_states
+
+    def _get_seed_epoch(self, epoch: int) -> int:
+        return 0 if self.is_split_random else epoch
 
     def _seed_construction(self, epoch: int) -> bytes:
         """Return the encoded states of the seeded generators."""

@@ -104,6 +104,8 @@ class ClientEngine:
             self.unseeded_generator_paths = self.task_generators.find_unseeded_paths(
                 lambda: load_task(settings)
             )
+        self.last_loaded_epoch: int | None = None
+        """That of the last `load_dataset` call on `task`, for any client."""
         self.loaded_clients: set[int] = set()
         """The clients whose `load_dataset` has run on `task`, with no attribute overwritten since."""
         self.output_shape: tuple[int, ...] = ()

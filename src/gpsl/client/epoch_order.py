@@ -77,11 +77,12 @@ def _restore_order(reader: RowReader, view: object, probes: dict[int, bytes]) ->
     current = compute_fingerprints(reader, list(probes))
     if _reproduces_probes(current, probes):  # A permuted column need not determine the order.
         return True
+    reader.is_shared |= not current.items() <= probes.items()
     base = copy.copy(reader)  # It shares the generators, whose paths determine the augmentations.
     if view is not reader.dataset:
         base.dataset = view
         if _reproduces_probes(remapped := compute_fingerprints(base, list(probes)), probes):
-            reader.dataset = view
+            reader.dataset, reader.is_shuffled_in_place = view, True
             return True
         if has_same_labels(probes, current):
             return True

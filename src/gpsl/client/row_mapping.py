@@ -14,7 +14,7 @@ from typing import Any
 
 import numpy as np
 import torch
-from torch.utils.data import ConcatDataset, Subset
+from torch.utils.data import ConcatDataset, Dataset, Subset
 
 MAX_SNAPSHOT_BYTES = 256 * 2**20
 """Of one dataset's columns. A `Subset` gets its fraction, because simulated clients may share a table."""
@@ -39,6 +39,20 @@ def copy_wrappers(dataset: Any) -> Any:
         dataset = copy.copy(dataset)
         dataset.datasets = list(map(copy_wrappers, dataset.datasets))
     return dataset
+
+
+def collect_dataset_ids(dataset: Any) -> set[int]:
+    """Return the `id` of `dataset` and of each dataset that it wraps."""
+    ids, stack = set[int](), [dataset]
+    while stack:
+        if id(dataset := stack.pop()) not in ids:
+            ids.add(id(dataset))
+            if isinstance(dataset, Subset | ConcatDataset):
+                stack += [dataset.dataset] if isinstance(dataset, Subset) else dataset.datasets
+            stack += [
+                value for value in getattr(dataset, "__dict__", {}).values() if isinstance(value, Dataset)
+            ]
+    return ids
 
 
 def record_order(dataset: Any, max_bytes: int = MAX_SNAPSHOT_BYTES) -> Callable[[], Any]:

@@ -29,6 +29,9 @@ class RowReader:
         self.engine = engine
         self.dataset: Any = dataset
         """`preserve_orders` may replace it with a view."""
+        self.is_shared = False
+        """Whether the dataset's samples may depend on which epoch `load_dataset` was last called for."""
+        self.is_shuffled_in_place = False
         self.order_error: str | None = None
         self.pending_order_check: Callable[[], str | None] | None = None
         """Returns the new `order_error`. It raises during an outage, and is then repeated."""

@@ -31,6 +31,7 @@ from gpsl.client.records import (
     restore_run_directory,
     write_withdrawal,
 )
+from gpsl.client.row_mapping import collect_dataset_ids
 from gpsl.client.row_reader import RowReader
 from gpsl.client.sample_errors import find_unreadable_ranges, measure_burst
 from gpsl.client.sample_list import (
@@ -186,6 +187,7 @@ class ClientWorker:
             raise DataError(f"its dataset is empty, but had {previous_count} samples")
         self._inventory_id = request.request_id
         samples.save(self._lists_directory)
+        self._restore_dataset_state(data.loader, request.epoch)
         data.content_probes, input_magnitude, data.label_magnitude = probe_content(data.loader, samples)
         unreadable = {
             index
@@ -381,8 +383,21 @@ class ClientWorker:
             sample_ids = self._engine.task.get_sample_ids(dataset)
             samples = SampleList.from_dataset(loader.row_count, sample_ids, self._salt)
         self._epochs = {index: data for index, data in self._epochs.items() if abs(index - epoch) == 1}
+        for other in (data.loader for data in self._epochs.values()):
+            if other.is_shared or collect_dataset_ids(dataset) & collect_dataset_ids(other.dataset):
+                loader.is_shared = other.is_shared = True
+                loader.is_shuffled_in_place |= other.is_shuffled_in_place
         self._epochs[epoch] = _EpochData(loader, samples)
         return self._epochs[epoch]
+
+    def _restore_dataset_state(self, loader: SampleLoader, epoch: int) -> None:
+        """Undo a later `load_dataset` call's changes to a reused dataset, such as those of `set_epoch`.
+
+        A Task that shuffles in place is exempt, because its next order depends on the number of calls.
+        """
+        if loader.is_shared and not loader.is_shuffled_in_place and not self._source.is_last_loaded(epoch):
+            with self._preserve_orders(), convert_task_errors("load_dataset"):
+                self._source.repeat_load(epoch)
 
     def _open_allocation(self, allocation: Allocation) -> _EpochData:
         data = self._epochs.get(allocation.epoch) or self._load_epoch(allocation.epoch)
@@ -460,6 +475,7 @@ class ClientWorker:
             raise DataError(f"its dataset has none of the {len(rows)} samples of epoch {allocation.epoch}")
         needs_magnitude = allocation.max_label_magnitude and not data.content_probes
         if needs_magnitude or allocation.content_probes not in (b"", data.content_probes):
+            self._restore_dataset_state(data.loader, allocation.epoch)
             content_probes, _, data.label_magnitude = probe_content(data.loader, samples)
             if is_other_content(allocation.content_probes, content_probes):
                 raise SampleListChangedError("the samples are not those that were committed for this epoch")
@@ -501,6 +517,8 @@ class ClientWorker:
 
     def _load_chunk(self, chunk: _Chunk) -> tuple[Any, torch.Tensor]:
         loader = chunk.data.loader
+        assert chunk.data.allocation
+        self._restore_dataset_state(loader, chunk.data.allocation.epoch)
         loader.check_order()
         try:
             inputs, labels = loader.load_rows(chunk.dataset_rows, *chunk.key)
@@ -510,12 +528,12 @@ class ClientWorker:
             raise_if_host_error(error)
             raise _UnreadableChunkError from error
         if loader.layout is None:
-            self._epochs.pop(chunk.data.allocation.epoch, None)  # type: ignore[union-attr]
+            self._epochs.pop(chunk.data.allocation.epoch, None)
             raise DataError("the dataset became readable after it was loaded; it will be loaded again")
-        limit = chunk.data.allocation and chunk.data.allocation.max_input_magnitude
+        limit = chunk.data.allocation.max_input_magnitude
         if limit and magnitude > limit:
             raise _InputOutlierError("inputs", magnitude, limit)
-        limit = chunk.data.allocation and chunk.data.allocation.max_label_magnitude
+        limit = chunk.data.allocation.max_label_magnitude
         if limit and chunk.data.label_magnitude > limit:
             raise _InputOutlierError("labels", chunk.data.label_magnitude, limit)
         return inputs, labels
