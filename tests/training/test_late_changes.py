@@ -200,6 +200,81 @@ def test_validation_does_not_roll_back_a_large_global():
     )
 
 
+class BankMetricTask(MemoryBankTask):
+    def compute_metrics(self, outputs, labels):
+        return {"bank": MEMORY_BANK[0].item()}
+
+
+def test_validation_reads_the_committed_value_of_a_large_global():
+    MEMORY_BANK.zero_()
+    run = build_run(BankMetricTask)
+    initial_state, (inputs, labels) = run.state, run.batches[0]
+    run.train_windows()
+    run.state = initial_state
+    run.send_request(messages.BeginEvaluation(0, state_digest=DIGEST, layout=run.layout, thread_count=1))
+    activations = run.engine.run_validation(run.versions[0], inputs)
+    run.send_request(messages.EvaluateRows(0, 0, activations, labels.numpy().data.cast("B")))
+    (reply,) = run.send_request(messages.FinishEvaluation(0, step=0, missing_clients=[]))
+    assert reply.result.metrics["bank"] == 0 < MEMORY_BANK[0]
+
+
+class SchedulerCounterTask(ConfigurableTask):
+    def build_scheduler(self, optimizer, total_steps):
+        self.count = 0
+
+    def state_dict(self):
+        return {"count": self.count}
+
+    def load_state_dict(self, state):
+        self.count = state["count"]
+
+
+def test_new_leader_validates_before_its_task_has_a_state_dict():
+    run = build_run(SchedulerCounterTask)
+    run.replace_trainer()
+    request = messages.BeginEvaluation(0, state_digest=DIGEST, layout=run.layout, thread_count=1)
+    assert isinstance(*run.send_request(request), messages.EvaluationBegun)
+
+
+class SharedCounterHookTask(CountingTask):
+    def build_client_optimizer(self, parameters):
+        def set_rate(optimizer, *_):
+            optimizer.param_groups[0]["lr"] = 0.001 if self.step > CHANGE_STEP else 0.02
+
+        optimizer = self.build_optimizer(parameters)
+        optimizer.register_step_pre_hook(set_rate)
+        return optimizer
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a hook may only log what it reads")
+def test_hook_that_depends_on_the_server_side_step_count_is_refused_in_a_pipeline():
+    with pytest.raises(TrainerFailedError, match="depend on timing"):
+        build_run(SharedCounterHookTask, PipelineSettings(1, 2)).train_windows()
+
+
+class LayerScheduleTask(CountingTask):
+    def build_server_model(self):
+        self.server = super().build_server_model()
+        return self.server
+
+    def build_optimizer(self, parameters):
+        return torch.optim.SGD([{"params": [parameter]} for parameter in parameters], 0.02)
+
+    def build_scheduler(self, optimizer, total_steps):
+        factors = [self.config["decay"] ** index for index in range(len(optimizer.param_groups))]
+        return torch.optim.lr_scheduler.LambdaLR(optimizer, [lambda _, f=f: f for f in reversed(factors)])
+
+    def change_loss(self, loss):
+        self.server.requires_grad_(True)
+        return loss
+
+
+def test_unfrozen_layer_joins_one_of_several_equal_groups_only_if_their_rates_are_equal():
+    assert_same_weights(LayerScheduleTask, variant="partly_frozen", decay=1)
+    with pytest.raises(TrainerFailedError, match="has no group for it"):
+        build_run(LayerScheduleTask, variant="partly_frozen", decay=0.5).train_windows()
+
+
 class RandomLossTask(ConfigurableTask):
     def compute_loss(self, outputs, labels):
         return super().compute_loss(outputs + torch.randn_like(outputs), labels)

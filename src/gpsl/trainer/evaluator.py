@@ -1,6 +1,7 @@
 """Computes validation metrics on a committed state, apart from the model that is being trained."""
 
 import contextlib
+import copy
 import functools
 import logging
 import math
@@ -32,7 +33,7 @@ from gpsl.model.precision import select_precision
 from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import seed_generators
 from gpsl.model.state_codec import decode_state
-from gpsl.model.task import Task
+from gpsl.model.task import Task, list_declared_names
 from gpsl.model.tensors import WeightsCodec, decode_rows, get_torch_dtype
 from gpsl.protocol import trainer_messages as messages
 from gpsl.settings import RunSettings
@@ -66,6 +67,8 @@ class Evaluator:
         self._preserve_shared_state = trained.preserve_shared_state
         self._preserve_state_dict = trained.task_state.preserve_state_dict
         self._variables = trained.task_state.variables
+        self._has_shared_state_dict = False
+        """Whether `Task.state_dict` covers a global variable, which both instances of the Task share."""
         self._variables_tree: dict[str, Any] = {}
         self._halves: list[torch.nn.Module] = []
         self._device = device
@@ -95,7 +98,7 @@ class Evaluator:
     def handle_request(
         self, request: messages.EvaluationRequest, read_blob: Callable[[bytes], bytes]
     ) -> messages.EvaluationReply | messages.StateUnreadable:
-        loads_state = isinstance(request, messages.BeginEvaluation)
+        loads_state = self._has_shared_state_dict or isinstance(request, messages.BeginEvaluation)
         try:
             with (
                 self._preserve_state_dict() if loads_state else contextlib.nullcontext(),
@@ -143,6 +146,12 @@ class Evaluator:
         self._task_attributes.load_attributes(trees["server"])
         TaskState(self._task, self._variables, self._task_attributes).load_state(trees)
         self._variables_tree = trees.get("task", {})
+        variable_names = {name for path in self._variables.list_values() for name in path.split(".")}
+        self._has_shared_state_dict = bool(
+            variable_names
+            and self._variables_tree.get("state_dict")
+            and variable_names & list_declared_names(self._task)
+        )
         self._model.eval()
         self._generators = PrivateGenerators((self._model, self._task))
         self._shared_modules = [module for module in self._model.modules() if module in modes]
@@ -203,6 +212,8 @@ class Evaluator:
             self._variables.reset_attributes()
             self._variables.restore_local_objects(self._variables_tree)
             self._variables.load_attributes(self._variables_tree)
+        if self._has_shared_state_dict and (state_dict := self._variables_tree.get("state_dict")):
+            self._task.load_state_dict(copy.deepcopy(state_dict))
 
     def _finish_evaluation(self, request: messages.FinishEvaluation) -> messages.EvaluationFinished:
         clients = sorted(self._rows.keys() - request.missing_clients)

@@ -16,8 +16,8 @@ GroupNames = list[list[str | None]]
 """The parameter names of each group. None is a tensor that is not a parameter of the model."""
 
 
-GroupIndices = dict[torch.Tensor, int | None]
-"""The group that each parameter joins once it is unfrozen. None: the Task leaves it out of the optimizer."""
+GroupIndices = dict[torch.Tensor, list[int]]
+"""The groups that each parameter may join once it is unfrozen. Empty if the Task leaves it out."""
 
 
 def list_optimized_tensors(optimizer: Optimizer | None) -> list[torch.Tensor]:
@@ -62,7 +62,7 @@ def find_group_indices(
     def describe_options(group: dict[str, Any]) -> dict[str, str]:
         return {key: repr(value) for key, value in group.items() if key not in ("params", "param_names")}
 
-    indices: GroupIndices = dict.fromkeys(parameters if unfrozen_groups else ())
+    indices: GroupIndices = {parameter: [] for parameter in parameters if unfrozen_groups}
     for unfrozen_index, unfrozen_group in enumerate(unfrozen_groups):
         members = set(unfrozen_group["params"])
         matches = [
@@ -70,9 +70,12 @@ def find_group_indices(
             for index, group in enumerate(optimizer.param_groups)
             if describe_options(group) == describe_options(unfrozen_group)
         ]
+        matches.sort()
+        if matches and (not matches[0][0] or len(unfrozen_groups) == len(optimizer.param_groups)):
+            del matches[1:]  # Otherwise neither a member nor the index identifies the group.
         for parameter in members:
             if matches:
-                indices[parameter] = min(matches)[-1]
+                indices[parameter] = [match[-1] for match in matches]
             else:
                 indices.pop(parameter, None)
     return indices
@@ -86,12 +89,16 @@ def add_unfrozen_parameters(
     for name, parameter in unfrozen.items():
         if parameter in optimized:
             continue
-        if not optimizer or parameter not in indices:
+        if (
+            not optimizer
+            or parameter not in indices
+            or len({float(optimizer.param_groups[i].get("lr") or 0) for i in indices[parameter]}) > 1
+        ):
             raise TaskError(
                 f"the parameter {name!r} was unfrozen during the run, but the optimizer has no group for it; "
                 "leave it trainable, and schedule its group's learning rate from 0"
             )
-        if (index := indices[parameter]) is not None:
+        for index in indices[parameter][:1]:
             optimizer.param_groups[index]["params"].append(parameter)
 
 

@@ -46,13 +46,14 @@ class TaskState:
     @contextlib.contextmanager
     def preserve_state_dict(self) -> Iterator[None]:
         """Undo what another instance of the Task does in the block to a global that `state_dict` covers."""
-        with convert_task_errors("Task.state_dict"):
+        content = b""
+        with contextlib.suppress(Exception):  # Before the first restore, it may lack an attribute.
             content = encode_tree(self._task.state_dict())
         try:
             yield
         finally:
             with convert_task_errors("Task.load_state_dict"):
-                if encode_tree(self._task.state_dict()) != content:
+                if content and encode_tree(self._task.state_dict()) != content:
                     self._task.load_state_dict(decode_tree(content))
 
     def save_state(self) -> dict[str, Any]:
