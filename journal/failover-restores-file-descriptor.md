@@ -6,4 +6,4 @@
 - **Cause:** A descriptor is an integer, and integers are restored.
 - **Fix:** During the check before the first step, `os.open` returns a marked integer. An attribute that holds one is refused by name.
 - **Test:** `tests/training/test_unusual_state.py`.
-- **Limit:** the result of `fileno()`, and a descriptor that is opened after step 4, are not detected.
+- **Limit:** the result of `fileno()`, and a descriptor that is opened after step 4, [were not detected at first](failover-copies-fileno.md).

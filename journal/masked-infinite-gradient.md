@@ -6,4 +6,4 @@ But a root mean square after a ReLU has one for every channel of zeros, and ReLU
 The gateway now sends such rows. It pauses the run only if that client then reports a weight gradient that is not finite, so the client is
 not blamed. Test: `tests/end_to_end/test_masked_gradient.py`.
 
-A quantized `gradient_dtype` cannot represent a single NaN, so such a model still pauses with it.
+A quantized `gradient_dtype` needed [a code for NaN](quantized-nan-spreads.md).

@@ -6,4 +6,4 @@
 - **Cause:** `split_model` registers layers in the order of their first use, and 0.3.0 stopped counting reads of metadata.
 - **Fix:** For a state without [names](optimizer-order-failover.md), the optimizer is built while the half has the order of the stored keys.
 - **Test:** `tests/training/test_parameter_structure.py`.
-- **Still open:** if the order of the client half changed, so did its fingerprint. Such a run is refused with an error.
+- **Later:** if the order of the client half changed, so did its fingerprint. That has [a fix of its own](upgrade-reorders-client-layers.md).

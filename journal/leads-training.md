@@ -1,0 +1,26 @@
+# Leads on Tasks and the trainer
+
+| Lead | Outcome |
+| --- | --- |
+| A value that a client-side scheduler shares changes after step 4 | [Refused](scheduler-reads-server-state.md) |
+| The same with a client-side optimizer's hook | Open, and a known issue. It needs an explicit `pipeline_depth` above 1. |
+| An object read under another name, a flag read only in evaluation, an extension's statics, after step 4 | No new attempt: the trainer has no name or value to compare. docs/tasks.md states the limit. |
+| A penalty that begins after step 4 | [Refused](late-penalty-dropped.md) |
+| An upgrade between 0.2.0's verdict and its restart | [Fixed](upgrade-interrupts-restart.md) |
+| The plain loop fails twice | [Refused](failed-check-is-skipped.md) |
+| A string input skips the mixing check | No longer so: `share_first_sample` compares strings |
+| Validation rolls back a large global | [Fixed](validation-rolls-back-global.md) |
+| A generator in a scheduler's closure | [Fixed](scheduler-generator-unseeded.md) |
+| The build omits bfloat16 | [Fixed](build-omits-bfloat16.md) |
+| Rare mixing of samples is accepted | Unchanged. At the usual probability of 0.5 it [escapes once in a million seeds](random-mixing-accepted.md), and no number of probes excludes every probability. |
+| A continuation is refused before a trial's verdict | Unchanged. It needs `automatic_schedule`, and works after the verdict. |
+| A continuation refuses data without ids that was replaced as a whole | Unchanged. The client cannot tell it from changed data that still has the borrowed samples. |
+| Master weights are refused | [Fixed](master-weights-refused.md) |
+| A rate that the Task sets, under `--lr-factor` | [Fixed](own-rate-ignores-factor.md), except in an optimizer's own `step` method |
+| A comment needs `accept-build` | [Fixed](comment-changes-build.md) |
+| A random or stateful loss counts as auxiliary | [Fixed](unseeded-validation.md) for a random one. A stateful one gets the mean of its batches' losses, as in a plain loop. |
+| An evaluator's exception is logged as "cannot load the Task" | No longer so: the evaluator answers every exception with `EvaluationFailed` |
+| Refusals for timm's gradient checkpointing and DINOv3 | Both are right: a checkpointed ResNet never calls `layer1`, and DINOv3's blocks need the grid's size. The messages now point to `layer1`'s last child and to `patch_embed`. |
+| Groups with equal options are no longer refused | A hole if the scheduler gave them different rates, and neither a member nor the index identified the group. Unfreezing then pauses the run by name. Test: tests/training/test_late_changes.py. |
+| torch 2.6 never ran | A reading found no public name newer than 2.6, but cannot vouch for the private ones. The requirement is now 2.13, the oldest tested version. |
+| `hf:` weights fail with "timeout is too large" | Not gpsl. With `HF_HUB_ETAG_TIMEOUT=1500000000`, a second plain `hf_hub_download` after 7 s fails alike: httpcore2 passes that timeout to `epoll` when it connects. |
