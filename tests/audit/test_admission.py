@@ -61,3 +61,21 @@ def test_biased_admission_fails(tmp_path, monkeypatch, change_offsets, promise, 
         readmission, "draw_admission_offsets", lambda *a: change_offsets(draw_admission_offsets(*a))
     )
     assert_violation(admit_and_audit(open_epoch_without_client(), tmp_path), promise, text)
+
+
+def test_second_admitted_client_gets_its_share_of_the_later_rows(tmp_path):
+    run = RecordedRun([2000, 2000, 12_000, 2000], 32, epochs=2)
+    for client in (2, 3):
+        run.depart_client(client)
+    while run.state.get_remaining_samples() >= 32:
+        run.commit_windows(1)
+    run.open_epoch(absent_clients=[2, 3])
+    while run.state.epoch.index == 0 or run.state.get_remaining_samples() > 1000:
+        run.commit_windows(1)
+    for client in (2, 3):
+        run.admit_client(client)
+        assert run.readmit_client(client)
+    counts = run.state.epoch.schedule.get_remaining_counts()
+    assert counts[3] == pytest.approx(counts[:2].mean(), rel=0.15)
+    result = run.commit_windows().audit(tmp_path)
+    assert result.passed, format_audit(result)

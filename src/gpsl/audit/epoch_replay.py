@@ -101,7 +101,7 @@ class EpochReplay:
         self._undrawn = self.registered - self.head_counts
         self._block_count = 0
         self._logged: Array = np.empty(0, CLIENT_DTYPE)
-        self._cursor = self._vacant_count = self._released_count = 0
+        self._cursor = self._vacant_count = 0
         self._end = int(self._undrawn.sum())
         self._inserted_offsets: Array = np.empty(0, np.int64)  # Sorted, on the scale of `_cursor`.
         self._inserted_clients: Array = np.empty(0, CLIENT_DTYPE)
@@ -158,7 +158,8 @@ class EpochReplay:
 
     @property
     def passed_slot_count(self) -> int:
-        return int(self.head_counts.sum()) + self._cursor - self._released_count
+        """Include the slots that admitted clients have missed."""
+        return max(0, int(self.registered.sum()) - self.sequence_length)
 
     def reopen_epoch(self, allocations: list[Allocation | None]) -> "EpochReplay":
         """Return this epoch with other allocations, and with its head used."""
@@ -208,7 +209,6 @@ class EpochReplay:
         slots = slots[slots != client]
         self._logged = np.concatenate([slots, self._logged])
         self._cursor -= len(slots)
-        self._released_count += planned_slots - len(slots)
 
     def readmit_client(self, client: int, offsets: Array, planned_rows: int, planned_slots: int) -> int:
         """Return the number of samples that come back."""

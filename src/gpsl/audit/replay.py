@@ -412,9 +412,9 @@ class _RunReplay:
         client, offsets = command.client, np.frombuffer(command.offsets, UINT32)
         name, epoch = self._check_departed_client(client, command.step), self._get_epoch()
         sample_count, later_count = command.allocation.sample_count, epoch.sequence_length
+        missed_count, passed_count = sample_count - len(offsets), epoch.passed_slot_count
         self._update_holdings(client, sample_count)
         epoch.add_absent_member(client, command.allocation, offsets, self._holdings[client])
-        missed_count, passed_count = sample_count - len(offsets), epoch.passed_slot_count
         if not is_missed_count_plausible(missed_count, sample_count, passed_count, later_count):
             self._findings.add_violation(
                 "P4",

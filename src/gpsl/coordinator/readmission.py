@@ -27,11 +27,14 @@ MAX_KEPT_ROWS = 2**22
 
 
 def plan_admission(run: RunState, client: int, allocation: Allocation) -> AdmitClient:
-    """Return the entry after which `client` has the slots of a member that departed at the opening."""
+    """Return the entry after which `client` has the slots of a member that departed at the opening.
+
+    The slots that an earlier admitted client has missed count as passed, although none was in the sequence.
+    """
     assert run.epoch
     sequence = run.epoch.schedule.sequence
     offsets = draw_admission_offsets(
-        sequence.consumed_count + sum(other.head_count for other in run.epoch.allocations if other),
+        max(0, int(run.epoch.schedule.sample_counts.sum()) - len(sequence)),
         len(sequence),
         allocation.sample_count,
         run.settings.training.get_order_seed(),
