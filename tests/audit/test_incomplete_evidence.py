@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from gpsl.audit.run import audit_run, format_audit
-from gpsl.audit.sample_lookup import find_sample_uses
+from gpsl.audit.sample_lookup import find_sample_uses, format_lookup
 from gpsl.client.records import RECORDS_FORMAT_VERSION, RecordsHeader
 from gpsl.client.sample_list import SampleList
 from tests.audit.recorded_run import RecordedRun, encode_records, get_verdict
@@ -55,3 +55,14 @@ def test_numeric_id_is_not_read_as_an_index_if_the_list_of_ids_is_lost(tmp_path)
     run.write_files(tmp_path)
     lookup = find_sample_uses("17", tmp_path / "sample-lists", tmp_path / "records" / "clinic-0")
     assert (lookup.uses, lookup.unsearched_epochs) == ([], [(run.run_id.hex(), 0)])
+
+
+@pytest.mark.parametrize("is_corrupt", [False, True])
+def test_lookup_names_a_corrupt_file(tmp_path, is_corrupt):
+    RecordedRun([32], 8).commit_windows().write_files(tmp_path)
+    (path,) = tmp_path.glob("records/clinic-0/*/samples-*")
+    content = bytearray(path.read_bytes())
+    content[len(content) // 4] ^= is_corrupt
+    path.write_bytes(content)
+    lookup = find_sample_uses("17", tmp_path / "sample-lists", path.parent.parent)
+    assert (f"{path} was not searched" in format_lookup(lookup)) == is_corrupt

@@ -16,6 +16,7 @@ from gpsl.client.records import CHAIN_FILE_NAME, merge_revisions, read_sample_re
 from gpsl.client.sample_list import is_digest_of_ids, read_sample_ids
 from gpsl.errors import GpslError
 from gpsl.ledger.chain import ChainFile, Link, count_valid_links, decode_links
+from gpsl.storage.records import RECORD_HEADER, iterate_records
 
 MAX_SIMILAR_IDS = 5
 _RUN_DIRECTORY_PATTERN = re.compile("([0-9a-f]{2})+")
@@ -40,6 +41,8 @@ class SampleLookup(msgspec.Struct, frozen=True):
     """Run id and epoch, where no sample list is saved and the id is not a dataset index."""
     similar_ids: list[str]
     """If the id is in no list, some listed ids that may be another spelling of its path."""
+    damaged_files: dict[str, int]
+    """For each file with a corrupt or torn record, the offset of that record."""
 
 
 def find_sample_uses(sample_id: str, lists_directory: Path, records_directory: Path) -> SampleLookup:
@@ -67,12 +70,16 @@ def find_sample_uses(sample_id: str, lists_directory: Path, records_directory: P
         ]
         directories = [path for path in directories if any(path.glob("samples-*"))]
         uses = {use for directory in directories for use in _search_run(directory, find_index)}
+        paths = sorted(path for directory in directories for path in directory.glob("samples-*"))
+        damaged_files = {str(path): offset for path in paths if (offset := _find_damage(path)) is not None}
     except OSError as error:
         raise GpslError(f"cannot read {error.filename}: {error.strerror}") from error
     if not directories:
         raise GpslError(f"{records_directory} holds no records of a run; expected one client's records")
     suggestions = [] if listed_digests else sorted(similar_ids)[:MAX_SIMILAR_IDS]
-    return SampleLookup(sample_id, sorted(uses), bool(listed_digests), sorted(unsearched_epochs), suggestions)
+    return SampleLookup(
+        sample_id, sorted(uses), bool(listed_digests), sorted(unsearched_epochs), suggestions, damaged_files
+    )
 
 
 def format_lookup(lookup: SampleLookup) -> str:
@@ -97,7 +104,15 @@ def format_lookup(lookup: SampleLookup) -> str:
             f"run {run_id}, epoch {epoch} was not searched: no sample list is saved for it. "
             "If the Task has no sample ids, pass a dataset index."
         )
+    for path, offset in lookup.damaged_files.items():
+        lines.append(f"{path} was not searched from byte {offset:,} on: its record there is corrupt or torn")
     return "\n".join(lines)
+
+
+def _find_damage(path: Path) -> int | None:
+    content = path.read_bytes()
+    offset = sum(RECORD_HEADER.size + len(payload) for payload in iterate_records(content))
+    return offset if offset < len(content) else None
 
 
 def _find_similar_ids(sample_id: str, ids: list[str]) -> Iterator[str]:
