@@ -1,5 +1,6 @@
 """Changes of the replicas during a run, and replicas with different builds."""
 
+import dataclasses
 import re
 from collections import Counter
 
@@ -11,7 +12,7 @@ from gpsl.ledger import commands
 from gpsl.protocol import operator_messages as api
 from gpsl.protocol.trainer_messages import TrainerStarted
 from tests.cluster_simulation.replica_changes import run_change_seed
-from tests.cluster_simulation.test_liveness import disable_logging, run_with_fault  # noqa: F401
+from tests.cluster_simulation.test_liveness import SCENARIO, disable_logging, run_with_fault  # noqa: F401
 from tests.consensus.replica_sets import build_addresses
 from tests.deterministic import planted_bugs
 from tests.deterministic.checker import CHANGE_KINDS, SafetyViolation
@@ -29,7 +30,6 @@ def test_changes_under_random_faults_break_no_promise():
 @pytest.mark.parametrize(
     ("plant_bug", "message"),
     [
-        (planted_bugs.count_learners, "durable on"),
         (planted_bugs.forget_replicas_at_restart, "committed|is false after"),
     ],
 )
@@ -43,6 +43,25 @@ def test_changes_under_random_faults_detect_a_planted_bug(plant_bug, message, mo
                 # Conflicting commits may precede the expected violation, which a later seed must then show.
                 if re.search(message, str(error)) or not str(error).endswith("was committed"):
                     raise
+
+
+def test_a_commit_by_added_replicas_is_detected(monkeypatch):
+    """Under random faults, another check nearly always finds this bug before the durability check can."""
+
+    def isolate_voters(simulation, leader):
+        def start_two_added_replicas():
+            for node in list(cluster.add_nodes())[:2]:  # The change waits for the third.
+                node.start()
+
+        cluster = simulation.cluster
+        cluster.checker._check_quorum_intersection = lambda *_: None
+        simulation.operator.submit_request(api.ChangeReplicas(build_addresses("xyz")))
+        cluster.scheduler.schedule(1.0, start_two_added_replicas)
+        cluster.scheduler.schedule(3.0, cluster.network.partition, {leader.replica_id, 3, 4})
+
+    planted_bugs.count_learners(monkeypatch)
+    with pytest.raises(SafetyViolation, match="durable on"):
+        run_with_fault(isolate_voters, scenario=dataclasses.replace(SCENARIO, sample_counts=[600] * 4))
 
 
 def test_moving_all_replicas_costs_one_election_and_no_client():
