@@ -1,12 +1,15 @@
-"""A client that was absent when the run began lengthens the learning-rate horizon when it enters."""
+"""A client that was absent when the horizon was set lengthens the learning-rate horizon when it enters."""
+
+import time
 
 import pytest
 
 from gpsl.ledger import commands
 from gpsl.protocol import operator_messages as api
-from tests.end_to_end.cluster import SAMPLE_COUNTS, Cluster
+from tests.end_to_end.cluster import BATCH_SIZE, SAMPLE_COUNTS, Cluster
+from tests.end_to_end.command import Simulation
 from tests.end_to_end.test_automatic_schedule import AUTOMATIC, SLOW_TASK
-from tests.end_to_end.test_continuation import EXACT, assert_equals_plain_training, list_rates
+from tests.end_to_end.test_continuation import EXACT, assert_equals_plain_training, continue_run, list_rates
 from tests.training.tasks import build_task
 
 pytestmark = pytest.mark.slow
@@ -37,8 +40,51 @@ def test_admission_equals_plain_training_with_the_longer_schedule(cluster, clien
     assert_equals_plain_training(result, task, rates)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a trial's plan needs a fixed horizon")
-def test_admission_during_a_trial_lengthens_the_horizon(tmp_path):
+def test_admission_during_a_trial_lengthens_the_horizon_and_keeps_the_verdict(tmp_path):
     with Cluster(tmp_path, replica_count=1) as cluster:
         first_total_steps, total_steps = admit_clients(cluster, [0], SLOW_TASK, epochs=2, **AUTOMATIC)
+        assert cluster.resume_run(500).run.schedule.awaits_verdict
+        cluster.resume_run()
+        run = cluster.wait_until(lambda status: status.run.predecessor).run
     assert first_total_steps < total_steps
+    assert run.predecessor.reason.startswith("the trial's")
+
+
+@pytest.mark.parametrize("last_count", [8, 9], ids=["no boundary step", "boundary step"])
+def test_entry_at_an_opening_equals_plain_training_with_the_longer_schedule(tmp_path, last_count):
+    sample_counts = [160, 8, 8, 8, last_count, 96]
+    config = {"optimizer": "adamw", "scheduler": "cosine", "sample_counts": sample_counts}
+    tables = {"training": {"epochs": 3, **EXACT}, "population": {"sample_counts": sample_counts}}
+    _, result = Simulation(tmp_path, [(2, "join", [5])], task=config, **tables).run_to_end()
+    assert result.list_commands(commands.OpenEpoch)[1].extended_total_steps == len(result.steps)
+    [initialization], task = result.list_commands(commands.InitializeRun), build_task(config)
+    entry_step = -(-sum(sample_counts[:-1]) // BATCH_SIZE)
+    rates = list_rates(task, initialization.total_steps)[:entry_step]
+    assert_equals_plain_training(result, task, rates + list_rates(task, len(result.steps))[entry_step:])
+
+
+def test_return_after_a_continuation_equals_plain_training_with_the_longer_schedule(cluster):
+    config = {"optimizer": "adamw", "scheduler": "cosine", "sample_counts": SAMPLE_COUNTS}
+    client, task = SAMPLE_COUNTS.index(max(SAMPLE_COUNTS)), build_task(config)
+    first_total_steps = cluster.start_run(config, 5, **EXACT).run.total_steps
+    cluster.act_on_clients("depart", [client])
+    try:
+        cluster.wait_until(lambda status: status.run.departures)
+        cluster.call_leader(api.ChangeSettings({"training_hours": format_closed_hours(), "time_zone": "UTC"}))
+        continue_run(cluster, epochs=3)
+    finally:
+        cluster.act_on_clients("start", [client])
+    cluster.wait_until(lambda status: not status.run.departures)
+    cluster.call_leader(api.ChangeSettings({"training_hours": ""}))
+    result = cluster.finish_run()
+    assert [command.total_steps for command in result.list_commands(commands.ReadmitClient)] == [
+        len(result.steps)
+    ]
+    rates = list_rates(task, first_total_steps)[:5] + list_rates(task, len(result.steps))[5:]
+    assert_equals_plain_training(result, task, rates)
+
+
+def format_closed_hours():
+    """Return training hours that exclude the next two hours."""
+    hour = time.gmtime().tm_hour
+    return f"{(hour + 3) % 24:02}:00-{(hour + 4) % 24:02}:00"

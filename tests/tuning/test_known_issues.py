@@ -1,4 +1,4 @@
-"""Open bugs of the automatic schedule and of rehearsals. README.md lists them."""
+"""The open bug of the automatic schedule, which is why it is not the default. README.md lists it."""
 
 import msgspec
 import pytest
@@ -8,7 +8,6 @@ from torch import nn
 import gpsl
 from gpsl.simulation.workload import Workload
 from gpsl.tuning.rehearsal import rehearse_run
-from tests.tuning.test_rehearsed_data import build_epoch_workload
 
 pytestmark = pytest.mark.filterwarnings("ignore:Detected call of `lr_scheduler.step")
 
@@ -64,9 +63,3 @@ def measure_r2(**training):
 def test_short_regression_on_unscaled_targets_keeps_the_accuracy_of_exact_training():
     deficits = [measure_r2(seed=seed) - measure_r2(seed=seed, automatic_schedule=True) for seed in (1, 2, 3)]
     assert sum(deficits) / len(deficits) < 0.005
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rehearsal takes the planned step count")
-def test_rehearsal_ends_with_the_last_epoch_of_a_shrinking_dataset():
-    """Epochs of 10, 9, 8 and 7 samples fill 9 batches of 4."""
-    assert len(rehearse_run(build_epoch_workload({"growth": -1})).windows) == 9

@@ -1,5 +1,7 @@
 """The samples that a rehearsal trains and validates on, and the step at which it ends."""
 
+import itertools
+
 import msgspec
 import pytest
 import torch
@@ -66,7 +68,7 @@ def build_epoch_workload(config, **training):
 def list_training_labels(config):
     workload = build_epoch_workload(config)
     data = PooledData(workload, [], ClientEngine(build_run_settings(workload), CPU))
-    labels = torch.stack([labels for _, labels in data.iterate_training_batches()])
+    labels = torch.stack([labels for _, labels in itertools.islice(data.iterate_training_batches(), 10)])
     assert labels.shape == (10, 4)
     return labels.flatten().tolist()
 
@@ -75,6 +77,16 @@ def list_training_labels(config):
 def test_each_epoch_trains_on_its_own_dataset(growth):
     expected = [100 * epoch + row for epoch in range(3) for row in range(SAMPLE_COUNT + growth * epoch)]
     assert sorted(list_training_labels({"epoch_offset": 100, "growth": growth})[: len(expected)]) == expected
+
+
+@pytest.mark.parametrize(
+    ("growth", "expected_lengths"),
+    [(-1, [2, 1, 1, 1, 1, 1, 1, 1]), (0, [2, 1, 2, 2, 1, 2]), (2, [2, 1, 2, 1, 3, 4])],
+)
+def test_windows_follow_the_size_of_each_epoch(growth, expected_lengths):
+    """Epochs of 10, 9, 8 and 7 samples fill 9 batches of 4."""
+    windows = rehearse_run(build_epoch_workload({"growth": growth}, window_steps=8)).windows
+    assert [window.step_count for window in windows] == expected_lengths
 
 
 @pytest.mark.parametrize("damage", ["nan", "error", "shape"])

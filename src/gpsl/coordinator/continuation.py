@@ -9,7 +9,6 @@ import copy
 import numpy as np
 from msgspec.structs import replace
 
-from gpsl.coordinator.membership import is_excluded_by_operator
 from gpsl.errors import GpslError
 from gpsl.ledger.commands import (
     AdmitClient,
@@ -55,21 +54,26 @@ def plan_continuation(run: RunState | None, request: api.ContinueRun) -> Continu
 
 
 def extend_horizon(run: RunState, admission: AdmitClient) -> AdmitClient:
-    """Return `admission` with a horizon that covers its client. A trial's plan needs a fixed horizon."""
-    if run.schedule and run.schedule.awaits_verdict:
-        return admission
-    training, client = run.settings.training, admission.client
+    """Return `admission` with a horizon that covers its client."""
     run = replace(
         run, epoch=copy.deepcopy(run.epoch), departures={**run.departures}, holdings={**run.holdings}
     )
     run.apply_command(admission, b"")
-    del run.departures[client]
+    return replace(admission, total_steps=compute_return_horizon(run, admission.client))
+
+
+def compute_return_horizon(run: RunState, client: int) -> int | None:
+    """Return the horizon after the return of the departed `client`, if it exceeds the current one."""
     assert run.epoch
-    sample_count = _estimate_remaining_samples(run, training.epochs) + admission.allocation.sample_count
-    if not can_restore_slots(run.epoch.schedule, client):
-        sample_count -= run.epoch.schedule.count_missed_samples(client)
-    total_steps = min(_count_total_steps(run, sample_count, training.max_steps), MAX_TOTAL_STEPS)
-    return replace(admission, total_steps=total_steps) if total_steps > run.total_steps else admission
+    if client not in run.departures:
+        return None
+    schedule = run.epoch.schedule
+    run = replace(run, departures={c: departure for c, departure in run.departures.items() if c != client})
+    sample_count = _estimate_remaining_samples(run, run.settings.training.epochs)
+    sample_count += int(schedule.get_unused_counts()[client])
+    if not can_restore_slots(schedule, client):
+        sample_count -= schedule.count_missed_samples(client)
+    return _compute_longer_horizon(run, sample_count)
 
 
 def select_borrowed_samples(run: RunState) -> Selection:
@@ -80,7 +84,7 @@ def select_borrowed_samples(run: RunState) -> Selection:
 
 
 def adapt_opening(run: RunState, opening: OpenEpoch) -> OpenEpoch | ReopenEpoch:
-    """Return the entry for `opening`, which is `opening` itself unless it follows a continuation."""
+    """Return the entry for `opening`, with the horizon that a continuation or an entering client needs."""
     command: OpenEpoch | ReopenEpoch = opening
     training, sample_count = run.settings.training, run.get_remaining_samples()
     if run.epoch and run.is_epoch_provisional:
@@ -91,10 +95,22 @@ def adapt_opening(run: RunState, opening: OpenEpoch) -> OpenEpoch | ReopenEpoch:
             ]
         )
         sample_count = -sum(allocation.head_count for allocation in command.allocations if allocation)
-    if run.rate_change is None or run.rate_change.previous_total_steps == run.total_steps:
+    members = get_sample_counts(opening.allocations)
+    sample_count += (training.epochs - opening.epoch) * sum(members.values())
+    if run.rate_change and run.rate_change.previous_total_steps != run.total_steps:
+        return replace(command, total_steps=_count_total_steps(run, sample_count, training.max_steps))
+    if run.epoch is None or command is not opening or opening.epoch >= training.epochs or run.sealed_windows:
         return command
-    sample_count += (training.epochs - opening.epoch) * sum(get_sample_counts(opening.allocations).values())
-    return replace(command, total_steps=_count_total_steps(run, sample_count, training.max_steps))
+    if all(run.epoch.get_allocation(client) and client not in run.departures for client in members):
+        return opening
+    return replace(opening, extended_total_steps=_compute_longer_horizon(run, sample_count))
+
+
+def _compute_longer_horizon(run: RunState, remaining_samples: int) -> int | None:
+    total_steps = _count_total_steps(
+        run, remaining_samples, run.settings.training.max_steps or MAX_TOTAL_STEPS
+    )
+    return total_steps if total_steps > run.total_steps else None
 
 
 def _estimate_remaining_samples(run: RunState, epochs: int) -> int:
@@ -108,7 +124,7 @@ def _estimate_pool_size(run: RunState) -> int:
     """Count the samples of the clients that a later epoch is expected to have."""
     assert run.epoch
     counts = run.holdings | get_sample_counts(run.epoch.allocations)
-    absent = {c for c, d in run.departures.items() if d.implies_offline or is_excluded_by_operator(d)}
+    absent = {c for c, d in run.departures.items() if d.implies_offline or d.is_exclusion}
     return sum(counts[client] for client in counts.keys() - absent) or sum(counts.values())
 
 

@@ -5,8 +5,10 @@ import logging
 from collections.abc import Callable, Mapping
 
 import numpy as np
+from msgspec.structs import replace
 
 from gpsl.coordinator.blocks import propose_block
+from gpsl.coordinator.continuation import compute_return_horizon
 from gpsl.coordinator.drop_guard import GuardedLoss, check_departures
 from gpsl.coordinator.presence import Presence
 from gpsl.coordinator.proposer import Proposer
@@ -208,18 +210,20 @@ class Membership:
             self.depart_clients({client: timeout.reason for client, timeout in timeouts.items()})
 
     def _readmit_client(self, client: int, on_return: Callable[[int], None], may_reselect: bool) -> None:
-        """Only a `RowChanges` action `may_reselect` the rows of the planned windows."""
+        """Only a `RowChanges` action `may_reselect` the planned windows, or change the horizon."""
         if self._get_returnable_allocation(client) is None:
             return
         if drop := plan_missed_drop(self._run, client):
             self._proposer.propose(drop)
-        if command := plan_keeping_return(self._run, client, self._propose_block):
+        total_steps = compute_return_horizon(self._run, client)
+        command = plan_keeping_return(self._run, client, self._propose_block)
+        if command and not total_steps:  # Other rates would change a sealed window's sum.
             self._propose_return(command, True, on_return)
-        elif (command := plan_reselecting_return(self._run, client, self._propose_block)) is None:
+        elif (command := command or plan_reselecting_return(self._run, client, self._propose_block)) is None:
             self._returning_clients.add(client)
             self._postponed_returns[client] = self._get_progress()
         elif may_reselect:
-            self._propose_return(command, False, on_return)
+            self._propose_return(replace(command, total_steps=total_steps), False, on_return)
         else:
             self._changes.submit_change(lambda: self._readmit_client(client, on_return, may_reselect=True))
 
@@ -290,5 +294,4 @@ def build_departure(
 
 
 def is_excluded_by_operator(departure: commands.Departure | None) -> bool:
-    """Return whether an operator has dropped the client and not added it again."""
-    return departure is not None and departure.reason in ("operator", "revoked") and not departure.may_return
+    return departure is not None and departure.is_exclusion

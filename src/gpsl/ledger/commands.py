@@ -158,6 +158,8 @@ class OpenEpoch(_Command, frozen=True, tag="OpenEpoch"):
     head_slots: bytes
     total_steps: int | None = None
     """Corrects the learning-rate horizon of a `ContinueRun` that no step has followed yet."""
+    extended_total_steps: int | None = None
+    """The horizon once the epoch has begun, if a client that enters takes the run beyond the current one."""
 
 
 class ReopenEpoch(_Command, frozen=True, tag="ReopenEpoch"):
@@ -225,6 +227,11 @@ class Departure(msgspec.Struct, frozen=True):
     last_known_count: int | None = None
     """Stands for its holdings in the reports of losses, while it has none in this run."""
     has_reconnected: bool = False
+
+    @property
+    def is_exclusion(self) -> bool:
+        """Whether an operator has dropped the client and not added it again."""
+        return self.reason in ("operator", "revoked") and not self.may_return
 
     @property
     def implies_offline(self) -> bool:
@@ -296,6 +303,8 @@ class ReadmitClient(_Command, frozen=True, tag="ReadmitClient"):
     """The uint32 offsets of the client's holes among them."""
     limits_share: bool = True
     """Whether a departed client's missed slots count as a deferral. Not before format 5."""
+    total_steps: int | None = None
+    """As in `AdmitClient`."""
 
 
 class DropSamples(_Command, frozen=True, tag="DropSamples"):

@@ -300,6 +300,7 @@ class RunState(msgspec.Struct):
                 self._update_holdings(get_sample_counts(command.allocations))
                 if not command.head_slots:
                     self._begin_pending_epoch()
+                    self._extend_horizon(command.extended_total_steps)
             case commands.ReopenEpoch():
                 self._reopen_epoch(command)
             case commands.DrawBlock():
@@ -459,13 +460,17 @@ class RunState(msgspec.Struct):
         self.departures[client] = msgspec.structs.replace(
             self.departures[client], dropped_samples=sample_count, may_return=True
         )
-        if command.total_steps:
+        self._extend_horizon(command.total_steps)
+
+    def _extend_horizon(self, total_steps: int | None) -> None:
+        if total_steps:
             assert not self.sealed_windows
             self._begin_rate_change()
-            self.total_steps = command.total_steps
+            self.total_steps = total_steps
 
     def _readmit_client(self, command: commands.ReadmitClient) -> None:
         assert self.epoch
+        self._extend_horizon(command.total_steps)
         self.epoch.schedule.readmit_client(
             command.client,
             np.frombuffer(command.offsets, INDEX_DTYPE),
@@ -482,7 +487,7 @@ class RunState(msgspec.Struct):
     def _commit_window(self, command: commands.CommitWindow, payload: bytes) -> Effects:
         assert self.epoch and self.schedule and command.window == self.window_count
         sample_count = command.step_count * self.settings.training.batch_size
-        if self.opening:
+        if opening := self.opening:
             selection: Selection | None = self.select_boundary_samples(command.max_substitute_rounds)
             self._begin_pending_epoch()
         else:
@@ -503,6 +508,7 @@ class RunState(msgspec.Struct):
         self.state_digest = command.state_digest
         self.weights_digests.append(command.weights_digest)
         del self.planned_windows[0], self.sealed_windows[:1]
+        self._extend_horizon(opening.extended_total_steps if opening else None)
         self._plan_windows(command.schedule or self.schedule)
         while len(self.weights_digests) > self.window_count + 1 - self.planned_windows[0].weights_version:
             released.append(self.weights_digests.pop(0))

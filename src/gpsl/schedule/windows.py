@@ -59,21 +59,28 @@ def fill_pipeline(planned_windows: list[PlannedWindow], schedule: WindowSchedule
 
 
 def plan_windows(
-    length: RunLength, get_schedule: Callable[[int], WindowSchedule], pipeline: PipelineSettings
+    length: RunLength,
+    get_schedule: Callable[[int], WindowSchedule],
+    pipeline: PipelineSettings,
+    pool_sizes: Iterator[int] | None = None,
 ) -> Iterator[WindowPlan]:
     """Yield an undisturbed run's windows. `get_schedule` receives the step count after each commit.
 
     The pipeline drains at the end of an epoch, and a step that spans two epochs is a window of its own.
+    `pool_sizes` replaces `length.pool_size` with a value for each epoch, and the run ends with the last one.
     """
     batch_size, pool_size, total_steps = length
     planned: list[PlannedWindow] = []
-    index = drained_index = completed_steps = 0
+    index = drained_index = completed_steps = epoch_start = epoch_end = 0
     while completed_steps < total_steps:
+        while (used_samples := completed_steps * batch_size) >= epoch_end:
+            if not (epoch_size := next(pool_sizes, 0) if pool_sizes else pool_size):
+                return
+            epoch_start, epoch_end = epoch_end, epoch_end + epoch_size
         fill_pipeline(planned, get_schedule(completed_steps), index)
         window = planned.pop(0)
-        epoch_samples = completed_steps * batch_size % pool_size
-        remaining_steps = min((pool_size - epoch_samples) // batch_size, total_steps - completed_steps)
-        if remaining_steps == 0 or epoch_samples < batch_size:
+        remaining_steps = min((epoch_end - used_samples) // batch_size, total_steps - completed_steps)
+        if remaining_steps == 0 or used_samples - epoch_start < batch_size:
             drained_index = index
         step_count = max(
             1, min(pipeline.get_window_steps(completed_steps, window.window_steps), remaining_steps)

@@ -55,6 +55,8 @@ class ClientUpdater:
     def __init__(
         self, half: ModelHalf, pipeline: PipelineSettings, total_steps: int, training: TrainingSettings
     ) -> None:
+        self.restart_state = b""
+        """The initial state, if a trial of release 0.2.0 has failed and its windows are still in flight."""
         self._half = half
         self._pipeline = pipeline
         self._training = training
@@ -91,6 +93,8 @@ class ClientUpdater:
         `gradients` holds each parameter's mean over the window, or is None without a backward phase.
         """
         position, failure = window.position, None
+        if self.restart_state:  # The client half already has its initial weights again.
+            gradients = None
         previous_schedule = None if self._is_replanned else self.get_schedule(position.completed_steps)
         if self._is_replanned:
             self._controller.state.replanned_step = position.completed_steps + position.step_count
@@ -115,6 +119,7 @@ class ClientUpdater:
             "loss_curvature": list(self._loss_curvature),
             "meter": vars(self._meter),
             "integrator": self._integrator.save_state() if self._integrator else {},
+            **({"initial_state": self.restart_state} if self.restart_state else {}),
         }
 
     def load_state(self, tree: dict[str, Any]) -> None:
@@ -130,10 +135,13 @@ class ClientUpdater:
             controller.state.client_training_steps = saved["client_training_steps"]
             if saved["mode"] == "exact":
                 controller.state.exact_reason = saved["reason"]
+        self.restart_state = tree.get("initial_state", b"") if controller.state.exact_reason else b""
         self._restrict_schedule()
 
     def apply_rate_change(self, change: RateChange) -> None:
-        self._controller.handle_continuation(change.completed_steps, change.previous_total_steps)
+        # If only an entering client has changed the horizon, an open trial keeps its plan and its verdict.
+        if not (self.is_in_trial and change.previous_training == self._training):
+            self._controller.handle_continuation(change.completed_steps, change.previous_total_steps)
         self._is_replanned = True
 
     def _restrict_schedule(self) -> None:
@@ -148,7 +156,9 @@ class ClientUpdater:
         if self._pipeline.client_update == "integrated" and self._pipeline.round_factor >= MAX_ROUND_FACTOR:
             state.exact_reason = LARGE_CLIENT_REASON  # Release 0.3.0 gave such a half stale windows.
         if state.exact_reason:
-            state.trial = self._integrator = None
+            state.trial = None
+            if self._pipeline.client_update != "integrated":  # Otherwise the integrator has the moments.
+                self._integrator = None
 
     def _advance_to_last_step(self, step_count: int) -> list[float]:
         """Return each parameter group's learning rate, summed over the window's steps."""
@@ -199,7 +209,8 @@ class ClientUpdater:
     def _step_with_scaled_rate(self, window: WindowPosition, gradients: Gradients) -> None:
         """Step the Task's optimizer at the rate of the window's last step, scaled by the window's length."""
         rates = None
-        if not window.is_exact:
+        # A stored run that has become exact has no `client_lr_power` that suits its planned windows.
+        if not (window.is_exact or self._controller.state.exact_reason):
             scale = self._controller.get_update_scale(window.completed_steps + window.step_count / 2)
             factor = scale * window.step_count**self._pipeline.client_lr_power
             rates = [rate * factor for rate in self._read_rates()]

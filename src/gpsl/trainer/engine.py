@@ -7,7 +7,7 @@ does not depend on how the two sequences interleave.
 
 import statistics
 from collections.abc import Generator, Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import torch
 from msgspec.structs import replace
@@ -15,13 +15,12 @@ from msgspec.structs import replace
 from gpsl.model.loading import load_task
 from gpsl.model.state_codec import Snapshot, decode_state
 from gpsl.protocol.trainer_messages import RunPlan
-from gpsl.settings import PipelineSettings, RunSettings, WindowSchedule
+from gpsl.settings import PipelineSettings, RateChange, RunSettings, WindowSchedule
 from gpsl.trainer.client_guard import ClientGradientGuard, ClientHalfGuard
 from gpsl.trainer.client_update import ClientUpdater, TrainedWindow, WindowPosition
 from gpsl.trainer.cpu.threads import set_trainer_threads
 from gpsl.trainer.halves import SplitModel
 from gpsl.trainer.server_step import ServerTrainer, WindowBatches
-from gpsl.trainer.stored_restart import complete_restart
 
 CLIENT_TREE_COUNT = 3
 """The number of trees that `save_client_state` adds."""
@@ -63,8 +62,19 @@ class TrainingEngine:
         self._reset_client_updater(total_steps)
 
     def restore_state(self, state: memoryview, plan: RunPlan) -> None:
-        self.plan, model, change, trees = plan, self.model, plan.rate_change, decode_state(state)
-        trees = complete_restart(trees)
+        self._restore_trees(decode_state(state), plan)
+
+    def _restart_model(self, completed_steps: int) -> None:
+        """Complete the restart of a failed trial of release 0.2.0, which has reset only the client half."""
+        updater, plan = self.client_updater, self.plan
+        trees, updater.restart_state = decode_state(memoryview(updater.restart_state)), b""
+        change = RateChange(completed_steps, plan.total_steps, 1.0)
+        self._restore_trees(
+            trees | {"client_update": updater.save_state()}, replace(plan, rate_change=change)
+        )
+
+    def _restore_trees(self, trees: dict[str, Any], plan: RunPlan) -> None:
+        self.plan, model, change = plan, self.model, plan.rate_change
         self._set_threads(plan.pipeline)
         if change:
             previous_settings = replace(self._settings, training=change.previous_training or self._training)
@@ -96,6 +106,8 @@ class TrainingEngine:
     ) -> Generator[None, None, TrainedWindow]:
         """Run the window's server-side steps, and yield between them."""
         delay_windows = window.number - window.weights_version
+        if self.client_updater.restart_state and not delay_windows:
+            self._restart_model(window.completed_steps)
         self.model.seed_private_generators(window.number)
         losses, loss_curvature = yield from self.server_trainer.run_steps(
             window.number, window.completed_steps, batches, self.client_updater.needs_loss_curvature

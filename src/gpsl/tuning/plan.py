@@ -2,6 +2,7 @@
 
 import functools
 import math
+import statistics
 from pathlib import Path
 from typing import NamedTuple
 
@@ -225,8 +226,12 @@ def _measure_exposure(
     request: PlanRequest, windows: list[WindowPlan], loader: SampleLoader, parameter_count: int
 ) -> Exposure | None:
     assert loader.layout
-    inputs, _ = loader.load_rows(select_probe_rows(loader, 1), "probe")
-    sizes = sum(map(count_input_values, iterate_tensors(inputs))), math.prod(loader.layout.activation.shape)
+    rows = select_probe_rows(loader, RECONSTRUCTION_SAMPLE_COUNT)
+    value_count = statistics.median_low(  # One blank or annotated image has another channel rank.
+        sum(map(count_input_values, iterate_tensors(loader.load_rows(row, "probe")[0])))
+        for row in rows.reshape(-1, 1)
+    )
+    sizes = value_count, math.prod(loader.layout.activation.shape)
     if not all(sizes):
         return None
     batch_size, pool_size, _ = request.workload.length

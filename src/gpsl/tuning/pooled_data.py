@@ -51,16 +51,26 @@ class PooledData:
         """The population's. Rehearsal data may have other clients and fewer samples."""
         contexts = list_client_contexts(self.sample_counts, data_directories)
         self._sources = [DatasetSource(engine, context, client) for client, context in enumerate(contexts)]
-        self._load_datasets(epoch=0)
+        self._epoch_row_counts: dict[int, int] = {}
+        self._newest_loaders: dict[int, list[SampleLoader]] = {}
+        self._begin_epoch(0)
         if not (layouts := [loader.layout for loader in self._loaders if loader.layout]):
             raise DataError("no client has a readable sample")
         self.layout: Layout = layouts[0]
 
+    def iterate_pool_sizes(self) -> Iterator[int]:
+        """Yield the population's size in each epoch. It changes in proportion to the datasets."""
+        counts = self._epoch_row_counts
+        for epoch in range(self._training.epochs):
+            if epoch not in counts:
+                self._load_datasets(epoch)
+            yield max(1, self._length.pool_size * counts[epoch] // counts[0])
+
     def iterate_training_batches(self) -> Iterator[Batch]:
-        """Yield a batch for each of the run's steps, from as many epochs of the data as that takes."""
+        """Yield batches without end, from as many epochs of the data as that takes."""
         batch_size, blocks = self._training.batch_size, self._iterate_blocks()
         rows, start = next(blocks), 0
-        for _ in range(self._length.total_steps):
+        while True:
             while (remaining_count := len(rows[1]) - start) < batch_size:
                 parts = [_select_rows(rows, slice(start, None))] if remaining_count else []
                 rows, start = _concatenate_batches([*parts, next(blocks)]), 0
@@ -77,14 +87,20 @@ class PooledData:
                         if batch := load_readable_rows(loader, rows, "validation", start)[1]:
                             yield batch
 
-    def _load_datasets(self, epoch: int) -> None:
-        self._epoch, self._loaders = epoch, list[SampleLoader]()
+    def _load_datasets(self, epoch: int) -> list[SampleLoader]:
+        loaders: list[SampleLoader] = []
         with convert_task_errors("load_dataset"), preserve_generators(), contextlib.ExitStack() as stack:
             for source in self._sources:
-                self._loaders.append(SampleLoader(source.load_training_dataset(epoch), self._engine))
-                stack.enter_context(preserve_orders(dict.fromkeys(self._loaders[-1:], ())))
-        for loader in self._loaders:
+                loaders.append(SampleLoader(source.load_training_dataset(epoch), self._engine))
+                stack.enter_context(preserve_orders(dict.fromkeys(loaders[-1:], ())))
+        for loader in loaders:
             loader.check_order()
+        self._epoch_row_counts[epoch] = sum(loader.row_count for loader in loaders)
+        self._newest_loaders = {epoch: loaders}
+        return loaders
+
+    def _begin_epoch(self, epoch: int) -> None:
+        self._epoch, self._loaders = epoch, self._newest_loaders.get(epoch) or self._load_datasets(epoch)
         self.row_counts = [loader.row_count for loader in self._loaders]
 
     def _iterate_blocks(self) -> Iterator[Batch]:
@@ -94,7 +110,7 @@ class PooledData:
         row_counts, block_steps, block_indices = None, 1, itertools.count()
         for pass_index in itertools.count():
             if (epoch := min(pass_index * pass_size // pool_size, self._training.epochs)) != self._epoch:
-                self._load_datasets(epoch)
+                self._begin_epoch(epoch)
             if row_counts != self.row_counts:
                 row_counts = self.row_counts
                 passes = itertools.groupby(self._iterate_draws(pass_index), key=lambda draw: draw[0])

@@ -31,7 +31,7 @@ from gpsl.model.quantization import dequantize_rows, quantize_rows
 from gpsl.model.tensors import WeightsCodec, encode_tensor, get_torch_dtype
 from gpsl.protocol.trainer_messages import RunPlan
 from gpsl.schedule.limits import choose_pipeline_settings
-from gpsl.schedule.windows import WindowPlan, plan_windows
+from gpsl.schedule.windows import MAX_TOTAL_STEPS, WindowPlan, plan_windows
 from gpsl.settings import RunSettings, WindowSchedule
 from gpsl.simulation.synthetic import SyntheticTask, evaluate_accuracy
 from gpsl.simulation.workload import Workload
@@ -69,7 +69,7 @@ def rehearse_run(
         for window in run.train_windows():
             windows.append(window)
             completed_steps += window.step_count
-            report_progress(completed_steps / run.engine.plan.total_steps)
+            report_progress(min(1.0, completed_steps / run.engine.plan.total_steps))
     if run.is_abandoned:
         run.engine.model.task_state.variables.reset_attributes()
         successor = msgspec.structs.replace(workload, training=workload.disable_trial().training)
@@ -117,8 +117,11 @@ class LocalRun:
         engine, data = self.engine, self._data
         client = _PooledClient(self._settings, data.layout, data.iterate_training_batches(), self._device)
         versions, completed_steps = {0: engine.model.encode_client_weights()}, 0
+        length = self._workload.length._replace(
+            total_steps=self._settings.training.max_steps or MAX_TOTAL_STEPS
+        )
         for index, plan in enumerate(
-            plan_windows(self._workload.length, self.get_schedule, engine.plan.pipeline)
+            plan_windows(length, self.get_schedule, engine.plan.pipeline, data.iterate_pool_sizes())
         ):
             versions = {key: value for key, value in versions.items() if key >= plan.weights_version}
             weights = memoryview(versions[plan.weights_version])
