@@ -162,6 +162,16 @@ def test_retried_request_does_not_undo_a_later_one(first_request, later_request)
     assert ClusterState.decode_snapshot(snapshot).request_ids == [b"id"]
 
 
+def test_retried_acceptance_does_not_drop_a_returned_client():
+    replica, request = Replica(), api.AcceptLoss(api.GuardedLoss(["South"]), request_id=b"id")
+    replica.start_run(is_initialized=False)
+    assert replica.send_request(request) == api.Done()
+    for state in (replica.state, replica.coordinator._proposer.proposed):
+        del state.run.departures[1]
+    assert replica.send_request(request) == api.Done()
+    assert not replica.state.run.departures
+
+
 @pytest.mark.parametrize(("step", "expected_error"), [(None, "diverged"), (0, "diverged"), (1, "")])
 def test_only_a_resumption_clears_the_error(step, expected_error):
     replica = Replica()

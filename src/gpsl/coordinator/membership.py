@@ -85,6 +85,7 @@ class Membership:
         reasons: Mapping[int, commands.DepartureReason],
         sample_counts: Mapping[int, int] = {},
         operator: str = "",
+        request_id: bytes = b"",
     ) -> None:
         """Call it as a `RowChanges` action. `sample_counts` has the current inventory round's answers."""
         self.record_holdings()
@@ -99,12 +100,15 @@ class Membership:
             if reason in ("no_contact", "accepted"):
                 self.presence.offline_clients.add(client)
         self._changes.propose_change(
-            commands.DepartClients(departures, self._changes.build_withdrawal()), operator
+            commands.DepartClients(departures, self._changes.build_withdrawal(), request_id=request_id),
+            operator,
         )
         for client in reasons:
             self._notify_departed(client)
 
-    def accept_absences(self, clients: list[int], sample_counts: Mapping[int, int], operator: str) -> None:
+    def accept_absences(
+        self, clients: list[int], sample_counts: Mapping[int, int], operator: str, request_id: bytes
+    ) -> None:
         """Depart `clients` on an operator's order, except those that the drop guard does not count."""
         run = self._run
         reasons: dict[int, commands.DepartureReason] = {
@@ -115,7 +119,7 @@ class Membership:
         if reasons:
             self.guarded_loss, self.guarded_clients = None, []
             self.timers.restart_timers()
-            self.depart_clients(reasons, sample_counts, operator)
+            self.depart_clients(reasons, sample_counts, operator, request_id)
 
     def handle_leave(self, client: int, leave: wire.Leave) -> None:
         def needs_departure() -> bool:

@@ -165,7 +165,7 @@ def _propose_commands(
         case api.AcceptLoss():
             if run_leader is None:
                 raise GpslError("the leader has just changed; see `gpsl status`, and repeat this command")
-            _accept_loss(request.loss, operator, proposer, run_leader)
+            _accept_loss(request, operator, proposer, run_leader)
         case api.AcceptInputs():
             proposer.propose(commands.AcceptInputs(_find_clients(proposer, request.names)), operator=operator)
         case api.AcceptBuild() if run.build and run.build.task_digest and not request.build.task_digest:
@@ -203,8 +203,8 @@ def revoke_replaced_certificates(proposer: Proposer, client: int, serial_in_use:
         proposer.propose(commands.RevokeCertificates(client, serials[: serials.index(serial_in_use)]))
 
 
-def _accept_loss(loss: api.GuardedLoss, operator: str, proposer: Proposer, run_leader: RunLeader) -> None:
-    run, inventory = proposer.proposed.run, run_leader.opener.inventory
+def _accept_loss(request: api.AcceptLoss, operator: str, proposer: Proposer, run_leader: RunLeader) -> None:
+    run, inventory, loss = proposer.proposed.run, run_leader.opener.inventory, request.loss
     assert run
     absent_clients = _find_clients(proposer, loss.absent_clients)
     run_leader.changes.discard_sealed_windows(loss.sealed_attempt, operator)
@@ -216,7 +216,7 @@ def _accept_loss(loss: api.GuardedLoss, operator: str, proposer: Proposer, run_l
         counts = Counter(run.accepted_unreadable_counts) | Counter(run.get_unreadable_counts())
         proposer.propose(commands.AcceptLoss(shortfalls, dict(counts) | held_counts), operator=operator)
     sample_counts = inventory.get_sample_counts() if inventory else {}
-    run_leader.membership.accept_absences(absent_clients, sample_counts, operator)
+    run_leader.membership.accept_absences(absent_clients, sample_counts, operator, request.request_id)
 
 
 def _vary_sample_order(settings: RunSettings, initial_weights_digest: bytes) -> RunSettings:
