@@ -83,6 +83,7 @@ class RunLeader:
         self._hours = TrainingHours(run.settings.cluster.training_hours, run.settings.cluster.time_zone)
         self.resumes_at = self._hours.find_next_start(environment.get_wall_time())
         """Set outside the training hours."""
+        self._accepted_returns = run.accepts_returns
         self.speed_meter = SpeedMeter()
         self.activity = ActivityRecorder(proposer, environment)
         self.changes = RowChanges(run, proposer, self, environment.get_time)
@@ -298,6 +299,7 @@ class RunLeader:
             self.membership.record_holdings()
         self.changes.process_queue()
         self._admissions.admit_clients(self._publish_allocations)
+        self._repeat_return_offers()
         self.membership.process_returns(self._handle_return)
         self.reports.process_errors()
         if self.pipeline and self.pipeline.is_complete:
@@ -349,6 +351,13 @@ class RunLeader:
 
     def _get_last_deferred_clients(self) -> set[int]:
         return set(self._run.deferrals if self.phase is LeaderPhase.DEFERRAL else ())
+
+    def _repeat_return_offers(self) -> None:
+        """A session got no offer if it opened while the run was finished, or its epoch provisional."""
+        if self._run.accepts_returns and not self._accepted_returns:
+            for client in sorted({*self._run.departures, *self._run.deferrals}):
+                self.membership.offer_return(client)
+        self._accepted_returns = self._run.accepts_returns
 
     def _handle_return(self, client: int) -> None:
         if self.evaluation and self.evaluation.is_required:

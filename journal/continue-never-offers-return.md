@@ -1,0 +1,14 @@
+# A connected client did not return to a continued run
+
+Case `continue_never_offers_return`, found by an independent check of the fixes.
+
+**Symptom.** A departed client that reconnected while the run was finished, or its epoch provisional, lost the rest of
+that epoch.
+
+**Cause.** A return was offered only when a session opened, and not in those states.
+
+**Fix.** The leader repeats the offers whenever the run begins to accept returns.
+
+**Test.** tests/cluster_simulation/test_continued_return.py.
+
+**Cost.** None.
