@@ -227,7 +227,7 @@ def train_model(monkeypatch, is_captured, build_model, change=None, build_optimi
         advance_scheduler=lambda step_count: None,
         clip_gradients=lambda: None,
         remove_rate_factor=contextlib.nullcontext,
-        remove_rate_factor_in_hooks=contextlib.nullcontext,
+        wrap_optimizer_step=contextlib.nullcontext,
     )
     task = types.SimpleNamespace(compute_loss=functional.cross_entropy)
     split_model = types.SimpleNamespace(client=server, server=server, task=task)

@@ -24,7 +24,7 @@ MEMORY_BANK = torch.zeros(2**15)
 
 
 def build_run(task_class, pipeline=None, **config):
-    return SplitRun(config, pipeline, task_name=f"{__name__}:{task_class.__name__}")
+    return SplitRun(config, pipeline, task_name=f"{task_class.__module__}:{task_class.__name__}")
 
 
 def assert_same_weights(task_class, disturb=fail_over, **config):

@@ -10,7 +10,7 @@ from gpsl.model.task_modules import TASK_MODULES, remove_comments
 from gpsl.settings import RunSettings, TrainingSettings
 from gpsl.trainer.fresh_engine import build_fresh_engine
 from gpsl.trainer.model_description import describe_model
-from tests.training.test_trainer import CPU
+from tests.training.test_trainer import CPU, SplitRun, fail_over
 
 CONSTANT = torch.zeros(1)
 SETTINGS = RunSettings(TrainingSettings(task="edited_task:EditedTask"))
@@ -74,6 +74,36 @@ def test_comments_and_blank_lines_change_no_digest(engine, tmp_path):
     (tmp_path / "edited_task.py").write_text(SOURCE.replace("\n", "  # \u00e4\n\n"), encoding="utf-8")
     assert describe_model(build_fresh_engine(SETTINGS, CPU, None).model) == expected
     assert remove_comments(string := 'x = """\u00e4 # a\n\n"""'.encode()) == string
+
+
+CONSTANTS_SOURCE = """
+import random
+from tests.training.tasks import ConfigurableTask
+
+class EditedTask(ConfigurableTask):
+    def __init__(self):
+        super().__init__()
+        self.weight, self.total, self.draw = 0.25, 0.25, random.SystemRandom().random()
+
+    def build_scheduler(self, optimizer, total_steps):
+        self.warmup_fraction = 0.25
+
+    def compute_loss(self, outputs, labels):
+        self.total += 1
+        return super().compute_loss(outputs, labels)
+"""
+
+
+def test_code_change_within_a_run_renews_the_values_that_no_step_has_changed(engine, tmp_path):
+    (tmp_path / "edited_task.py").write_text(CONSTANTS_SOURCE)
+    TASK_MODULES.unload_changed_modules()
+    run = SplitRun({}, task_name=SETTINGS.training.task)
+    draw = run.trainer._engine.model.task.draw
+    run.train_windows(before_window=fail_over)
+    (tmp_path / "edited_task.py").write_text(CONSTANTS_SOURCE.replace("0.25", "0.5"))
+    fail_over(run)
+    task = run.trainer._engine.model.task
+    assert (task.weight, task.warmup_fraction, task.total, task.draw) == (0.5, 0.5, 12.25, draw)
 
 
 def test_next_run_does_not_start_from_the_weights_of_a_global_model(engine):

@@ -28,7 +28,7 @@ def train_window(activation_dtype, gradient_dtype, channels_last):
         advance_scheduler=lambda _: None,
         clip_gradients=lambda: None,
         remove_rate_factor=contextlib.nullcontext,
-        remove_rate_factor_in_hooks=contextlib.nullcontext,
+        wrap_optimizer_step=contextlib.nullcontext,
     )
     halves = SimpleNamespace(
         client=server, server=server, task=SimpleNamespace(compute_loss=nn.functional.cross_entropy)

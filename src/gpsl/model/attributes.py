@@ -68,7 +68,7 @@ class AttributeStore:
 
         `name` begins the store's keys in a tree.
         """
-        self._name, self._list_namespaces, self._task, self._device = name, list_namespaces, task, device
+        self.name, self._list_namespaces, self._task, self._device = name, list_namespaces, task, device
         namespaces, model_storages = list_namespaces(), _list_storages(model_tensors)
         self._initial_names = {
             key: space.values.keys() - space.internal_names for key, space in namespaces.items()
@@ -82,7 +82,7 @@ class AttributeStore:
         for path, value in self._initial_values.items():
             if path in self._initial_objects:
                 continue
-            content = None if model_storages & _list_storages(tree_leaves(value)) else _try_encode(value)
+            content = None if model_storages & _list_storages(tree_leaves(value)) else try_encode(value)
             if content and len(content) <= MAX_COPIED_BYTES:
                 self._copies[path] = content
                 continue
@@ -116,7 +116,7 @@ class AttributeStore:
     def restore_local_objects(self, tree: dict[str, Any]) -> bool:
         """Give each process-local attribute of `tree` its last object. Return whether all are open."""
         is_complete = True
-        for key, name in tree.get(f"{self._name}_local", ()):
+        for key, name in tree.get(f"{self.name}_local", ()):
             namespace = self._list_namespaces().get(key)
             if namespace is None or is_process_local(namespace.values.get(name), self._task):
                 continue
@@ -157,18 +157,18 @@ class AttributeStore:
             {p: v for p, v in objects.items() if not _format_prefix(p).startswith(prefixes)}
         )
         self._guard.check_hidden_states(objects, local_paths)
-        name = self._name
+        name = self.name
         return {name: saved, f"{name}_objects": self._guard.assigned_objects, f"{name}_local": local_paths}
 
     def load_attributes(self, tree: dict[str, Any]) -> None:
-        if saved := tree.get(self._name):
+        if saved := tree.get(self.name):
             load_attributes(self._list_namespaces(), saved, self._device)
 
     def begin_attempt(self, tree: dict[str, Any]) -> None:
         """Call this when a restore from `tree` is complete."""
         self._restored_keys = set(self._list_namespaces())
         # Format 2 classified the objects differently.
-        assigned_objects = tree[f"{self._name}_objects"] if f"{self._name}_local" in tree else None
+        assigned_objects = tree[f"{self.name}_objects"] if f"{self.name}_local" in tree else None
         self._guard.begin_attempt(objects := self._list_objects(), assigned_objects)
         self._guard.check_hidden_states(objects, self._select_local_objects(objects))
 
@@ -187,7 +187,7 @@ class AttributeStore:
             path: content
             for path, value in _flatten_namespaces(self._list_namespaces()).items()
             if not (path in self._uncopied_paths and self._initial_values[path] is value)
-            if is_plain_data(value) and (content := _try_encode(value))
+            if is_plain_data(value) and (content := try_encode(value))
         }
 
     def save_values(self, paths: Iterable[AttributePath]) -> dict[str, Any]:
@@ -198,18 +198,11 @@ class AttributeStore:
             if is_plain_data(value := present_values.get((key, name), _MISSING)):
                 selected.setdefault(key, {})[name] = value
         return {
-            self._name: {
+            self.name: {
                 key: (v, self._describe_values(key, v, namespaces[key].instance), [])
                 for key, v in selected.items()
             }
         }
-
-    def remove_saved_values(self, tree: dict[str, Any], contents: dict[AttributePath, bytes]) -> None:
-        """Remove from `tree` each value that still has its content in `contents`."""
-        for key, (values, _, _) in tree.get(self._name, {}).items():
-            for name in list(values):
-                if (key, name) in contents and _is_encoded_as(values[name], contents[key, name]):
-                    del values[name]
 
     def _list_objects(self) -> Objects:
         return _select_objects(_flatten_namespaces(self._list_namespaces()))
@@ -277,7 +270,7 @@ def load_attributes(namespaces: Namespaces, saved: dict[str, Any], device: torch
                 namespace.values[name] = value
 
 
-def _try_encode(value: object) -> bytes | None:
+def try_encode(value: object) -> bytes | None:
     """Return None for a rare kind of value, such as a float8 tensor or a file name that is not UTF-8."""
     try:
         return encode_tree(value)

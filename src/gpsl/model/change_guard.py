@@ -14,7 +14,7 @@ from gpsl.errors import TaskError
 from gpsl.model.hidden_state import ARGUMENT, Queries, encode_hidden_state, has_hidden_state
 from gpsl.model.model_part import join_path
 from gpsl.model.namespaces import AttributePath, is_searched_object
-from gpsl.model.object_kinds import read_opaque_state
+from gpsl.model.object_kinds import is_additional_object, read_opaque_state
 from gpsl.model.state_codec import encode_tree
 from gpsl.model.task import Task, list_declared_names
 
@@ -43,7 +43,7 @@ class ChangeGuard:
         self._restored_objects: dict[AttributePath, _Observation] | None = None
         self._late_namespaces: dict[str, _Observation] = {}
         self._opaque_objects: dict[AttributePath, _Observation] = {}
-        self._optimizers = {
+        self._optimizers = self._initial_optimizers = {
             path: _Observation(value, _read_progress(value))
             for path, value in initial_objects.items()
             if isinstance(value, Optimizer | LRScheduler)
@@ -60,6 +60,13 @@ class ChangeGuard:
         """`objects` are those after a restore, which any later restore will have too."""
         self._restored_objects = {p: _Observation(v, _describe_object(v)) for p, v in objects.items()}
         self.assigned_objects, self._save_count = assigned_objects, 0
+        self._optimizers = self._initial_optimizers | {
+            path: _Observation(value, _read_progress(value))
+            for path, value in objects.items()
+            if isinstance(value, Optimizer)
+            and is_additional_object(value)
+            and not path[0].startswith(".optimizer")
+        }
         self._opaque_objects = dict(self._initial_opaque_objects)
         self._check_opaque_objects(objects)
 

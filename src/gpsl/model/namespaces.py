@@ -10,12 +10,14 @@ from typing import Any, NamedTuple
 import numpy as np
 import torch
 from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
 
 from gpsl.model.model_part import list_model_parts
 from gpsl.model.object_kinds import (
     MAX_SEARCHED_ITEMS,
     WRAPPER_TYPES,
     has_names,
+    is_additional_object,
     is_helper_class,
     is_process_local,
     is_searched_module,
@@ -144,6 +146,7 @@ def list_namespaces(roots: dict[str, object], task: object, halves: Iterable[tor
 def list_model_namespaces(model: torch.nn.Module, task: object) -> Namespaces:
     """The server half of a split model also has the attributes of the modules that contain the cut."""
     roots: dict[str, object] = dict(model.named_modules())
+    roots |= {f"{name}.__dict__": vars(parameter) for name, parameter in model.named_parameters()}
     parts = list_model_parts(model)
     for path, part in parts.items():
         if not part.is_client:
@@ -203,7 +206,12 @@ def is_searched_object(value: object, task: object) -> bool:
     if isinstance(value, _SEARCHED_CONTAINER_TYPES):
         return 0 < len(value) <= MAX_SEARCHED_ITEMS and not is_plain_data(value)
     if isinstance(value, types.FunctionType):
-        return is_searched_module(value.__globals__.get("__name__", "builtins"))
+        wrapped = vars(value).get("__wrapped__")  # As by `torch.no_grad()`.
+        return is_searched_module(value.__globals__.get("__name__", "builtins")) or (
+            wrapped is not None and wrapped is not value and is_searched_object(wrapped, task)
+        )
+    if isinstance(value, LRScheduler):
+        return is_additional_object(value)
     if not is_helper_class(type(value)):  # type: ignore[arg-type]
         return isinstance(value, (types.CellType, *WRAPPER_TYPES))
     return not (_is_library_object(value, task) and is_process_local(value, task))

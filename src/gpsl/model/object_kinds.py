@@ -14,6 +14,7 @@ import sys
 import sysconfig
 import threading
 import types
+import weakref
 import zlib
 from collections import deque
 from collections.abc import Iterator
@@ -23,6 +24,7 @@ from typing import Any
 import torch
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
+from torch.utils._pytree import tree_leaves
 
 MAX_SEARCHED_ITEMS = 1000
 """A longer container holds samples, not helper objects."""
@@ -38,6 +40,7 @@ _LOG_VALUE_TYPES = (logging.Logger, PurePath, datetime.date, datetime.timedelta,
 _SHARED_TYPES = (type, types.ModuleType, types.FunctionType, logging.Logger, torch.nn.Module, torch.Tensor)
 """An object does not own a resource that it reaches only through these."""
 _MAX_ITERATOR_DEPTH = 6
+_saved_objects = weakref.WeakValueDictionary[int, object]()
 
 
 @functools.cache
@@ -54,6 +57,21 @@ def is_installed_module(module_name: str) -> bool:
     module = sys.modules.get(module_name) or sys.modules.get(module_name.partition(".")[0])
     path = getattr(module, "__file__", None) or ""
     return path.startswith(_LIBRARY_DIRECTORIES) or "/site-packages/" in path or "/dist-packages/" in path
+
+
+def register_saved_objects(*roots: object) -> None:
+    """Mark a half's optimizer and scheduler, and those that they wrap. Their `state_dict`s are saved."""
+    owners = [root for root in roots if root is not None]
+    for owner in owners:
+        for value in tree_leaves([owner, getattr(owner, "__dict__", {})]):
+            if is_additional_object(value):
+                _saved_objects[id(value)] = value
+                owners.append(value)
+
+
+def is_additional_object(value: object) -> bool:
+    """Return whether `value` is an optimizer or a scheduler that the Task steps itself."""
+    return isinstance(value, Optimizer | LRScheduler) and id(value) not in _saved_objects
 
 
 def is_module_namespace(value: object) -> bool:

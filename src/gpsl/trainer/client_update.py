@@ -230,13 +230,13 @@ class ClientUpdater:
             parameter.grad = None if gradient is None else torch.empty_like(parameter).copy_(gradient)
         self._half.clip_gradients()
         if rates is None:
-            with self._half.remove_rate_factor_in_hooks():
+            with self._half.wrap_optimizer_step():
                 optimizer.step()
             return
         own_rates = [group["lr"] for group in optimizer.param_groups]
         for group, rate in zip(optimizer.param_groups, rates, strict=True):
             group["lr"] = rate
-        with self._half.remove_rate_factor_in_hooks():
+        with self._half.wrap_optimizer_step():
             optimizer.step()
         for group, rate in zip(optimizer.param_groups, own_rates, strict=True):
             group["lr"] = rate

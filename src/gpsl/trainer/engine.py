@@ -16,6 +16,7 @@ from gpsl.model.loading import load_task
 from gpsl.model.state_codec import Snapshot, decode_state
 from gpsl.protocol.trainer_messages import RunPlan
 from gpsl.settings import PipelineSettings, RateChange, RunSettings, WindowSchedule
+from gpsl.trainer.built_values import BuiltValues, hash_built_values, replace_built_values
 from gpsl.trainer.client_guard import ClientGradientGuard, ClientHalfGuard
 from gpsl.trainer.client_update import ClientUpdater, TrainedWindow, WindowPosition
 from gpsl.trainer.cpu.threads import set_trainer_threads
@@ -45,6 +46,7 @@ class TrainingEngine:
         self.plan: RunPlan
         self.server_trainer: ServerTrainer
         self.client_updater: ClientUpdater
+        self._built_values: BuiltValues
         self._client_guard: ClientHalfGuard
         self._gradient_guard: ClientGradientGuard
         self._paired_window: Window | None = None
@@ -59,6 +61,7 @@ class TrainingEngine:
         if initial_weights is not None:
             self.model.load_initial_weights(initial_weights)
         self.model.reset_optimizers(pipeline, total_steps)
+        self._built_values = hash_built_values(self.model)
         self._reset_client_updater(total_steps)
 
     def restore_state(self, state: memoryview, plan: RunPlan) -> None:
@@ -76,12 +79,9 @@ class TrainingEngine:
     def _restore_trees(self, trees: dict[str, Any], plan: RunPlan) -> None:
         self.plan, model, change = plan, self.model, plan.rate_change
         self._set_threads(plan.pipeline)
-        if change:
-            previous_settings = replace(self._settings, training=change.previous_training or self._training)
-            model.remove_horizon_values(
-                trees, plan.pipeline, plan.total_steps, previous_settings, change.previous_total_steps
-            )
+        replace_built_values(model, trees, self._settings, plan)
         model.prepare_restore(trees, plan.pipeline, plan.total_steps, plan.layout)
+        self._built_values = trees.get("built_values") or hash_built_values(model)
         if change:
             model.load_state(trees, plan.learning_rate_factor, change.completed_steps, change.previous_factor)
         else:
@@ -137,6 +137,7 @@ class TrainingEngine:
     def save_server_state(self, snapshot: Snapshot) -> None:
         """Add the server half, with the client-side weights on which its last window trained."""
         self.model.save_server_state(snapshot)
+        snapshot.add_tree("built_values", self._built_values)
         if (window := self._paired_window) and window.weights is not None:
             self.model.save_paired_weights(snapshot, window.weights, window.weights_version)
 

@@ -19,11 +19,11 @@ from gpsl.model.loading import (
     convert_task_errors,
     find_shared_tensor,
     get_trainable_parameters,
-    load_task,
 )
 from gpsl.model.model_part import list_model_parts
 from gpsl.model.module_state import load_model_state, save_model_state
 from gpsl.model.namespaces import Namespaces, list_model_namespaces, list_namespaces
+from gpsl.model.object_kinds import register_saved_objects
 from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import preserve_generators, seed_generators
 from gpsl.model.read_values import ReadValues
@@ -33,7 +33,7 @@ from gpsl.model.stored_aliases import renumber_optimizer_state
 from gpsl.model.stored_order import apply_stored_order
 from gpsl.model.task import Task
 from gpsl.model.tensors import WeightsCodec, get_state_tensors
-from gpsl.settings import PipelineSettings, RunSettings
+from gpsl.settings import PipelineSettings
 from gpsl.trainer.averaging import MovingAverage, is_schedule_free, read_optimizer_average
 from gpsl.trainer.optimizers import (
     check_optimizer,
@@ -41,6 +41,7 @@ from gpsl.trainer.optimizers import (
     is_plain_optimizer,
     load_optimizer_state,
     preserve_shared_dicts,
+    run_custom_zero_grad,
 )
 from gpsl.trainer.parameter_groups import (
     GroupIndices,
@@ -50,6 +51,7 @@ from gpsl.trainer.parameter_groups import (
     find_group_indices,
     list_group_names,
 )
+from gpsl.trainer.parameter_hooks import ParameterHooks
 from gpsl.trainer.rate_factor import unscale_rates, unscale_rates_in_hooks
 from gpsl.trainer.scheduled_keys import find_scheduled_keys, replan_groups
 from gpsl.trainer.scheduler_state import list_base_rates, list_scheduler_functions, list_scheduler_namespaces
@@ -85,6 +87,7 @@ class ModelHalf:
             and buffer.numel()
             and not (buffer == torch.inf).any()
         }
+        self._parameter_hooks = ParameterHooks(model)
         self._group_indices: GroupIndices = {}
         self._base_rates: list[float] = []
         """Those of the saved scheduler, which the Task may have extended to added parameter groups."""
@@ -134,6 +137,7 @@ class ModelHalf:
             unfrozen_groups = []
             if self._initially_frozen and self.name == "server":
                 unfrozen_groups = build_unfrozen_groups(self._build_optimizer, self._all_parameters)
+            self._parameter_hooks.remove_later_hooks()
             self.optimizer = self.build_checked_optimizer()
             self._group_indices = find_group_indices(self.optimizer, unfrozen_groups, self._all_parameters)
             for rate in self._base_rates[len(self.optimizer.param_groups) :]:
@@ -143,6 +147,8 @@ class ModelHalf:
             if self.scheduler is not None:
                 check_scheduler(self.scheduler)
             self.has_plain_optimizer = is_plain_optimizer(self.optimizer)  # `build_scheduler` may add hooks.
+        register_saved_objects(self.optimizer, self.scheduler)
+        self._parameter_hooks.record_hooks()
 
     def watch_scheduler(self, other_stores: Iterable[AttributeStore]) -> None:
         """Call this for a new scheduler. Its `state_dict` omits the state of its functions."""
@@ -194,9 +200,12 @@ class ModelHalf:
         """Run the Task's code in the block with its own rates. One that it sets gets the factor too."""
         return unscale_rates(self.optimizer, self._rate_factor)
 
-    def remove_rate_factor_in_hooks(self) -> contextlib.AbstractContextManager[None]:
-        """Do the same for the hooks of the optimizer's step in the block."""
-        return unscale_rates_in_hooks(self.optimizer, self._rate_factor)
+    @contextlib.contextmanager
+    def wrap_optimizer_step(self) -> Iterator[None]:
+        """The block is the optimizer's step, whose hooks also get the Task's own rates."""
+        with unscale_rates_in_hooks(self.optimizer, self._rate_factor):
+            yield
+        run_custom_zero_grad(self.optimizer)
 
     def update_average(self, step_count: int) -> None:
         """Call this once after each window, which had `step_count` steps."""
@@ -215,6 +224,7 @@ class ModelHalf:
 
     def save_state(self, snapshot: Snapshot) -> None:
         """Add this half to `snapshot`. Raise `TaskError` if a weight or an optimizer value is not finite."""
+        self._parameter_hooks.check_hooks()
         optimizer_state = self.optimizer.state_dict() if self.optimizer else {"state": {}}
         unfrozen = (parameter for parameter in self._initially_frozen.values() if parameter.requires_grad)
         tensors = [*self.parameters, *unfrozen, *tree_leaves(optimizer_state.get("state", optimizer_state))]
@@ -281,11 +291,20 @@ class ModelHalf:
         self.reset_optimizer(self._total_steps)
         self.watch_scheduler(self._other_stores)
         self._scale_rates(self._rate_factor)
-        self.advance_scheduler(completed_steps)
+        completed_steps = min(completed_steps, self._scheduler_steps_left)
+        has_same_groups = len(tree["optimizer"].get("param_groups", ())) == len(self.optimizer.param_groups)
+        deferred_steps = int(bool(completed_steps and self.scheduler_attributes and has_same_groups))
+        attributes = [store.encode_values() for store in self._other_stores]
+        self.advance_scheduler(completed_steps - deferred_steps)
+        # The last step follows the restore of the attributes that it reads, unless it would change them.
+        if attributes != [store.encode_values() for store in self._other_stores]:
+            self.advance_scheduler(deferred_steps)
+            deferred_steps = 0
         values = [{key: group[key] for key in group if key in keys} for group in self.optimizer.param_groups]
         return tree | {
             "replanned_groups": (values, rate_factor / previous_factor),
             "lost_steps": 0,
+            "deferred_steps": deferred_steps,
             "scheduler": self.scheduler.state_dict() if self.scheduler else None,
             "scheduler_steps_left": self._scheduler_steps_left,
             "scheduler_attributes": {},
@@ -326,7 +345,7 @@ class SplitModel:
             queries,
         )
         self.task_state = TaskState(task, variables, self.server.other_attributes)
-        self._stores = [("task", variables)] + [
+        self.stores = [("task", variables)] + [
             (half.name, store)
             for half in (self.client, self.server)
             for store in (half.model_attributes, half.other_attributes)
@@ -335,7 +354,7 @@ class SplitModel:
 
     def list_attributes(self) -> dict[str, Any]:
         """Return the present values of all attributes that a restore covers, by path."""
-        return {path: value for _, store in self._stores for path, value in store.list_values().items()}
+        return {path: value for _, store in self.stores for path, value in store.list_values().items()}
 
     def seed_private_generators(self, window: int) -> None:
         self._generators.seed_all(self._seed, "server window", window)
@@ -366,7 +385,7 @@ class SplitModel:
         self.client.reset_optimizer(total_steps)
         self.server.reset_optimizer(total_steps)
         for half in (self.client, self.server):
-            half.watch_scheduler(store for _, store in self._stores)
+            half.watch_scheduler(store for _, store in self.stores)
         self._find_generators()
 
     def _find_generators(self) -> None:
@@ -420,30 +439,12 @@ class SplitModel:
     def _reset_objects(
         self, trees: dict[str, Any], pipeline: PipelineSettings, total_steps: int
     ) -> list[bool]:
-        for _, store in self._stores:  # That comes first, because a builder may set an attribute.
+        for _, store in self.stores:  # That comes first, because a builder may set an attribute.
             store.reset_attributes()
         for half in (self.client, self.server):
             half.reset_parameters(trees[half.name])
         self.reset_optimizers(pipeline, total_steps)
-        return [store.restore_local_objects(trees.get(name, {})) for name, store in self._stores]
-
-    def remove_horizon_values(
-        self,
-        trees: dict[str, Any],
-        pipeline: PipelineSettings,
-        total_steps: int,
-        previous_settings: RunSettings,
-        previous_total_steps: int,
-    ) -> None:
-        """Remove from `trees` the attributes that a constructor or a builder derived from the old limits."""
-        with self.preserve_shared_state():
-            self.task_state.variables.reset_attributes()
-            previous = SplitModel(load_task(previous_settings), self._seed, self.device)
-            previous.reset_optimizers(pipeline, previous_total_steps)
-            previous_values = [store.encode_values().items() for _, store in previous._stores]
-        self._reset_objects(trees, pipeline, total_steps)
-        for (name, store), values in zip(self._stores, previous_values, strict=True):
-            store.remove_saved_values(trees.get(name, {}), dict(values - store.encode_values().items()))
+        return [store.restore_local_objects(trees.get(name, {})) for name, store in self.stores]
 
     def load_state(
         self,
@@ -463,7 +464,9 @@ class SplitModel:
         self.server.load_state(trees["server"], rate_factor)
         self.task_state.load_state(trees)
         self.client.load_state(trees["client"], rate_factor)
-        for name, store in self._stores:
+        for half in (self.server, self.client):
+            half.advance_scheduler(trees[half.name].get("deferred_steps", 0))
+        for name, store in self.stores:
             store.begin_attempt(trees.get(name, {}))
         parts = list_model_parts(self.server.model).values()
         watched_modules = {module for part in parts for module in part.cut.model.modules()}

@@ -42,6 +42,19 @@ def _is_copy(tensor: torch.Tensor, parameters: Iterable[torch.Tensor]) -> bool:
     return any(p.shape == tensor.shape and torch.equal(p, tensor.to(p)) for p in parameters)
 
 
+def run_custom_zero_grad(optimizer: Optimizer | None) -> None:
+    """The trainer resets the gradients itself, so it refuses a `zero_grad` that would keep them."""
+    if optimizer is None or getattr(optimizer.zero_grad, "__func__", None) is Optimizer.zero_grad:
+        return
+    optimizer.zero_grad()
+    parameters = (p for p in list_optimized_tensors(optimizer) if isinstance(p, torch.nn.Parameter))
+    if any(parameter.grad is not None and parameter.grad.to_dense().any() for parameter in parameters):
+        raise TaskError(
+            f"{type(optimizer).__name__}.zero_grad keeps gradients for the next step, but each step has only "
+            "its own batch's; raise training.batch_size instead of accumulating gradients"
+        )
+
+
 def is_plain_optimizer(optimizer: Optimizer) -> bool:
     """A subclass, a hook or a replaced `step` may do anything, which another update would leave out."""
     return is_unmodified(optimizer) and not any(

@@ -198,7 +198,7 @@ class ServerTrainer:
             for parameter in self._parameters if are_gradients_reused else ():
                 if parameter.grad is not None:  # The optimizer may keep it in its state.
                     parameter.grad = parameter.grad.clone()
-            with server.remove_rate_factor_in_hooks():
+            with server.wrap_optimizer_step():
                 step_optimizer(server.optimizer)
         server.advance_scheduler(1)
 

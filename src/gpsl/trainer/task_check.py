@@ -144,7 +144,8 @@ class TaskCheck:
                 raise FloatingPointError("the loss is not finite")
             if server.optimizer:
                 server.clip_gradients()
-                step_optimizer(server.optimizer)  # It may choose a kernel that rounds differently.
+                with server.wrap_optimizer_step():
+                    step_optimizer(server.optimizer)  # It may choose a kernel that rounds differently.
             server.advance_scheduler(1)
             losses[f"the loss of step {step + 1}"] = torch.tensor(loss.item())
             if step == STEPS_BEFORE_RESTORE - 1:
@@ -184,7 +185,8 @@ class TaskCheck:
             for parameter in model.client.parameters:
                 parameter.grad = _CLIENT_GRADIENT_SCALE * torch.randn_like(parameter)
             model.client.clip_gradients()
-            optimizer.step()
+            with model.client.wrap_optimizer_step():
+                optimizer.step()
             model.client.advance_scheduler(1)
 
     def _select_rows(self, step: int, row_count: int) -> tuple[memoryview, memoryview]:

@@ -1,0 +1,122 @@
+"""Keeps a restore from overwriting what the Task builds differently after a continuation or a code change.
+
+A saved value that equals what the constructor and the builders gave it earlier has been changed by no step,
+so it gets the value that they give it now. For the old limits, another instance shows the earlier values.
+The old code is gone, so each state has their hashes.
+"""
+
+import hashlib
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+from msgspec.structs import replace
+
+from gpsl.model.attributes import try_encode
+from gpsl.model.loading import load_task
+from gpsl.model.namespaces import is_plain_data
+from gpsl.model.state_codec import decode_tree, encode_tree
+from gpsl.model.task_modules import TASK_MODULES
+from gpsl.protocol.trainer_messages import RunPlan
+from gpsl.settings import RunSettings, split_task_name
+from gpsl.trainer.halves import SplitModel
+
+_HASH_BYTES = 8
+
+_Key = tuple[object, ...]
+"""A value's kind, and its path."""
+_Values = dict[_Key, bytes]
+
+
+class BuiltValues(NamedTuple):
+    code_digest: str
+    hashes: bytes
+    """They omit the `state_dict`s, which outlast a code change as in a PyTorch checkpoint."""
+
+
+def hash_built_values(model: SplitModel, values: _Values | None = None) -> BuiltValues:
+    """Without `values`, `model` must be as its builders have left it."""
+    items = (_list_values(model) if values is None else values).items()
+    hashes = {_hash_value(key, content) for key, content in items if key[0] in ("attribute", "buffers")}
+    return BuiltValues(_compute_code_digest(model), b"".join(sorted(hashes)))
+
+
+def replace_built_values(
+    model: SplitModel, trees: dict[str, Any], settings: RunSettings, plan: RunPlan
+) -> None:
+    """Change `trees` in place, before `model` restores them."""
+    change, saved = plan.rate_change, BuiltValues(*trees.get("built_values", ("", b"")))
+    has_other_code = saved.code_digest not in ("", _compute_code_digest(model))
+    if not (change or has_other_code):
+        return
+
+    def build_values(run_settings: RunSettings, total_steps: int) -> _Values:
+        with model.preserve_shared_state():
+            model.task_state.variables.reset_attributes()
+            instance = SplitModel(load_task(run_settings), settings.training.seed, model.device)
+            instance.reset_optimizers(plan.pipeline, total_steps)
+            return _list_values(instance)
+
+    values, previous_values, repeated_values = build_values(settings, plan.total_steps), {}, {}
+    if change:
+        previous_settings = replace(settings, training=change.previous_training or settings.training)
+        previous_values = build_values(previous_settings, change.previous_total_steps)
+    hashes = set()
+    if has_other_code:
+        hashes = {saved.hashes[i : i + _HASH_BYTES] for i in range(0, len(saved.hashes), _HASH_BYTES)}
+        repeated_values = build_values(settings, plan.total_steps)  # An unseeded draw must stay.
+    for key, container, name in list(_iterate_saved_values(model, trees)):
+        if key[0] != "attribute" and key not in values:
+            continue
+        if (content := encode_tree(container[name])) == values.get(key):
+            continue
+        is_edited = _hash_value(key, content) in hashes and repeated_values.get(key) == values.get(key)
+        if is_edited or content == previous_values.get(key):
+            if key[0] == "attribute":
+                del container[name]
+            else:
+                container[name] = decode_tree(values[key])
+    trees["built_values"] = hash_built_values(model, values)
+
+
+def _list_values(model: SplitModel) -> _Values:
+    values: _Values = {
+        ("attribute", index, *path): content
+        for index, (_, store) in enumerate(model.stores)
+        for path, content in store.encode_values().items()
+    }
+    for half in (model.client, model.server):
+        keys, buffers = half.model.state_dict().keys(), dict(half.model.named_buffers())
+        tree = {
+            "model": {name: buffer for name, buffer in buffers.items() if name in keys},
+            "buffers": {name: buffer for name, buffer in buffers.items() if name not in keys},
+            "optimizer": {"param_groups": half.optimizer.param_groups if half.optimizer else []},
+        }
+        for key, container, name in _iterate_half_values(half.name, tree):
+            if is_plain_data(container[name]) and (content := try_encode(container[name])):
+                values[key] = content
+    return values
+
+
+def _iterate_saved_values(model: SplitModel, trees: dict[str, Any]) -> Iterator[tuple[_Key, Any, str]]:
+    for index, (tree_name, store) in enumerate(model.stores):
+        for path, (values, _, _) in trees.get(tree_name, {}).get(store.name, {}).items():
+            yield from ((("attribute", index, path, name), values, name) for name in values)
+    for half in (model.client, model.server):
+        yield from _iterate_half_values(half.name, trees[half.name])
+
+
+def _iterate_half_values(half_name: str, tree: dict[str, Any]) -> Iterator[tuple[_Key, Any, str]]:
+    groups = enumerate(tree["optimizer"].get("param_groups", ()))
+    for kind, values in (("model", tree["model"]), ("buffers", tree["buffers"]), *groups):
+        names = values if isinstance(values, dict) else ()
+        yield from (
+            ((kind, half_name, name), values, name) for name in names if name not in ("params", "param_names")
+        )
+
+
+def _hash_value(key: _Key, content: bytes) -> bytes:
+    return hashlib.blake2b(repr(key).encode() + content, digest_size=_HASH_BYTES).digest()
+
+
+def _compute_code_digest(model: SplitModel) -> str:
+    return TASK_MODULES.compute_digest(split_task_name(model.task.training_settings.task)[0])

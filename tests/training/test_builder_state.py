@@ -1,0 +1,148 @@
+"""State that the optimizers' builders create, through failovers and continuations."""
+
+import pytest
+import torch
+from msgspec.structs import replace
+
+from gpsl.protocol import trainer_messages as messages
+from gpsl.settings import RateChange
+from tests.training.reference import assert_weights_close
+from tests.training.test_late_changes import CHANGE_STEP, CountingTask, assert_same_weights, build_run
+from tests.training.test_trainer import DIGEST, STEP_COUNT, SplitRun, TrainerFailedError
+
+pytestmark = pytest.mark.filterwarnings("ignore:Detected call of")
+
+
+class ServerOptimizerTask(CountingTask):
+    def build_client_optimizer(self, parameters):
+        return CountingTask.build_optimizer(self, parameters)
+
+    def build_optimizer(self, parameters):
+        optimizer = super().build_optimizer(parameters)
+        self.extend_optimizer(optimizer, parameters)
+        return optimizer
+
+
+class PlateauTask(ServerOptimizerTask):
+    def extend_optimizer(self, optimizer, parameters):
+        self.plateau = torch.optim.lr_scheduler.ReduceLROnPlateau(optimizer, patience=1)
+
+    def change_loss(self, loss):
+        self.plateau.step(1.0)
+        return loss
+
+
+class DecoratedHookTask(ServerOptimizerTask):
+    def extend_optimizer(self, optimizer, parameters):
+        step = 0
+
+        @torch.no_grad()
+        def shrink_weight(*_):
+            nonlocal step
+            step += 1
+            parameters[0].mul_(0.5 if step > CHANGE_STEP else 1)
+
+        optimizer.register_step_post_hook(shrink_weight)
+
+
+class AnchorTask(ServerOptimizerTask):
+    def extend_optimizer(self, optimizer, parameters):
+        self.parameters = parameters
+        parameters[0].anchor = parameters[0].detach().clone()
+
+    def change_loss(self, loss):
+        return loss + (self.parameters[0] - self.parameters[0].anchor).abs().sum()
+
+
+@pytest.mark.parametrize("task_class", [PlateauTask, DecoratedHookTask, AnchorTask])
+def test_failover_restores_the_state(task_class):
+    weights = assert_same_weights(task_class)
+    with pytest.raises(AssertionError):
+        assert_weights_close(weights, SplitRun({}).train_windows())
+
+
+class HalvedGradientTask(CountingTask):
+    def build_client_optimizer(self, parameters):
+        return super().build_optimizer(parameters)
+
+    def build_optimizer(self, parameters):
+        for parameter in parameters:
+            parameter.register_hook(lambda gradient: gradient / 2)
+        return torch.optim.SGD(parameters, 0.04)
+
+
+def test_gradient_hook_of_the_builder_runs_once():
+    assert_weights_close(assert_same_weights(HalvedGradientTask), SplitRun({}).train_windows())
+
+
+class LateHookTask(AnchorTask):
+    def change_loss(self, loss):
+        self.parameters[0].register_hook(torch.zeros_like)
+        return loss
+
+
+class SecondOptimizerTask(ServerOptimizerTask):
+    def extend_optimizer(self, optimizer, parameters):
+        self.parameters, self.second = parameters, torch.optim.Adam(parameters)
+
+    def change_loss(self, loss):
+        self.parameters[-1].grad = torch.ones_like(self.parameters[-1])
+        self.second.step()
+        return loss
+
+
+class AccumulatingTask(ServerOptimizerTask):
+    def extend_optimizer(self, optimizer, parameters):
+        optimizer.zero_grad = lambda: None
+
+
+@pytest.mark.parametrize(
+    ("task_class", "message", "completed_steps"),
+    [
+        (LateHookTask, "gradient hook of the parameter '0.weight'", CHANGE_STEP - 1),
+        (SecondOptimizerTask, "'second' is an additional Adam", CHANGE_STEP - 1),
+        (AccumulatingTask, "zero_grad keeps gradients", 0),
+    ],
+)
+def test_unsupported_state_is_refused_before_its_step_commits(task_class, message, completed_steps):
+    run = build_run(task_class)
+    with pytest.raises(TrainerFailedError, match=message):
+        run.train_windows()
+    assert run.completed_steps == completed_steps
+
+
+class HorizonTask(CountingTask):
+    factor = 1.0
+
+    def build_server_model(self):
+        model, epochs = super().build_server_model(), self.training_settings.epochs
+        model.register_buffer("table", torch.ones(epochs), persistent=False)
+        model.register_buffer("limit", torch.tensor(epochs))
+        model.register_buffer("count", torch.tensor(epochs))
+        model.register_forward_pre_hook(lambda module, _: module.count.add_(1) and None)
+        return model
+
+    def build_optimizer(self, parameters):
+        return torch.optim.SGD([{"params": parameters, "epochs": self.training_settings.epochs}], 0.5)
+
+    def build_scheduler(self, optimizer, total_steps):
+        return torch.optim.lr_scheduler.LambdaLR(optimizer, lambda _: self.factor)
+
+    def change_loss(self, loss):
+        self.factor = 0.25
+        return loss
+
+
+def test_continuation_renews_buffers_and_options_and_keeps_a_lowered_factor():
+    run = build_run(HorizonTask)
+    run.train_windows()
+    change = RateChange(STEP_COUNT, STEP_COUNT, 1.0, run.settings.training)
+    run.settings = replace(run.settings, training=replace(run.settings.training, epochs=2))
+    run.replace_trainer()
+    plan = messages.RunPlan(run.pipeline, 2 * STEP_COUNT, run.layout, 1.0, change)
+    run.send_request(messages.Restore(run.attempt, plan, DIGEST))
+    model = run.trainer._engine.model
+    server = model.server.model
+    assert (len(server.table), server.limit, server.count) == (2, 2, 1 + STEP_COUNT)
+    for (group,) in (half.optimizer.param_groups for half in (model.client, model.server)):
+        assert (group["epochs"], group["lr"]) == (2, 0.125)
