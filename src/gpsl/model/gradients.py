@@ -19,6 +19,8 @@ def compute_gradient(
     """Return the concatenated gradients of `parameters`, whose `grad` is None before and afterwards."""
     try:
         if outputs.requires_grad:
+            if outputs.shape[:1] == (1,):
+                _normalize_gradient_strides(outputs)
             _accumulate_gradients(outputs, output_gradients)
         gradient = torch.cat(list(map(_flatten_gradient, parameters))).float().add_(0.0)  # -0 + 0 is +0.
         if any(parameter.grad is None for parameter in parameters):
@@ -48,6 +50,23 @@ def _pair_values(
     gradient: torch.Tensor, parameters: Sequence[torch.nn.Parameter]
 ) -> Iterator[tuple[torch.nn.Parameter, torch.Tensor]]:
     return zip(parameters, gradient.split([parameter.numel() for parameter in parameters]), strict=True)
+
+
+def _normalize_gradient_strides(outputs: torch.Tensor) -> None:
+    """The backward pass of `batch_norm` on a CPU is wrong for some strides of a batch with one row."""
+    nodes = [outputs.grad_fn] if outputs.grad_fn else []
+    visited = set(nodes)
+    for node in nodes:
+        if "BatchNorm" in node.name():
+            node.register_prehook(_copy_contiguously)
+        for child, _ in node.next_functions:
+            if child is not None and child not in visited:
+                visited.add(child)
+                nodes.append(child)
+
+
+def _copy_contiguously(gradients: Sequence[torch.Tensor | None]) -> tuple[torch.Tensor | None, ...]:
+    return tuple(x if x is None else x.clone(memory_format=torch.contiguous_format) for x in gradients)
 
 
 def _accumulate_gradients(outputs: torch.Tensor, output_gradients: torch.Tensor) -> None:
