@@ -13,3 +13,5 @@ replicas, and each restarted the client's timer.
 **Test.** tests/coordinator/test_silent_sessions.py.
 
 **Cost.** None.
+
+Paced requests that were queued before the silence had the same effect (seed 42004082 of `run_with_outages`). The gateway now aborts such a connection.

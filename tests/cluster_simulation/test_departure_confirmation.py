@@ -1,4 +1,4 @@
-"""A client's announced departure needs a ledger entry, unless the run is finished."""
+"""A client's announced departure needs a ledger entry."""
 
 from dataclasses import replace
 
@@ -8,7 +8,7 @@ from gpsl.coordinator.membership import Membership
 from gpsl.ledger import commands
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import operator_messages as api
-from gpsl.settings import RunSettings, TrainingSettings
+from gpsl.settings import ClusterSettings, RunSettings, TrainingSettings
 from tests.cluster_simulation.faults import ClusterFaultInjector
 from tests.cluster_simulation.simulation import run_scenario
 from tests.cluster_simulation.test_liveness import SCENARIO, disable_logging  # noqa: F401
@@ -49,7 +49,7 @@ def test_continuation_may_commit_while_a_confirmation_is_in_transit(monkeypatch)
             assert self._scheduler.run_until(lambda: client.process is None, 31.0, interval=0.25)
 
     run = run_scenario(1, SHORT_SCENARIO, DelayedConfirmationInjector).history.run
-    assert len(run.used_samples) == 32 and not run.ever_departed_clients
+    assert len(run.used_samples) == 32 and run.ever_departed_clients == {0}
 
 
 def test_confirmation_without_an_entry_is_detected_after_a_continuation(monkeypatch):
@@ -65,3 +65,17 @@ def test_confirmation_without_an_entry_is_detected_after_a_continuation(monkeypa
     monkeypatch.setattr(Membership, "handle_leave", confirm_without_entry)
     with pytest.raises(SafetyViolation, match="the ledger has no departure"):
         run_scenario(1, SHORT_SCENARIO, LateDepartureInjector)
+
+
+@pytest.mark.parametrize(("absence_s", "used_count"), [(1000.0, 28), (1.0, 32)])
+def test_announcement_to_a_finished_run_applies_to_its_continuation(absence_s, used_count):
+    class FinishedDepartureInjector(ContinuationInjector):
+        def heal(self):
+            self._announce_departure(self._simulation.clients[0], absence_s)
+            self._scheduler.run_for(30.0)
+            super().heal()
+
+    settings = RunSettings(TrainingSettings(batch_size=4), ClusterSettings(departure_timeout_s=24.0))
+    simulation = run_scenario(1, replace(SHORT_SCENARIO, runs=[settings]), FinishedDepartureInjector)
+    assert len(simulation.history.run.used_samples) == used_count
+    assert simulation.coverage["departures: announced"] == (used_count < 32)

@@ -1,3 +1,5 @@
+from unittest.mock import Mock
+
 from gpsl.ledger.state import ClientEntry
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.gateway_messages import Roster
@@ -33,3 +35,13 @@ def test_new_replicas_do_not_hide_a_one_way_failure(gateway):  # noqa: F811
     gateway.handle_command(Roster([ClientEntry(name, [1]) for name in "01"], 300.0, build_set("abc")))
     assert silent.messages[-1] == wire.Admission(0, build_set("abc"))
     assert (silent.state, responsive.state) == ("closed", "open")
+
+
+def test_queued_downloads_do_not_hide_a_one_way_failure(gateway):  # noqa: F811
+    silent, responsive = (connect_client(gateway, build_join(), name) for name in "01")
+    for peer in gateway._peers.values():
+        peer.flow = Mock(has_downloads=True)
+    for _ in range(wire.SILENT_HEARTBEAT_LIMIT):
+        responsive.received_bytes += 1
+        gateway.handle_heartbeat_timer()
+    assert (silent.state, responsive.state) == ("aborted", "open")

@@ -20,7 +20,13 @@ from gpsl.coordinator import status
 from gpsl.coordinator.environment import Environment, broadcast_command
 from gpsl.coordinator.evaluation import find_unevaluated_checkpoint
 from gpsl.coordinator.health import HealthMonitor
-from gpsl.coordinator.operations import exclude_revoked_clients, propose_change, revoke_replaced_certificates
+from gpsl.coordinator.inherited_seals import seal_inherited_windows
+from gpsl.coordinator.operations import (
+    depart_leaving_clients,
+    exclude_revoked_clients,
+    propose_change,
+    revoke_replaced_certificates,
+)
 from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.reachability import ReachabilityMonitor
 from gpsl.coordinator.read_barrier import ReadBarrier
@@ -383,7 +389,9 @@ class Coordinator:
             )
             if not self.state.clients and self._initial_roster:
                 self._proposer.propose(commands.RegisterClients(self._initial_roster))
+            seal_inherited_windows(self._proposer)
             exclude_revoked_clients(self._proposer, None)
+            depart_leaving_clients(self._proposer, None)
             for client, serial in self._serials_in_use.items():
                 revoke_replaced_certificates(self._proposer, client, serial)
 

@@ -131,11 +131,12 @@ class Membership:
                 # It tries again, and unless its data is restored it times out.
                 self.report_problem(client, SAMPLE_LIST_CHANGED, is_outage=True)
             elif leave.reason == "announced":
-                if (
-                    not self._run.is_finished
-                    and self._run.departures[client].reason in commands.GUARDED_REASONS
-                ):
-                    return True  # The drop guard counts it until its announcement is on record.
+                run = self._run
+                if run.is_present(client) or run.departures[client].reason in commands.GUARDED_REASONS:
+                    if not run.is_finished:
+                        return True  # The drop guard counts it until its announcement is on record.
+                    if not run.is_stopped and client not in run.leaving_clients:
+                        self._proposer.propose(commands.RecordLeave(client, True))
                 self._proposer.call_when_committed(
                     lambda: self._sessions.send_request(client, wire.Departed("announced"))
                 )

@@ -129,6 +129,7 @@ def _propose_commands(
         case api.ContinueRun():
             _propose_row_change(plan_continuation(state.run, request), operator, proposer, run_leader)
             exclude_revoked_clients(proposer, run_leader)
+            depart_leaving_clients(proposer, run_leader)
         case api.ChangeSettings() if state.run and not state.run.is_stopped:  # A finished run may continue.
             values = check_cluster_changes({"cluster": request.values})
             change = commands.ChangeSettings(values, request_id=request_id)
@@ -195,6 +196,16 @@ def exclude_revoked_clients(proposer: Proposer, run_leader: RunLeader | None) ->
     if (run := state.run) and not run.is_finished:
         clients = [c for c in sorted({*run.holdings, *run.departures}) if not state.clients[c].serials]
         _exclude_clients(clients, "revoked", "", proposer, run_leader)
+
+
+def depart_leaving_clients(proposer: Proposer, run_leader: RunLeader | None) -> None:
+    """Apply the announcements that a continued run got while it was finished."""
+    run = proposer.proposed.run
+    if run and run.leaving_clients and not (run.is_finished or run.sealed_windows):
+        departures = [build_departure(run, c, "announced", True) for c in sorted(run.leaving_clients)]
+        _propose_row_change(
+            commands.DepartClients(departures, build_withdrawal(run)), "", proposer, run_leader
+        )
 
 
 def revoke_replaced_certificates(proposer: Proposer, client: int, serial_in_use: int) -> None:

@@ -10,7 +10,7 @@ A client without a session may only be reconnecting. It counts as offline, until
 from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.sessions import Sessions
 from gpsl.coordinator.timeouts import ClientTimers, get_departure_limit_s
-from gpsl.ledger.commands import RecordPresence
+from gpsl.ledger.commands import RecordLeave, RecordPresence
 from gpsl.ledger.run_state import RunState
 
 RECONNECT_TIMEOUT_S = 30.0
@@ -31,6 +31,8 @@ class Presence:
 
     def handle_session_opened(self, client: int) -> None:
         self.offline_clients.discard(client)
+        if client in self._run.leaving_clients:
+            self._proposer.propose(RecordLeave(client, False))
         departure = self._run.departures.get(client)
         if departure and departure.implies_offline and not self._run.is_finished:
             self._proposer.propose(RecordPresence([client]))

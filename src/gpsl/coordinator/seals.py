@@ -17,6 +17,7 @@ import logging
 from collections import Counter
 
 from gpsl.coordinator.drop_guard import GuardedLoss
+from gpsl.coordinator.inherited_seals import find_unsummed_window
 from gpsl.coordinator.pipeline import Pipeline
 from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.sessions import Sessions
@@ -50,6 +51,11 @@ class Seals:
     def is_exposed(self, window_index: int) -> bool:
         return window_index < self._first_unexposed_window
 
+    def add_gradient_history(self, client: int, gradient_window_count: int) -> None:
+        """See `gpsl.coordinator.inherited_seals`."""
+        if (index := find_unsummed_window(self._run, client, gradient_window_count)) is not None:
+            self._first_unexposed_window = min(self._first_unexposed_window, index)
+
     def list_repeated_windows(self, pipeline: Pipeline | None) -> list[int]:
         """Return the exposed windows that still need their clients."""
         windows = pipeline.windows if pipeline else {}
@@ -76,7 +82,8 @@ class Seals:
             index, holder = window.spec.window, window.key_holder
             if holder not in self._sessions:
                 return
-            if index == run.first_unsealed_window:
+            is_inherited = (seal := run.get_seal(index)) and seal.attempt == commands.UNKNOWN_ATTEMPT
+            if index == run.first_unsealed_window or (is_inherited and run.matches_seal(window.seal)):
                 if not may_seal or run.is_finished or not run.may_open_window(window.spec.completed_steps):
                     return
                 self._uncommitted_seals[index] += 1

@@ -94,6 +94,8 @@ class Gateway:
             silent_intervals = peer.silence.update_counter(peer.channel.received_bytes)
             if silent_intervals * self.heartbeat_interval_s > self._roster.departure_timeout_s:
                 self._abort_peer(peer)
+            elif peer.flow and peer.flow.has_downloads and peer.is_silent:
+                self._abort_peer(peer)  # Each queued part would restart the client's own timer.
             elif peer.client is not None:
                 has_session = self._sessions.get(peer.client) is peer
                 if has_session and not silent_intervals:
@@ -326,7 +328,11 @@ class Gateway:
             peer.weights_digest, peer.neighbor_keys = b"", {}
             peer.link_count = max(join.link_count - 1, 0)  # The client compares its last link too.
             peer.channel.send(*self._chain.take_updates(peer))
-            self._emit(local.SessionOpened(client, masking_key, join.process_id, join.refusal_age_s))
+            self._emit(
+                local.SessionOpened(
+                    client, masking_key, join.process_id, join.refusal_age_s, join.gradient_window_count
+                )
+            )
 
     def _find_responsive_session(self, client: int) -> Peer | None:
         """Abort a silent session. The coordinator repeats its requests in the next one."""

@@ -270,6 +270,13 @@ class RecordPresence(_Command, frozen=True, tag="RecordPresence"):
     clients: list[int]
 
 
+class RecordLeave(_Command, frozen=True, tag="RecordLeave"):
+    """A client has announced its departure from a finished run, or is back. A continuation departs it."""
+
+    client: int
+    is_leaving: bool
+
+
 class AdmitClient(_Command, frozen=True, tag="AdmitClient"):
     """Makes a departed client a member of the epoch that opened without it, so that it can return."""
 
@@ -320,6 +327,10 @@ class SkipBackward(_Command, frozen=True, tag="SkipBackward"):
     """Removes the backward phase of planned windows, which makes them partial steps. Only format 4 has it."""
 
     windows: list[int]
+
+
+UNKNOWN_ATTEMPT = 2**32 - 1
+"""Below the attempts of any term. The seal of a window that 0.3.0 had planned has it, and no checksums."""
 
 
 class SealWindow(_Command, frozen=True, tag="SealWindow"):
@@ -510,6 +521,7 @@ Command = (
     | DepartClients
     | DeferClients
     | RecordPresence
+    | RecordLeave
     | AdmitClient
     | DropMissedSamples
     | ReadmitClient

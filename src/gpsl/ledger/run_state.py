@@ -104,6 +104,8 @@ class RunState(msgspec.Struct):
     """The windows below this index were sealed before the last `ContinueRun`."""
     discarded_sample_count: int = 0
     """The samples of discarded sealed windows, in all epochs."""
+    leaving_clients: set[int] = set()
+    """They have announced their departure while the run was finished."""
 
     @property
     def first_unsealed_window(self) -> int:
@@ -270,6 +272,8 @@ class RunState(msgspec.Struct):
         if seal is None:
             return True
         is_continued = seal.window_index < self.continued_window_limit
+        if seal.attempt == commands.UNKNOWN_ATTEMPT:
+            return not is_continued
         return seal.input_checksum == repetition.input_checksum and (
             not is_continued or seal.gradient_checksum == repetition.gradient_checksum
         )
@@ -315,14 +319,22 @@ class RunState(msgspec.Struct):
                     plan = self.planned_windows[index]
                     self.planned_windows[index] = msgspec.structs.replace(plan, trains_client=False)
             case commands.SealWindow():
-                assert command.window_index == self.first_unsealed_window
-                self.sealed_windows.append(command)
+                if seal := self.get_seal(command.window_index):
+                    assert seal.attempt == commands.UNKNOWN_ATTEMPT
+                    self.sealed_windows[command.window_index - self.window_count] = command
+                else:
+                    assert command.window_index == self.first_unsealed_window
+                    self.sealed_windows.append(command)
             case commands.UnsealWindows():
                 self._unseal_windows(command.first_window)
             case commands.RecordPresence():
                 for client in command.clients:
                     departure = self.departures[client]
                     self.departures[client] = msgspec.structs.replace(departure, has_reconnected=True)
+            case commands.RecordLeave():
+                (self.leaving_clients.add if command.is_leaving else self.leaving_clients.discard)(
+                    command.client
+                )
             case commands.AdmitClient():
                 self._admit_client(command)
             case commands.DropMissedSamples():
@@ -417,6 +429,7 @@ class RunState(msgspec.Struct):
                         )
                     self.departures[departure.client] = departure
                     self.deferrals.pop(departure.client, None)
+                    self.leaving_clients.discard(departure.client)
                     if departure.sample_count is not None:
                         self._update_holdings({departure.client: departure.sample_count})
                     self._remove_client(departure.client, command.withdrawal)
