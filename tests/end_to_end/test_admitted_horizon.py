@@ -84,6 +84,18 @@ def test_return_after_a_continuation_equals_plain_training_with_the_longer_sched
     assert_equals_plain_training(result, task, rates)
 
 
+@pytest.mark.parametrize("last_count", [8, 9], ids=["no boundary step", "boundary step"])
+def test_finished_client_layers_train_in_a_share_of_the_steps_that_a_client_adds(tmp_path, last_count):
+    training, population = (
+        {"epochs": 2, "client_training_fraction": 0.4},
+        {"sample_counts": [400, last_count, 200]},
+    )
+    summary, _ = Simulation(
+        tmp_path, [(2, "join", [2])], training=training, population=population
+    ).run_to_end()
+    assert summary["client_training_fraction"] > 0.36
+
+
 def format_closed_hours():
     """Return training hours that exclude the next two hours."""
     hour = time.gmtime().tm_hour

@@ -81,6 +81,7 @@ class History:
     evaluations: list[commands.RecordEvaluation] = dataclasses.field(default_factory=list)
     continuations: list[tuple[int, commands.ContinueRun]] = dataclasses.field(default_factory=list)
     """Each with the steps that had committed. `settings` has the last one's limits."""
+    extension_steps: set[int] = dataclasses.field(default_factory=set)
     withdrawals: dict[int, list[commands.Withdrawal]] = dataclasses.field(default_factory=dict)
     """By client."""
     skipped_backward_windows: set[int] = dataclasses.field(default_factory=set)
@@ -107,7 +108,9 @@ class History:
         replanned_steps = {step for step, command in self.continuations if command.replans_windows}
         if self.initialization is None:
             return None
-        return ScheduleReplay(self.initialization, windows, replanned_steps, self.skipped_backward_windows)
+        return ScheduleReplay(
+            self.initialization, windows, replanned_steps, self.skipped_backward_windows, self.extension_steps
+        )
 
     @functools.cached_property
     def window_steps(self) -> Array:

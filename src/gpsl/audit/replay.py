@@ -10,6 +10,7 @@ from gpsl.audit.deferral_totals import MAX_TOTAL_FRACTION
 from gpsl.audit.epoch_replay import CLIENT_DTYPE, UINT32, Array, EpochReplay, ReplayError
 from gpsl.audit.history import Commit, History, LoggedCommand, RunLog
 from gpsl.audit.result import Drop, DropKind, Findings, format_names
+from gpsl.audit.schedule_replay import list_extension_steps
 from gpsl.audit.strata import Strata
 from gpsl.ledger import commands
 from gpsl.ledger.early_stopping import EarlyStopping
@@ -34,6 +35,7 @@ def replay_run(log: RunLog, findings: Findings) -> History:
 class _RunReplay:
     def __init__(self, log: RunLog, findings: Findings) -> None:
         self.history = History(log.start.run_id, log.start.settings, log.client_names)
+        self.history.extension_steps = list_extension_steps(logged.command for logged in log.commands)
         self._findings = findings
         self._strata = Strata(self.history)
         self._pending_windows: list[tuple[LoggedCommand, commands.CommitWindow]] = []

@@ -3,7 +3,7 @@
 from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
-from gpsl.ledger.commands import CommitWindow, InitializeRun
+from gpsl.ledger.commands import AdmitClient, Command, CommitWindow, InitializeRun, OpenEpoch, ReadmitClient
 from gpsl.settings import WindowSchedule
 
 
@@ -13,6 +13,29 @@ class ScheduleChange(NamedTuple):
     schedule: WindowSchedule
 
 
+def list_extension_steps(commands: Iterable[Command]) -> set[int]:
+    """Return the step counts at which an entering client lengthened the horizon of the last run."""
+    steps, step_count, is_pending = set[int](), 0, False
+    for command in commands:
+        match command:
+            case InitializeRun():
+                steps, step_count, is_pending = set(), 0, False
+            case AdmitClient() | ReadmitClient():
+                is_pending = False  # A return voids the opening, and a full step may follow.
+                if command.total_steps:
+                    steps.add(step_count)
+            case OpenEpoch():
+                is_pending = bool(command.extended_total_steps and command.head_slots)
+                if command.extended_total_steps and not is_pending:
+                    steps.add(step_count)
+            case CommitWindow():
+                step_count += command.step_count
+                if is_pending:
+                    steps.add(step_count)
+                is_pending = False
+    return steps
+
+
 class ScheduleReplay:
     def __init__(
         self,
@@ -20,6 +43,7 @@ class ScheduleReplay:
         windows: Iterable[CommitWindow],
         replanned_steps: Collection[int] = (),
         skipped_backward_windows: Collection[int] = (),
+        extension_steps: Collection[int] = (),
     ) -> None:
         """`replanned_steps` has the step counts at which a continuation discarded planned windows."""
         self.changes = [ScheduleChange(0, initialization.get_schedule())]
@@ -34,8 +58,10 @@ class ScheduleReplay:
         """The steps in which the client layers trained, indexed by weights version."""
         self._step_count = 0
         self._plan_windows()
+        has_last_step = initialization.pipeline.client_training_steps is not None
         for window in windows:
-            if self._step_count in replanned_steps:
+            is_extended = has_last_step and self._step_count in extension_steps
+            if self._step_count in replanned_steps or (is_extended and not self._trains_client[-1]):
                 self._discard_windows(window.window + 1)
             self._trains_client[window.window] &= window.window not in skipped_backward_windows
             self._commit_window(window)

@@ -477,9 +477,12 @@ class RunState(msgspec.Struct):
 
     def _extend_horizon(self, total_steps: int | None) -> None:
         if total_steps:
-            assert not self.sealed_windows
+            assert self.initialization and not self.sealed_windows
             self._begin_rate_change()
             self.total_steps = total_steps
+            has_last_step = self.initialization.pipeline.client_training_steps is not None
+            if has_last_step and not self.planned_windows[-1].trains_client:
+                del self.planned_windows[1:]  # The client layers train in a share of the added steps.
 
     def _readmit_client(self, command: commands.ReadmitClient) -> None:
         assert self.epoch
@@ -521,8 +524,8 @@ class RunState(msgspec.Struct):
         self.state_digest = command.state_digest
         self.weights_digests.append(command.weights_digest)
         del self.planned_windows[0], self.sealed_windows[:1]
-        self._extend_horizon(opening.extended_total_steps if opening else None)
         self._plan_windows(command.schedule or self.schedule)
+        self._extend_horizon(opening.extended_total_steps if opening else None)
         while len(self.weights_digests) > self.window_count + 1 - self.planned_windows[0].weights_version:
             released.append(self.weights_digests.pop(0))
         if is_checkpoint:

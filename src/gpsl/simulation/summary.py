@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from gpsl.audit.schedule_replay import ScheduleReplay
+from gpsl.audit.schedule_replay import ScheduleReplay, list_extension_steps
 from gpsl.consensus.interface import Entry
 from gpsl.ledger import commands
 from gpsl.protocol.operator_messages import RunStatus
@@ -31,11 +31,14 @@ def summarize_ledger(
     borrowed_by_epoch: dict[int, int] = {}
     evaluation: dict[str, Any] | None = None
     initialization: commands.InitializeRun | None = None
+    decoded_commands: list[commands.Command] = []
     epochs = abandoned_count = 0
     for entry in entries:
         if not entry.payload:
             continue
         record = commands.decode_record(entry.payload)
+        if not isinstance(record.command, commands.DrawBlock):  # These are most of the ledger's bytes.
+            decoded_commands.append(record.command)
         match command := record.command:
             case commands.StartRun():
                 epochs, abandoned_count = command.settings.training.epochs, len(windows)
@@ -85,7 +88,11 @@ def summarize_ledger(
     roster = list(names)
     assert initialization and run.epoch is not None
     replay = ScheduleReplay(
-        initialization, (window for _, _, window in windows), (), skipped_backward_windows
+        initialization,
+        (window for _, _, window in windows),
+        (),
+        skipped_backward_windows,
+        list_extension_steps(decoded_commands),
     )
     return {
         "format_version": SUMMARY_FORMAT_VERSION,
