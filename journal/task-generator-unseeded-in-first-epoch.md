@@ -6,6 +6,6 @@ unchanged data differently, and was refused.
 **Cause.** The first epoch resets the Task's generators to preserve a chosen seed, even if the Task chose none.
 
 **Fix.** A generator gets the run's seed if its state differs in a second instance of the Task or, if both instances share it, if
-NumPy records a seed of at least 2**80. A module-level or class-level `random.Random()` records nothing, and remains unseeded.
+NumPy records a seed of at least 2**80. A module-level or class-level `random.Random()` needed [a later fix](module-generator-unseeded.md).
 
 **Test.** tests/training/test_private_generators.py. **Cost.** A client constructs a Task that holds generators twice.

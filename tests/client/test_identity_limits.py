@@ -7,11 +7,13 @@ import pytest
 
 from gpsl.errors import DataError
 from tests.client.test_epoch_order import build_rows
+from tests.client.test_reused_dataset import start_epoch_worker
 from tests.client.test_sample_identity import (
     Augmented,
     NumberedSamples,
     SharedRows,
     open_epoch,
+    request_rows,
     start_split_worker,
 )
 from tests.client.test_worker import run_validation, start_worker
@@ -48,3 +50,12 @@ def test_opaque_shuffle_is_refused_beside_a_new_transform(tmp_path):
     worker = start_worker(tmp_path, epochs=2, load_dataset=load_dataset)
     with pytest.raises(DataError, match="reordered the data of an open epoch"):
         open_epoch(worker, 1, open_epoch(worker, 0), [0])
+
+
+@pytest.mark.xfail(strict=True, reason="the datasets are new objects, and no probed sample changes")
+def test_shared_transform_that_changes_one_sample_keeps_its_epoch(tmp_path):
+    worker = start_epoch_worker(tmp_path, "transform", [3], range(200, 210))
+    first = open_epoch(worker, 0)
+    expected = request_rows(worker, first, range(100)).activations
+    open_epoch(worker, 1)
+    assert request_rows(worker, first, range(100)).activations == expected

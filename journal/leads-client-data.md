@@ -1,0 +1,22 @@
+# Leads in the clients, the data and validation
+
+| Lead | Outcome |
+| --- | --- |
+| A shifted split without ids; an overlap under augmentation; in-place shuffles | [No exact check exists](sample-identity-limits.md); the boundary step's rows are now probed |
+| An unseeded `random.Random()` | [Fixed](module-generator-unseeded.md) |
+| A free-text `findings` column wins | [Fixed](free-text-findings-win-over-labels.md) |
+| Duplicate rows depend on their order | Did not reproduce: 210 combinations of cells, class and `blank_label` load alike in every order |
+| A validation reply with too many rows | Fixed earlier, in `Evaluation._check_reply` |
+| A transient validation error changes the seed | [Fixed earlier](stored-random-split-leaks.md) |
+| One sample of another shape | [Fixed earlier](transposed-activations-accepted.md); `--check` uses the same `check_row` |
+| A file over the decode timeout | [Fixed earlier](repeated-decode-timeout.md) |
+| Swapped Rows and Columns | [Fixed for RLE](swapped-rle-dimensions.md); undetectable without compression |
+| A reordering without ids repeats samples | [Fixed earlier](boundary-step-repeats-sample.md) between epochs. A few rows that move during a restart [escape the probes](sample-identity-limits.md). |
+| A validation set vanishes before its first evaluation | [Fixed](validation-vanishes-before-first-evaluation.md) |
+| `Ranking.records` grows | [Reduced](ranking-grows-with-validation-counts.md) to the former best results |
+| The simulation's checker mirrors `Ranking` | `check_verdict` now also states three promises without that rule. 300 random histories of `Ranking` pass them. |
+| Very sparse labels escape the outlier check | [Fixed down to 3 nonzero labels among the probes](very-sparse-label-outlier-trains.md) |
+| Sparse labels trip it | Not tried on processes. By the code, a hold needs a median above `max_input_ratio` times the median client's, as promised. |
+| DICOM values beyond BitsStored | [Fixed](dicom-values-beyond-bits-stored.md), except for signed pixels without lossy compression |
+| The order probes time a client out, and alias with the search | [Both fixed](order-probes-time-out-large-client.md) |
+| 329 variants of labels files, clinic lists and workloads | No misread, and each refusal names its cause. The header `upload_mbit_per_s` was refused, and now works. |

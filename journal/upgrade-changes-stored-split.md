@@ -1,0 +1,13 @@
+# An upgrade changed a stored random split within an epoch
+
+`upgrade_changes_stored_split`, found by an independent test of upgrades. Every client refused an epoch that 0.3.0 had opened.
+
+**Cause.** [The fix of the split](stored-random-split-leaks.md) loads each epoch with the seed of epoch 0, also if the ledger
+holds the list of another seed.
+
+**Fix.** In a stored run, a client uses the epoch's own seed if only that reproduces the committed list. Later epochs use the
+first epoch's split. A continuation finds the borrowed samples by content. What 0.3.0 has trained on cannot be undone, so that
+run's validation results stay optimistic, as the changelog says.
+
+**Test.** tests/client/test_former_split.py. **Cost.** Two more `load_dataset` calls. A continuation without ids may read the
+whole dataset once.
