@@ -48,6 +48,13 @@ class DatasetSource:
         dataset, is_random = self.call_load_dataset(epoch, epoch - 1)
         return dataset if is_random else None
 
+    def load_with_epoch_seed(self, epoch: int) -> Dataset[Any]:
+        """Load `epoch` as 0.3.0 did if `load_dataset` stores a random split. Keep the validation set."""
+        try:
+            return self.call_load_dataset(epoch, epoch)[0]
+        finally:
+            self.repeat_load(epoch)
+
     def is_last_loaded(self, epoch: int) -> bool:
         return self.engine.last_loaded_epoch == epoch and self._last_call == (
             epoch,

@@ -48,6 +48,7 @@ from gpsl.client.sample_loader import (
     describe_sample_error,
     raise_if_host_error,
 )
+from gpsl.client.sample_search import compute_fingerprints, find_samples
 from gpsl.client.sealed_labels import SealedLabels
 from gpsl.client.validation_split import CheckedDatasets
 from gpsl.errors import DataError, TaskError
@@ -381,9 +382,7 @@ class ClientWorker:
         with self._preserve_orders(epoch - 1, tail_rows), convert_task_errors("load_dataset"):
             dataset = self._datasets.load_training_dataset(epoch, previous_count)
             loader = SampleLoader(dataset, self._engine)
-        with convert_task_errors("get_sample_ids"):
-            sample_ids = self._engine.task.get_sample_ids(dataset)
-            samples = SampleList.from_dataset(loader.row_count, sample_ids, self._salt)
+        samples = self._list_samples(loader)
         self._epochs = {index: data for index, data in self._epochs.items() if abs(index - epoch) == 1}
         for other in (data.loader for data in self._epochs.values()):
             if other.is_shared or collect_dataset_ids(dataset) & collect_dataset_ids(other.dataset):
@@ -405,6 +404,7 @@ class ClientWorker:
         data = self._epochs.get(allocation.epoch) or self._load_epoch(allocation.epoch)
         data.loader.check_order()
         if data.allocation != allocation:
+            data = self._epochs[allocation.epoch] = self._load_former_split(data, allocation) or data
             try:
                 data.committed_list = self._resolve_list(data, allocation)
             except (DataError, SampleListChangedError):
@@ -412,6 +412,29 @@ class ClientWorker:
                 raise
             data.order, data.allocation = self._build_order(allocation), allocation
         return data
+
+    def _load_former_split(self, data: _EpochData, allocation: Allocation) -> _EpochData | None:
+        """Return the data of `allocation`, if 0.3.0 committed it for another random split than `data`."""
+
+        def is_committed(candidate: _EpochData) -> bool:
+            return candidate.current_list.digest == allocation.digest and not is_other_content(
+                allocation.content_probes, probe_content(candidate.loader, candidate.current_list).values
+            )
+
+        may_differ = (
+            allocation.epoch and self._source.is_split_random and not self._engine.has_independent_seeds
+        )
+        if not may_differ or is_committed(data):
+            return None
+        with self._preserve_orders(), convert_task_errors("load_dataset"):
+            loader = SampleLoader(self._source.load_with_epoch_seed(allocation.epoch), self._engine)
+        former = _EpochData(loader, self._list_samples(loader))
+        return former if is_committed(former) else None
+
+    def _list_samples(self, loader: SampleLoader) -> SampleList:
+        with convert_task_errors("get_sample_ids"):
+            sample_ids = self._engine.task.get_sample_ids(loader.dataset)
+            return SampleList.from_dataset(loader.row_count, sample_ids, self._salt)
 
     def _build_order(self, allocation: Allocation) -> Array:
         return build_sample_order(
@@ -440,6 +463,9 @@ class ClientWorker:
         if not head:
             return []
         if samples.ids is None:
+            if former_data := self._load_former_split(data, allocation):
+                fingerprints = compute_fingerprints(former_data.loader, head)
+                return list(find_samples(fingerprints, data.loader, range(samples.sample_count)).values())
             return self._borrowed_samples.find_rows(allocation, head, data.loader)
         former = samples
         if read_sample_ids(self._lists_directory, allocation.digest) is None:

@@ -12,7 +12,6 @@ from gpsl.coordinator.drop_guard import GuardedLoss, check_opening
 from gpsl.coordinator.environment import Environment
 from gpsl.coordinator.inventory import InventoryRound, describe_layout_mismatch
 from gpsl.coordinator.membership import Membership
-from gpsl.coordinator.pipeline import Pipeline
 from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.session_arbiter import SessionArbiter
 from gpsl.coordinator.sessions import Sessions
@@ -69,25 +68,26 @@ class EpochOpener:
         self.inventory = self.initialization = self.guarded_loss = self._blocked_at = None
         self.pool_problem = ""
 
-    def begin_round(self, pipeline: Pipeline | None) -> None:
-        """Start an inventory round unless one is open. `pipeline` holds the epoch's last windows, if any."""
+    def begin_round(self) -> None:
+        """Start an inventory round unless one is open.
+
+        No window may be in flight, because `load_dataset` may change the dataset that it reads.
+        """
         if self.inventory:
             return
         run, tail = self._committed, None
         if run.is_epoch_provisional:
             tail = select_borrowed_samples(run)
         elif run.epoch:
-            cursor = pipeline.cursor if pipeline else None
-            tail_count = pipeline.remaining_samples if pipeline else run.get_remaining_samples()
+            tail_count = run.get_remaining_samples()
             if tail_count == 0 and run.epoch.index == run.settings.training.epochs - 1:
-                if pipeline is None:  # The run would have finished otherwise.
-                    self.pool_problem = (
-                        f"the pool has {run.get_pool_size()} samples, too few for batch_size = "
-                        f"{run.settings.training.batch_size}; training waits for a client to return, "
-                        "or for `gpsl run stop`"
-                    )
+                self.pool_problem = (  # The run would have finished otherwise.
+                    f"the pool has {run.get_pool_size()} samples, too few for batch_size = "
+                    f"{run.settings.training.batch_size}; training waits for a client to return, "
+                    "or for `gpsl run stop`"
+                )
                 return
-            if (tail := run.epoch.schedule.select_samples(tail_count, cursor)) is None:
+            if (tail := run.epoch.schedule.select_samples(tail_count)) is None:
                 propose_blocks(self._proposer, needs_slots=True)
                 return
         candidates, now = self._membership.get_candidates(), self._environment.get_time()

@@ -18,7 +18,7 @@ _ENCODED_INDEX_BYTES = 5
 
 
 class InventoryRound:
-    """Valid until the epoch's tail changes. It may start while the epoch's last windows are in flight."""
+    """Valid until the epoch's tail changes."""
 
     def __init__(
         self,

@@ -328,17 +328,10 @@ class RunLeader:
                 self._proposer.propose(plan_successor(self._run, reason))
                 return
             else:
-                self.opener.begin_round(None)
+                self.opener.begin_round()
                 self.opener.complete_round()
         if self.pipeline and not self.pipeline.is_boundary:
             propose_blocks(self._proposer, self.pipeline.needs_slots)
-            if (
-                self.pipeline.remaining_samples < self._run.settings.training.batch_size
-                and self.changes.is_idle  # An uncommitted change is not in the pipeline's tail yet.
-                and not self._run.deferrals
-                and not self._run.needs_verdict_in_epoch
-            ):
-                self.opener.begin_round(self.pipeline)
         self.activity.set_training(phase is not LeaderPhase.IDLE)
         if not self.resumes_at:
             self._advance_evaluation()
