@@ -24,3 +24,4 @@
 | Groups with equal options are no longer refused | A hole if the scheduler gave them different rates, and neither a member nor the index identified the group. Unfreezing then pauses the run by name. Test: tests/training/test_late_changes.py. |
 | torch 2.6 never ran | A reading found no public name newer than 2.6, but cannot vouch for the private ones. The requirement is now 2.13, the oldest tested version. |
 | `hf:` weights fail with "timeout is too large" | Not gpsl. With `HF_HUB_ETAG_TIMEOUT=1500000000`, a second plain `hf_hub_download` after 7 s fails alike: httpcore2 passes that timeout to `epoll` when it connects. |
+| `continue_keeps_old_code`: `run continue` with unchanged limits does not import edited files | Reproduced by an independent test, and unchanged. Every host keeps the code of the run's recorded build. docs/deployment.md promised a reload, unlike docs/runs.md, and now agrees with it. A reload would make every client load its dataset again within the epoch. |
