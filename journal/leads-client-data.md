@@ -19,4 +19,5 @@
 | Sparse labels trip it | Not tried on processes. By the code, a hold needs a median above `max_input_ratio` times the median client's, as promised. |
 | DICOM values beyond BitsStored | [Fixed](dicom-values-beyond-bits-stored.md), except for signed pixels without lossy compression |
 | The order probes time a client out, and alias with the search | [Both fixed](order-probes-time-out-large-client.md) |
+| A `ConcatDataset` adds one order probe for each part | Fixed: 64 parts at most |
 | 329 variants of labels files, clinic lists and workloads | No misread, and each refusal names its cause. The header `upload_mbit_per_s` was refused, and now works. |

@@ -6,6 +6,7 @@ from unittest.mock import Mock
 
 import pytest
 import torch
+from torch.utils.data import ConcatDataset
 
 from gpsl.client import content_probes, sample_search
 from gpsl.client.epoch_order import _list_probe_rows
@@ -18,6 +19,10 @@ from tests.client.test_worker import run_validation, start_worker
 
 def test_probe_count_does_not_grow_with_a_large_dataset():
     assert 1000 < len(_list_probe_rows(Mock(row_count=16_000_000))) < 1100
+
+
+def test_probe_count_does_not_grow_with_the_number_of_parts():
+    assert len(_list_probe_rows(Mock(row_count=3000, dataset=ConcatDataset([[0]] * 3000)))) < 100
 
 
 class SlowSamples(NumberedSamples):

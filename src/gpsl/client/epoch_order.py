@@ -22,6 +22,7 @@ PROBE_COUNT = 16
 """For every `MAX_SEARCHED_ROWS` rows, so that a search after a shuffle finds about as many."""
 
 MAX_PROBE_COUNT = 1024
+MAX_PROBED_PARTS = 64
 
 
 @contextlib.contextmanager
@@ -63,12 +64,13 @@ def _find_order_error(
 
 
 def _list_probe_rows(reader: RowReader, pending_rows: Sequence[int] = ()) -> list[int]:
-    """Return evenly spaced rows, `pending_rows` and the last row of each part, the most important first."""
+    """Return evenly spaced rows, `pending_rows` and the last rows of parts, the most important first."""
     stride = min(reader.row_count, MAX_SEARCHED_ROWS) // PROBE_COUNT + 1
     stride = max(stride, reader.row_count // MAX_PROBE_COUNT + 1)
     ends = reader.dataset.cumulative_sizes if type(reader.dataset) is ConcatDataset else [reader.row_count]
     rows = draw_rows(range(0, reader.row_count, stride), MAX_PROBE_COUNT)
-    rows[PROBE_COUNT:PROBE_COUNT] = [*pending_rows, *(end - 1 for end in ends)]
+    parts = draw_rows(range(len(ends)), MAX_PROBED_PARTS)
+    rows[PROBE_COUNT:PROBE_COUNT] = [*pending_rows, *(ends[part] - 1 for part in parts)]
     return [row for row in dict.fromkeys(rows) if row >= 0]
 
 
