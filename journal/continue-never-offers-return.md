@@ -12,3 +12,6 @@ that epoch.
 **Test.** tests/cluster_simulation/test_continued_return.py.
 
 **Cost.** None.
+
+An epoch also opened without a connected client that had timed out earlier in the same round, and was loading its data. It is now awaited once more
+(`test_client_that_reconnects_after_its_timeout_is_awaited_once_more`), so a defective client can cost a second timeout.

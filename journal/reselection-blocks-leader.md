@@ -13,3 +13,6 @@ opens them. A return selected the planned windows in one call too, and now keeps
 **Test.** `test_slow_revision_leaves_the_later_windows_to_the_next_attempt`.
 
 **Cost.** The closed windows' activations are uploaded again.
+
+**Measured.** On real processes, at a load of about 160 on 32 cores, the first answer came 12 s after the drop began, instead of 69 s, in one run each.
+The later commits stay slow with millions of outstanding substitutes: a full run kept its leader, but once gave no status for 59 s.

@@ -64,3 +64,12 @@ def test_inventory_with_inconsistent_ranks_is_ignored(excluded, ranks):
     inventory = InventoryRound(1, run, None, [0], Sessions(None, None), 0.0)
     assert not inventory.add_inventory(0, Inventory(1, 6, b"", excluded, None, ranks))
     assert inventory.add_inventory(0, Inventory(1, 6, b"", (0, 1), None, (4,)))
+
+
+def test_client_that_reconnects_after_its_timeout_is_awaited_once_more():
+    run = RunState(b"run", RunSettings(), 1, None, None, b"run")
+    inventory = InventoryRound(1, run, None, [0, 1], Sessions(None, None), 0.0)
+    for awaited_clients in ({0, 1}, {0}):
+        inventory.timed_out_clients.add(1)
+        inventory.handle_session_opened(1)
+        assert inventory.get_awaited_clients() == awaited_clients

@@ -35,6 +35,8 @@ class InventoryRound:
         self.missing_clients: set[int] = set()
         self.timed_out_clients: set[int] = set()
         """Departed clients that are no longer awaited. An answer still counts."""
+        self._rejoined_clients: set[int] = set()
+        """They are awaited again after a timeout, but once, since a defective one reconnects for ever."""
         self._offline_clients = offline_clients
         self._candidates: set[int] = set()
         self._request_id = request_id
@@ -61,6 +63,9 @@ class InventoryRound:
         return previous != self._candidates
 
     def handle_session_opened(self, client: int) -> None:
+        if client in self.timed_out_clients and client not in self._rejoined_clients:
+            self.timed_out_clients.remove(client)
+            self._rejoined_clients.add(client)
         if client in self.missing_clients:
             positions = self._tail_positions.get(client, [])
             allocation = self._run.epoch.get_allocation(client) if self._run.epoch else None
