@@ -14,3 +14,5 @@ itself depends on timing, and so does the count.
 **Test.** tests/cluster_simulation/test_stopped_drops.py.
 
 **Cost.** One more request for such a window.
+
+**Failed attempt.** The held report first counted as progress, so a client that failed an earlier window never timed out (seed 43001028 of the cluster simulation).

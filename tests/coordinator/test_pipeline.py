@@ -338,3 +338,13 @@ def test_queued_error_drops_no_sample_that_a_repeated_request_has_used(is_used):
     changes.is_idle = True
     reports.process_errors()
     assert changes.propose_change.called != is_used
+
+
+def test_report_that_awaits_an_evaluation_postpones_no_timeout(monkeypatch):
+    leader, changes, membership = Leader(depth=2), Mock(), Mock()
+    changes.seals.is_exposed.return_value = False
+    reports = SampleReports(leader.run, membership, changes, Mock())
+    leader.advance_pipeline()
+    monkeypatch.setattr(RunState, "is_evaluation_due", lambda _, completed_steps: completed_steps > 0)
+    reports.handle_unreadable_samples(leader.pipeline, UnreadableResult(0, 1, 1, [0], "", 0), 0.0)
+    assert reports.awaits_evaluation and not (reports.errors or membership.timers.record_progress.called)

@@ -281,6 +281,11 @@ class RunLeader:
             self.reports.handle_tick(self.pipeline, now)
         operations = (self.pipeline, self.opener.inventory, self._get_blocking_evaluation())
         client_sets = [work.get_awaited_clients() for work in operations if work]
+        if self.pipeline and self.reports.awaits_evaluation:  # The windows after it time out no client.
+            indices = [
+                w.spec.window for w in windows if not self._run.is_evaluation_due(w.spec.completed_steps)
+            ]
+            client_sets[0] = self.pipeline.get_awaited_clients(indices) if indices else set()
         if self.pipeline and (indices := self.changes.seals.list_repeated_windows(self.pipeline)):
             client_sets = [self.pipeline.get_awaited_clients(indices)]  # Others may await a change of rows.
         deferred_clients = self._get_last_deferred_clients()

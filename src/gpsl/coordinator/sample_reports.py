@@ -98,6 +98,10 @@ class SampleReports:
     def _retry_interval_s(self) -> float:
         return wire.get_heartbeat_interval_s(self._timeout_s)
 
+    @property
+    def awaits_evaluation(self) -> bool:
+        return any(held.awaits_evaluation for held in self._held.values())
+
     def discard_attempt(self) -> None:
         self.errors, self._head_error, self._held, self._retry_times = {}, None, {}, {}
 
@@ -151,7 +155,8 @@ class SampleReports:
             self._hold_report(window, client, now)
             return
         if run.is_evaluation_due(window.spec.completed_steps):
-            self._hold_report(window, client, now).awaits_evaluation = True
+            held = _HeldReport(window, window.phase, now, is_outage=False, awaits_evaluation=True)
+            self._held[client, window.spec.window] = held  # No progress: earlier work may need the client.
             return
         head_allocation = run.opening.allocations[client] if run.opening else None
         tail_count = len(positions) - (head_allocation.head_count if head_allocation else 0)
