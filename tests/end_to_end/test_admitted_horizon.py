@@ -4,8 +4,11 @@ import time
 
 import pytest
 
+from gpsl.coordinator.continuation import compute_return_horizon
 from gpsl.ledger import commands
+from gpsl.ledger.run_state import RunState
 from gpsl.protocol import operator_messages as api
+from gpsl.settings import RunSettings, TrainingSettings
 from tests.end_to_end.cluster import BATCH_SIZE, SAMPLE_COUNTS, Cluster
 from tests.end_to_end.command import Simulation
 from tests.end_to_end.test_automatic_schedule import AUTOMATIC, SLOW_TASK
@@ -94,6 +97,20 @@ def test_finished_client_layers_train_in_a_share_of_the_steps_that_a_client_adds
         tmp_path, [(2, "join", [2])], training=training, population=population
     ).run_to_end()
     assert summary["client_training_fraction"] > 0.36
+
+
+def test_return_adds_no_steps_for_another_departed_client():
+    settings = RunSettings(TrainingSettings(batch_size=10, epochs=4))
+    run = RunState(b"run", settings, 1, None, None, b"run", total_steps=80, holdings={2: 800})
+    allocations = [commands.Allocation(0, 100, b"")] * 2
+    run.apply_command(commands.OpenEpoch(0, [*allocations, None], b""), b"")
+    run.departures = {
+        client: commands.Departure(client, reason, 0, 0, True)
+        for client, reason in ((1, "announced"), (2, "wrong_layout"))
+    }
+    assert compute_return_horizon(run, 1) is None
+    run.total_steps = 40
+    assert compute_return_horizon(run, 1) == 80
 
 
 def format_closed_hours():

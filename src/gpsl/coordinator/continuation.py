@@ -68,9 +68,11 @@ def compute_return_horizon(run: RunState, client: int) -> int | None:
     if client not in run.departures:
         return None
     schedule = run.epoch.schedule
-    run = replace(run, departures={c: departure for c, departure in run.departures.items() if c != client})
-    sample_count = _estimate_remaining_samples(run, run.settings.training.epochs)
-    sample_count += int(schedule.get_unused_counts()[client])
+    counts = get_sample_counts(run.epoch.allocations)
+    members = [member for member in counts if member == client or member not in run.departures]
+    later_epoch_count = run.settings.training.epochs - 1 - run.epoch.index
+    sample_count = later_epoch_count * sum(counts[member] for member in members)
+    sample_count += int(schedule.get_unused_counts()[members].sum())
     if not can_restore_slots(schedule, client):
         sample_count -= schedule.count_missed_samples(client)
     return _compute_longer_horizon(run, sample_count)

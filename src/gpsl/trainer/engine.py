@@ -21,6 +21,7 @@ from gpsl.trainer.client_guard import ClientGradientGuard, ClientHalfGuard
 from gpsl.trainer.client_update import ClientUpdater, TrainedWindow, WindowPosition
 from gpsl.trainer.cpu.threads import set_trainer_threads
 from gpsl.trainer.halves import SplitModel
+from gpsl.trainer.longer_horizon import extend_saved_schedulers
 from gpsl.trainer.server_step import ServerTrainer, WindowBatches
 
 CLIENT_TREE_COUNT = 3
@@ -80,9 +81,10 @@ class TrainingEngine:
         self.plan, model, change = plan, self.model, plan.rate_change
         self._set_threads(plan.pipeline)
         replace_built_values(model, trees, self._settings, plan)
+        keeps_rates = extend_saved_schedulers(model, trees, plan, self._training)
         model.prepare_restore(trees, plan.pipeline, plan.total_steps, plan.layout)
         self._built_values = trees.get("built_values") or hash_built_values(model)
-        if change:
+        if change and not keeps_rates:
             model.load_state(trees, plan.learning_rate_factor, change.completed_steps, change.previous_factor)
         else:
             model.load_state(trees, plan.learning_rate_factor)
