@@ -102,6 +102,6 @@ def test_continuation_discards_a_sealed_window_only_if_its_sum_changes(
         with cluster.freeze_clients([0]):
             cluster.wait_until(lambda _: True)
             cluster.call_leader(api.PauseRun(None))
-            cluster.call_leader(api.ContinueRun(b"request", 3, None, learning_rate_factor))
+            cluster.call_leader(api.ContinueRun(cluster.run_id, 3, None, learning_rate_factor))
         result = cluster.finish_run()
     assert len(result.list_commands(commands.DiscardSealedWindows)) == (learning_rate_factor != 1)
