@@ -24,6 +24,7 @@ from gpsl.client.model_check import (
     check_sample_independence,
 )
 from gpsl.client.pass_cache import ChunkKey, PassCache, RetainedGraph, count_input_bytes
+from gpsl.client.row_selection import has_row_count, select_rows
 from gpsl.client.split_check import check_split_model
 from gpsl.errors import PASS_MISMATCH, DataError, TaskError
 from gpsl.ledger.layout import Layout, RowType
@@ -121,6 +122,8 @@ class ClientEngine:
         self._initial_weights = memoryview(self._codec.encode_weights())
         self._model_generators = PrivateGenerators(self._model)
         self.is_model_checked = False
+        self._duplicates_single_row = False
+        """Set for a model that needs two rows, as one that calls `squeeze()` does."""
         self.fingerprint = compute_definition_digest(self.task, self._model)
 
     def measure_layout(self, inputs: Any, labels: torch.Tensor) -> Layout:
@@ -140,13 +143,16 @@ class ClientEngine:
             self.training.gradient_dtype,
         )
 
-    def check_model(self, inputs: Any, other_inputs: Any) -> None:
+    def check_model(self, inputs: Any, other_inputs: Any, further_pairs: Iterable[Any] = ()) -> None:
         """Refuse a model that split training would change. The batches share the first of two samples."""
         check_repeatability(self._model, self._run_probe, inputs)
         for index in range(RANDOM_STATE_COUNT if self._draws_random_numbers(inputs) else 1):
             check_sample_independence(
                 functools.partial(self._run_probe, key=(0, 0, index)), inputs, other_inputs
             )
+        for pair in (other_inputs, *further_pairs):
+            self._check_sample_pair(pair)
+        self._duplicates_single_row |= has_row_count(inputs, 2) and not self._accepts_single_row(inputs)
         check_gradient_hooks(self._model)
         run_pass = functools.partial(self._run_model, self._initial_weights, key=(0, 0, 0))
         check_auxiliary_losses(self._model, self.task, run_pass, inputs)
@@ -156,6 +162,24 @@ class ClientEngine:
         self.is_model_checked = True
         if self.device.type == "cpu" and self._parameters:  # An accelerator has less memory and more speed.
             self._probe_graph(inputs, other_inputs)
+
+    def _check_sample_pair(self, inputs: Any) -> None:
+        """Refuse a model in which either of the two samples affects the other, as the longer sequence may."""
+        for row in (0, 1) if has_row_count(inputs, 2) else ():
+            batches = (select_rows(inputs, 2, [row, other_row]) for other_row in (0, 1))
+            try:
+                check_sample_independence(self._run_probe, *batches)
+            except TaskError:
+                raise
+            except Exception:  # The step that uses such a sample reports it.
+                return
+
+    def _accepts_single_row(self, inputs: Any) -> bool:
+        shape = self._run_probe(inputs)[:1].shape
+        try:
+            return self._run_probe(select_rows(inputs, 2, [0])).shape == shape
+        except Exception:
+            return False
 
     def discard_windows(self, window_count: int) -> None:
         """Release the checksums of the first `window_count` windows, which have committed."""
@@ -261,6 +285,8 @@ class ClientEngine:
         return self._run_loaded_model(inputs, key)
 
     def _run_loaded_model(self, inputs: Any, key: ChunkKey) -> torch.Tensor:
+        if self._duplicates_single_row and has_row_count(inputs, 1):
+            return self._run_loaded_model(select_rows(inputs, 1, [0, 0]), key)[:1]
         self._seed_pass(key)
         outputs: torch.Tensor = run_client_model(
             self._model, self._copy_to_device(inputs), self.training, self.device

@@ -4,7 +4,7 @@ import bisect
 import contextlib
 import itertools
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
@@ -25,6 +25,8 @@ from gpsl.sampling.draws import Array
 
 logger = logging.getLogger(__name__)
 
+FURTHER_PAIR_COUNT = 4
+"""Whether a model mixes two samples may depend on them, as on their lengths."""
 PROBE_ROW_COUNT = 32
 MIN_ROWS_FOR_OUTAGE = 4
 """If no probe of a dataset with this many rows is readable, the cause is taken to be the dataset."""
@@ -142,7 +144,15 @@ class SampleLoader(RowReader):
         with contextlib.suppress(Exception):
             rows = np.array([row, (row + 1) % self.row_count])
             other_inputs = check_finite(self.load_rows(rows, "probe"))[0]
-        self.engine.check_model(inputs, other_inputs)
+        self.engine.check_model(inputs, other_inputs, self._iterate_further_pairs(row))
+
+    def _iterate_further_pairs(self, row: int) -> Iterator[Any]:
+        for first in range(row + 2, row + min(2 + 2 * FURTHER_PAIR_COUNT, self.row_count), 2):
+            try:
+                pair = check_finite(self.load_rows(np.arange(first, first + 2) % self.row_count, "probe"))[0]
+            except Exception:
+                continue
+            yield pair
 
     def _check_repeatability(self, rows: Array) -> None:
         """Load many rows twice, because an augmentation may apply with a low probability."""

@@ -10,8 +10,8 @@ from typing import Any
 
 import torch
 from torch import nn
-from torch.utils._pytree import tree_map
 
+from gpsl.client.row_selection import select_rows
 from gpsl.client.split_state_check import check_state_independence
 from gpsl.model.cut_search import isolate_state
 from gpsl.model.loading import build_client_model, describe_exception, get_trainable_parameters, load_task
@@ -46,28 +46,16 @@ def check_split_model(settings: RunSettings, inputs: Any) -> None:
     row_counts = 2, min(_MEDIUM_ROW_COUNT, batch_size), batch_size
     for row_count in dict.fromkeys(row_counts):  # The server half may need a full batch.
         try:
-            return _check_batch(settings, _repeat_rows(inputs, row_count))
+            return _check_batch(
+                settings,
+                inputs if row_count == 2 else select_rows(inputs, 2, [row % 2 for row in range(row_count)]),
+            )
         except _UnsplitModelError as error:
             cause = str(error)
     raise CutError(
         f"the halves cannot be compared with the unsplit model, which fails on the CPU with 2 and with "
         f"{batch_size} samples: {cause}"
     )
-
-
-def _repeat_rows(inputs: Any, row_count: int) -> Any:
-    """`inputs` has two samples. `default_collate` keeps their strings in a sequence."""
-    rows = [row % 2 for row in range(row_count)]
-
-    def is_strings(value: Any) -> bool:
-        return type(value) in (list, tuple) and [type(item) for item in value] == [str, str]
-
-    def repeat_value(value: Any) -> Any:
-        if isinstance(value, torch.Tensor) and value.shape[:1] == (2,):
-            return value.index_select(0, torch.tensor(rows))
-        return type(value)(value[row] for row in rows) if is_strings(value) else value
-
-    return inputs if row_count == 2 else tree_map(repeat_value, inputs, is_leaf=is_strings)
 
 
 def _check_batch(settings: RunSettings, inputs: Any) -> None:

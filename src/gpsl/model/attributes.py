@@ -48,7 +48,8 @@ class _Checkpoint:
             for name, value in items.items():
                 if namespace.values.get(name, _MISSING) is not value:
                     namespace.values[name] = value
-        for (key, name), content in self._copies.items():
+        for key, name in sorted(self._copies, key=lambda path: _is_container(self._items[path[0]][path[1]])):
+            content = self._copies[key, name]
             if not _is_encoded_as(value := self._items[key][name], content):
                 saved = _move_tensors(decode_tree(content), self._device)
                 _overwrite_value(value, restore_types(saved, self._types[key, name]))
@@ -254,20 +255,28 @@ def build_descriptor_error(path: str) -> TaskError:
 
 def load_attributes(namespaces: Namespaces, saved: dict[str, Any], device: torch.device) -> None:
     """Load saved values into `namespaces`, which have their initial ones."""
+    paths = []
     for key in sorted(namespaces.keys() & saved.keys()):
-        namespace, (values, flags, deleted_names) = namespaces[key], saved[key]
+        values, _, deleted_names = saved[key]
+        paths += [(_is_container(value), key, name) for name, value in values.items()]
         for name in deleted_names:
-            namespace.values.pop(name, None)
-        for name, value in values.items():
-            current = namespace.values.get(name, _MISSING)
-            if _is_encoded_as(current, encode_tree(value)):
-                continue  # It may be an alias of restored state, or a subclass of the saved container.
-            is_in_place, is_off_device, *types = flags.get(name, (False, False))
-            is_in_place |= isinstance(namespace.values, IndexedItems)
-            value = value if is_off_device else _move_tensors(value, device)
-            value = restore_types(value, types[0], current, namespace.instance) if types else value
-            if not (is_in_place and _overwrite_value(current, value)):
-                namespace.values[name] = value
+            namespaces[key].values.pop(name, None)
+    for _, key, name in sorted(paths):
+        namespace, value, flags = namespaces[key], saved[key][0][name], saved[key][1]
+        current = namespace.values.get(name, _MISSING)
+        if _is_encoded_as(current, encode_tree(value)):
+            continue  # It may be an alias of restored state, or a subclass of the saved container.
+        is_in_place, is_off_device, *types = flags.get(name, (False, False))
+        is_in_place |= isinstance(namespace.values, IndexedItems)
+        value = value if is_off_device else _move_tensors(value, device)
+        value = restore_types(value, types[0], current, namespace.instance) if types else value
+        if not (is_in_place and _overwrite_value(current, value)):
+            namespace.values[name] = value
+
+
+def _is_container(value: object) -> bool:
+    """Containers are restored last: one that holds views of a restored tensor then already has its value."""
+    return not isinstance(value, torch.Tensor | np.ndarray)
 
 
 def try_encode(value: object) -> bytes | None:
@@ -287,7 +296,11 @@ def _is_encoded_as(value: object, content: bytes) -> bool:
 def _overwrite_value(current: Any, value: Any) -> bool:
     """Write `value` into `current`, which other objects may refer to. Return whether that is possible."""
     if isinstance(current, torch.Tensor) and isinstance(value, torch.Tensor):
-        current.data = value.to(current.device)
+        layouts = {(tensor.shape, tensor.dtype, tensor.stride()) for tensor in (current, value)}
+        if len(layouts) == 1 and not current.is_inference():
+            current.data.copy_(value)  # Its views follow.
+        else:
+            current.data = value.to(current.device)
     elif isinstance(current, np.ndarray) and current.shape == np.shape(value):
         current[...] = value
     elif isinstance(current, tuple) and len(current) == len(value):

@@ -179,6 +179,11 @@ def _check_client_parameters(model: torch.nn.Module) -> None:
                 "clients could not receive it; convert tensors in export_state_dict instead"
             )
     for name, layer in model.named_modules():
+        if getattr(layer, "scale_grad_by_freq", False) and get_trainable_parameters(layer):
+            raise TaskError(
+                f"the client-side embedding {name or '(root)'!r} has scale_grad_by_freq=True, but a client "
+                "counts the tokens only in its own share of a batch; remove that option"
+            )
         if isinstance(layer, torch.nn.Embedding | torch.nn.EmbeddingBag) and layer.max_norm is not None:
             raise TaskError(
                 f"the client-side embedding {name or '(root)'!r} has max_norm={layer.max_norm}, which "

@@ -8,10 +8,11 @@ import math
 import statistics
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import torch
-from torch.utils._pytree import tree_map
+from torch.utils._pytree import tree_flatten, tree_leaves, tree_map, tree_unflatten
 
 from gpsl.errors import TaskError
 from gpsl.ledger.commands import ClientMetrics, RecordEvaluation
@@ -41,8 +42,16 @@ from gpsl.storage.blobs import BlobError
 from gpsl.trainer.cpu.threads import set_trainer_threads
 from gpsl.trainer.halves import SplitModel
 from gpsl.trainer.task_state import TaskState, create_local_objects
+from gpsl.trainer.validation_optimizers import build_validation_optimizers
 
 logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class _BatchValue:
+    """An output without rows, such as a parameter."""
+
+    tensor: torch.Tensor
 
 
 class _Batch(NamedTuple):
@@ -77,6 +86,7 @@ class Evaluator:
         """The layers without tensors that the trained model has too."""
         self._model: torch.nn.Module
         self._layout: Layout
+        self._batch_value_indices: list[int] | None = None
         self._generators = PrivateGenerators(())
 
     @functools.cached_property
@@ -124,6 +134,7 @@ class Evaluator:
     def load_state(self, state: bytes | memoryview, layout: Layout) -> tuple[memoryview, int | None]:
         """Begin an evaluation. Return its client-side weights, and their version unless it is the newest."""
         self._rows.clear()
+        self._batch_value_indices = None
         self._layout, thread_count = layout, torch.get_num_threads()
         modes = {module: module.training for module in self._trained_model.modules()}
         trees = decode_state(state)
@@ -134,9 +145,9 @@ class Evaluator:
         if find_shared_tensor(torch.nn.ModuleList([client_model, self._model]), self._trained_model):
             raise TaskError("validation needs each Task instance to build modules of its own")
         self._halves = [client_model, self._model]
-        if not self._task_attributes.restore_local_objects(trees["server"]) or trees["server"].get(
-            "attributes_local"
-        ):
+        attributes = self._task_attributes  # Its initial values precede the optimizers, as in training.
+        build_validation_optimizers(self._task, self._halves, trees)
+        if not attributes.restore_local_objects(trees["server"]) or trees["server"].get("attributes_local"):
             create_local_objects(self._task, self._model, (), layout, self._device)
         trees["server"]["model"] |= select_inference_weights(trees)[1]
         paired_client = trees.get("paired_client", {})
@@ -173,11 +184,28 @@ class Evaluator:
             self._seed_generators(client, len(self._rows[client]))
             copy_count = 2 if len(batch) == 1 < batch_size else 1  # `squeeze()` would remove a single row.
             inputs = torch.cat([batch] * copy_count).to(self._device, dtype)
-            with self._evaluate_shared_modules(), select_precision(self._training, self._device):
-                outputs = tree_map(functools.partial(_convert_output, len(inputs)), self._model(inputs))
+            outputs = self._run_model(inputs)
             loss = self._compute_batch_loss(outputs, torch.cat([batch_labels] * copy_count))
+            outputs = self._mark_batch_values(outputs, batch[:1].to(inputs), len(inputs))
             outputs = tree_map(functools.partial(_select_first_copy, copy_count), outputs)
             self._rows[client].append(_Batch(outputs, batch_labels, loss))
+
+    def _run_model(self, inputs: torch.Tensor) -> Any:
+        with self._evaluate_shared_modules(), select_precision(self._training, self._device):
+            return tree_map(functools.partial(_convert_output, len(inputs)), self._model(inputs))
+
+    def _mark_batch_values(self, outputs: Any, row: torch.Tensor, row_count: int) -> Any:
+        """Their length is the same for another number of rows."""
+        leaves, structure = tree_flatten(outputs)
+        if self._batch_value_indices is None and len(leaves) > 1:
+            self._batch_value_indices = []
+            with contextlib.suppress(Exception):  # The model may need a full batch.
+                other_leaves = tree_leaves(self._run_model(torch.cat([row] * (3 if row_count == 2 else 2))))
+                pairs = enumerate(zip(leaves, other_leaves, strict=True))
+                self._batch_value_indices = [i for i, (a, b) in pairs if a is not None and len(a) == len(b)]
+        for index in self._batch_value_indices or ():
+            leaves[index] = _BatchValue(leaves[index])
+        return tree_unflatten(leaves, structure)
 
     @contextlib.contextmanager
     def _evaluate_shared_modules(self) -> Iterator[None]:
@@ -274,7 +302,7 @@ class Evaluator:
         self._seed_generators("metrics")
         parts = [(batch.outputs, batch.labels) for batch in batches]
         defined = [batch for batch in batches if not math.isnan(batch.loss)]
-        loss, is_by_batch = 0.0, bool(defined) and self._has_auxiliary_loss()
+        loss, is_by_batch = 0.0, bool(defined and (self._batch_value_indices or self._has_auxiliary_loss()))
         if not is_by_batch or len(defined) < len(batches):  # A NaN may also be an error or a divergence.
             loss = float(self._task.compute_loss(*_concatenate_rows(parts)))  # It may change this copy.
         if is_by_batch and math.isfinite(loss):
@@ -295,8 +323,8 @@ def _set_modes(modes: dict[torch.nn.Module, bool]) -> None:
         module.training = is_training
 
 
-def _select_first_copy(copy_count: int, output: torch.Tensor | None) -> torch.Tensor | None:
-    return None if output is None else output.chunk(copy_count)[0]
+def _select_first_copy(copy_count: int, output: object) -> object:
+    return output.chunk(copy_count)[0] if isinstance(output, torch.Tensor) else output
 
 
 def _select_finite(values: dict[str, float]) -> dict[str, float]:
@@ -317,4 +345,9 @@ def _convert_output(row_count: int, output: object) -> torch.Tensor | None:
 
 
 def _concatenate_rows(parts: Sequence[Any]) -> Any:
-    return tree_map(lambda *tensors: None if tensors[0] is None else torch.cat(tensors), *parts)
+    def concatenate_values(*values: Any) -> torch.Tensor | None:
+        if isinstance(values[0], _BatchValue):
+            return values[0].tensor.clone()
+        return None if values[0] is None else torch.cat(values)
+
+    return tree_map(concatenate_values, *parts)

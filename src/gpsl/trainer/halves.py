@@ -54,7 +54,13 @@ from gpsl.trainer.parameter_groups import (
 from gpsl.trainer.parameter_hooks import ParameterHooks
 from gpsl.trainer.rate_factor import unscale_rates, unscale_rates_in_hooks
 from gpsl.trainer.scheduled_keys import find_scheduled_keys, replan_groups
-from gpsl.trainer.scheduler_state import list_base_rates, list_scheduler_functions, list_scheduler_namespaces
+from gpsl.trainer.scheduler_state import (
+    list_base_rates,
+    list_scheduler_functions,
+    list_scheduler_namespaces,
+    load_scheduler,
+    save_scheduler,
+)
 from gpsl.trainer.task_state import TaskState, create_local_objects
 
 OptimizerBuilder = Callable[[Iterable[torch.nn.Parameter]], torch.optim.Optimizer]
@@ -106,6 +112,7 @@ class ModelHalf:
         self._halves = halves
         self._queries = queries
         self._other_stores: list[AttributeStore] = []
+        self._shared_ids: set[int] = set()
         tensors = _list_tensors(halves)
         self.model_attributes = AttributeStore(
             "attributes", lambda: list_model_namespaces(model, task), task, tensors, device, queries
@@ -153,8 +160,8 @@ class ModelHalf:
     def watch_scheduler(self, other_stores: Iterable[AttributeStore]) -> None:
         """Call this for a new scheduler. Its `state_dict` omits the state of its functions."""
         self.scheduler_attributes, self._other_stores = None, list(other_stores)
+        self._shared_ids = shared_ids = {i for store in self._other_stores for i in store.list_mutable_ids()}
         if functions := list_scheduler_functions(self.scheduler):
-            shared_ids = {value_id for store in self._other_stores for value_id in store.list_mutable_ids()}
             self.scheduler_attributes = AttributeStore(
                 "scheduler_attributes",
                 lambda: list_scheduler_namespaces(functions, self._task, self._halves, shared_ids),
@@ -239,7 +246,8 @@ class ModelHalf:
             "optimizer": optimizer_state,
             "group_names": list_group_names(self.optimizer, self.model),
             "frozen_names": [name for name, p in self.model.named_parameters() if not p.requires_grad],
-            "scheduler": self.scheduler.state_dict() if self.scheduler else None,
+            "scheduler": save_scheduler(self.scheduler, self._shared_ids),
+            "total_steps": self._total_steps,
             "scheduler_steps_left": self._scheduler_steps_left,
             "average": self.read_average(),
             "average_steps": self._average.step_count,
@@ -268,7 +276,7 @@ class ModelHalf:
             if "replanned_groups" in tree:
                 replan_groups(self.optimizer.param_groups, *tree["replanned_groups"])
         if self.scheduler:
-            self.scheduler.load_state_dict(tree["scheduler"])
+            load_scheduler(self.scheduler, tree["scheduler"])
         if self.scheduler_attributes:
             self.scheduler_attributes.load_attributes(tree)
             self.scheduler_attributes.begin_attempt(tree)
