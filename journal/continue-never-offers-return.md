@@ -15,3 +15,4 @@ that epoch.
 
 An epoch also opened without a connected client that had timed out earlier in the same round, and was loading its data. It is now awaited once more
 (`test_client_that_reconnects_after_its_timeout_is_awaited_once_more`), so a defective client can cost a second timeout.
+With a timeout of 20 s and loads of 12 s, the epoch still opens without that client, which then enters it later; with 40 s it is a member.

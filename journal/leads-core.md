@@ -8,7 +8,7 @@
 | A host lacks the committed `time_zone` | Not reproduced: `tzdata` is a dependency. By reading, a zone that only a newer `tzdata` has would still end an older host's leader. |
 | Full disks, failing chain writes, a follower without the Task, a read-only disk, repeated attempts, repairs for a removed replica | [Fixed](replica-host-errors.md), with simulated tests only |
 | A stale `RunLeader` proposes into a successor | [Fixed](divergence-in-trial-crashes-leader.md) |
-| Trial runs with 4 s timeouts stall | Not reproduced in one run of 9 minutes with 100 clients, a failed trial and a load of up to 180. It committed to the end, but fell from 26 to 8 steps/s during repeated timeouts. |
+| Trial runs with 4 s timeouts stall | Not reproduced in one run of 9 minutes with 100 clients, a failed trial and a load of up to 180. It still committed when it was interrupted, but had fallen from 26 to 8 steps/s during repeated timeouts. |
 | A queued error drops a used sample | [Fixed](queued-error-drops-used-sample.md) |
 | `--leave` after a timeout | [Fixed](leave-after-timeout-is-unrecorded.md) |
 | The audit's draw of substitutes | [Bounded](substitute-draw-spins.md), but in plain Python. With half of 30 million samples leaving 460 planned windows, the audit was stopped after 5.6 CPU minutes. |
