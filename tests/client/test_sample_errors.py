@@ -11,7 +11,7 @@ import torch
 from gpsl.client.content_probes import _project_inputs, is_other_content
 from gpsl.client.inputs import measure_magnitude
 from gpsl.client.model_check import check_sample_independence
-from gpsl.client.sample_errors import find_host_error, measure_burst
+from gpsl.client.sample_errors import find_host_error, iterate_causes, measure_burst
 from gpsl.errors import TaskError
 
 SAMPLE_COUNT = 100_000
@@ -113,3 +113,10 @@ def test_mixing_is_found_beside_a_string_input():
     )
     with pytest.raises(TaskError, match="depends on the other samples"):
         check_sample_independence(lambda batch: batch["x"] + batch["x"].mean(), inputs, other_inputs)
+
+
+def test_causes_that_refer_to_each_other_are_yielded_once():
+    error, cause = RuntimeError(), ValueError()
+    error.__cause__, cause.__context__ = cause, error
+    causes = iterate_causes(error)
+    assert [next(causes, None) for _ in range(3)] == [error, cause, None]

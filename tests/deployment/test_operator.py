@@ -120,9 +120,13 @@ def test_busy_leader_is_awaited_only_while_a_follower_names_it(bundles, monkeypa
     monkeypatch.setattr("gpsl.deployment.operator.STATUS_TIMEOUT_S", 0.05)
     monkeypatch.setattr("gpsl.deployment.operator.REPOLL_INTERVAL_S", 0.05)
     follower = msgspec.structs.replace(build_status(1), role="follower", leader_id=0)
-    assert run_against_replicas(bundles, [(build_status(), 0.5), follower], Operator.get_leader_status)
+    assert run_against_replicas(
+        bundles, [(build_status(), 0.5), follower], Operator.get_leader_status, timeout_s=30
+    )
     follower.leader_id = None
-    assert not run_against_replicas(bundles, [(build_status(), 10), follower], Operator.get_leader_status)
+    assert not run_against_replicas(
+        bundles, [(build_status(), 10), follower], Operator.get_leader_status, timeout_s=30
+    )
 
 
 def test_unreachable_replica_does_not_end_the_wait_for_slow_ones(bundles, monkeypatch):

@@ -46,7 +46,10 @@ def find_host_error(error: BaseException) -> BaseException | None:
 
 
 def iterate_causes(error: BaseException | None) -> Iterator[BaseException]:
-    while error is not None:
+    """Yield each exception once. Raising an error's cause again makes the two refer to each other."""
+    visited_ids = set()
+    while error is not None and id(error) not in visited_ids:
+        visited_ids.add(id(error))
         yield error
         error = error.__cause__ or error.__context__
 
