@@ -6,14 +6,16 @@ Release 0.2.0 stored a last client-side step and stale limits for it.
 import shutil
 from pathlib import Path
 
+import msgspec
 import pytest
 import torch
 from torch import optim
 
+from gpsl.cli.simulate import DEMO_WORKLOAD
 from gpsl.coordinator.abandonment import plan_successor
 from gpsl.ledger.replica_files import ReplicaFiles
 from gpsl.settings import PipelineSettings
-from gpsl.simulation.directory import SimulationDirectory
+from gpsl.simulation.directory import Manifest, SimulationDirectory
 from gpsl.simulation.workload_files import load_workload
 from tests.training.test_client_update import build_updater, build_window, draw_gradients, flatten_weights
 
@@ -75,3 +77,10 @@ def test_stored_run_and_its_successor_keep_the_former_default(name, is_automatic
     assert plan_successor(run, "").settings.training.automatic_schedule == is_automatic
     for overrides in ([], [f"training.automatic_schedule={str(is_automatic).lower()}"]):
         assert directory.claim(load_workload(tmp_path / "workload.toml", overrides, None), None)
+
+
+def test_stored_demo_keeps_its_explicit_windows(tmp_path):
+    workload = load_workload(DEMO_WORKLOAD, ["training.window_steps=16", "training.pipeline_depth=8"], None)
+    (tmp_path / "simulation.json").write_bytes(msgspec.json.encode(Manifest(2, workload, None)))
+    directory = SimulationDirectory(tmp_path)
+    assert directory.claim(load_workload(DEMO_WORKLOAD, directory.list_former_window_overrides(), None), None)

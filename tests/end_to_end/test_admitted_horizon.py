@@ -113,6 +113,14 @@ def test_return_adds_no_steps_for_another_departed_client():
     assert compute_return_horizon(run, 1) == 80
 
 
+@pytest.mark.parametrize(("epochs", "total_steps", "expected"), [(4, 112, 112), (2, 41, 51)])
+def test_new_limits_replace_the_horizon_of_a_pending_opening(epochs, total_steps, expected):
+    run = RunState(b"run", RunSettings(TrainingSettings(epochs=2)), 1, None, None, b"run", total_steps=41)
+    run.opening = commands.OpenEpoch(1, [], b"\0\0", extended_total_steps=51)
+    run.apply_command(commands.ContinueRun(b"id", epochs, None, total_steps, 1.0, False), b"")
+    assert run.opening.extended_total_steps == expected
+
+
 def format_closed_hours():
     """Return training hours that exclude the next two hours."""
     hour = time.gmtime().tm_hour

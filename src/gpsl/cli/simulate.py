@@ -29,9 +29,12 @@ def run_simulate(
 ) -> None:
     """Train a workload on a replicated cluster on this machine, and audit it."""
     launched_at = time.time()
+    from gpsl.simulation.directory import SimulationDirectory
     from gpsl.simulation.workload_files import list_data_directories, load_workload
 
     data_directories = list_data_directories(data_dir) if data_dir else None
+    if workload_path is None:  # The demo of release 0.3.0 had explicit windows.
+        overrides = SimulationDirectory(output_dir).list_former_window_overrides() + (overrides or [])
     workload = load_workload(workload_path or DEMO_WORKLOAD, overrides or [], data_directories)
 
     from gpsl.simulation.cluster import LaunchOptions

@@ -377,7 +377,10 @@ class RunState(msgspec.Struct):
         if self.is_finished and self.latest_checkpoint not in self.checkpoints:
             self.checkpoints.append(self.latest_checkpoint)
         self._begin_rate_change()
-        self.settings = command.update_settings(self.settings)
+        settings = command.update_settings(self.settings)
+        if self.opening and self.opening.extended_total_steps and settings != self.settings:
+            self.opening = msgspec.structs.replace(self.opening, extended_total_steps=command.total_steps)
+        self.settings = settings
         self.total_steps, self.learning_rate_factor = command.total_steps, command.learning_rate_factor
         self.continued_window_limit = self.first_unsealed_window
         if command.replans_windows:
