@@ -25,3 +25,5 @@
 | torch 2.6 never ran | A reading found no public name newer than 2.6, but cannot vouch for the private ones. The requirement is now 2.13, the oldest tested version. |
 | `hf:` weights fail with "timeout is too large" | Not gpsl. With `HF_HUB_ETAG_TIMEOUT=1500000000`, a second plain `hf_hub_download` after 7 s fails alike: httpcore2 passes that timeout to `epoll` when it connects. |
 | `continue_keeps_old_code`: `run continue` with unchanged limits does not import edited files | Reproduced by an independent test, and unchanged. Every host keeps the code of the run's recorded build. docs/deployment.md promised a reload, unlike docs/runs.md, and now agrees with it. A reload would make every client load its dataset again within the epoch. |
+| Attributes on parameters; `scale_grad_by_freq`; Lookahead | [Fixed](parameter-hook-lost-in-failover.md); [refused](padded-pooling-mixes-samples.md); [fixed](lookahead-loses-slow-weights.md) |
+| A client-side `SparseAdam` is refused | Unchanged. The masked sum is dense, and cannot tell an unused row from a gradient of 0, so the result would differ silently. |

@@ -54,7 +54,31 @@ class AnchorTask(ServerOptimizerTask):
         return loss + (self.parameters[0] - self.parameters[0].anchor).abs().sum()
 
 
-@pytest.mark.parametrize("task_class", [PlateauTask, DecoratedHookTask, AnchorTask])
+class Lookahead(torch.optim.Optimizer):
+    def __init__(self, inner):
+        self.inner, self.param_groups, self.defaults, self.state = inner, inner.param_groups, {}, {}
+
+    def state_dict(self):
+        return self.inner.state_dict()
+
+    def load_state_dict(self, state):
+        self.inner.load_state_dict(state)
+
+    def step(self):
+        self.inner.step()
+        for parameter in self.param_groups[0]["params"]:
+            state = self.state.setdefault(parameter, {"slow": parameter.detach().clone(), "count": 0})
+            state["count"] += 1
+            if state["count"] % 5 == 0:
+                parameter.data.copy_(state["slow"].lerp_(parameter.data, 0.5))
+
+
+class LookaheadTask(CountingTask):
+    def build_optimizer(self, parameters):
+        return Lookahead(super().build_optimizer(parameters))
+
+
+@pytest.mark.parametrize("task_class", [PlateauTask, DecoratedHookTask, AnchorTask, LookaheadTask])
 def test_failover_restores_the_state(task_class):
     weights = assert_same_weights(task_class)
     with pytest.raises(AssertionError):

@@ -39,9 +39,11 @@ from gpsl.trainer.optimizers import (
     check_optimizer,
     check_scheduler,
     is_plain_optimizer,
+    load_omitted_state,
     load_optimizer_state,
     preserve_shared_dicts,
     run_custom_zero_grad,
+    save_omitted_state,
 )
 from gpsl.trainer.parameter_groups import (
     GroupIndices,
@@ -244,6 +246,7 @@ class ModelHalf:
         tree = {
             **save_model_state(self.model),
             "optimizer": optimizer_state,
+            "omitted_state": save_omitted_state(self.optimizer, self.model, optimizer_state),
             "group_names": list_group_names(self.optimizer, self.model),
             "frozen_names": [name for name, p in self.model.named_parameters() if not p.requires_grad],
             "scheduler": save_scheduler(self.scheduler, self._shared_ids),
@@ -273,6 +276,7 @@ class ModelHalf:
             saved = renumber_optimizer_state(self.model, tree, self._build_optimizer)
             with preserve_shared_dicts(self.optimizer):
                 load_optimizer_state(self.optimizer, saved)
+            load_omitted_state(self.optimizer, self.model, tree.get("omitted_state", {}))
             if "replanned_groups" in tree:
                 replan_groups(self.optimizer.param_groups, *tree["replanned_groups"])
         if self.scheduler:

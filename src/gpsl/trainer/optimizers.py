@@ -11,6 +11,7 @@ from torch.optim.lr_scheduler import LRScheduler
 from torch.utils._pytree import tree_leaves, tree_map_only
 
 from gpsl.errors import TaskError
+from gpsl.model.namespaces import is_plain_data
 from gpsl.schedule.staleness import SGD_RATE_PER_ADAM_RATE
 from gpsl.trainer.cpu.fused_step import is_unmodified
 from gpsl.trainer.parameter_groups import list_optimized_tensors
@@ -129,6 +130,33 @@ def load_optimizer_state(optimizer: Optimizer, saved: dict[str, Any]) -> None:
                     _check_moment_shape(key, value, parameter)
                 state = optimizer.state[parameter]
                 state[key] = _convert_state_value(value, state.get(key), parameter, bool(group.get("fused")))
+
+
+def save_omitted_state(optimizer: Optimizer | None, model: torch.nn.Module, saved: object) -> dict[str, Any]:
+    """Return, by parameter name, the values of `optimizer.state` that its `state_dict`, `saved`, lacks."""
+    if optimizer is None or type(optimizer).state_dict is Optimizer.state_dict:
+        return {}
+    saved_ids, state = (
+        {id(leaf) for leaf in tree_leaves(saved) if torch.is_tensor(leaf)},
+        vars(optimizer).get("state"),
+    )
+    return {
+        name: {
+            key: value
+            for key, value in state[parameter].items()
+            if is_plain_data(value) and saved_ids.isdisjoint(map(id, tree_leaves(value)))
+        }
+        for name, parameter in model.named_parameters()
+        if isinstance(state, dict) and isinstance(state.get(parameter), dict)
+    }
+
+
+def load_omitted_state(optimizer: Optimizer, model: torch.nn.Module, omitted: dict[str, Any]) -> None:
+    for name, parameter in model.named_parameters():
+        for key, value in omitted.get(name, {}).items():
+            optimizer.state.setdefault(parameter, {}).setdefault(
+                key, _convert_state_value(value, None, parameter, False)
+            )
 
 
 def _list_dicts(optimizer: Optimizer) -> list[Any]:
