@@ -1,8 +1,18 @@
-# Windows that 0.3.0 planned without a backward phase commit after the upgrade
+# Windows that 0.3.0 planned without a backward phase committed after the upgrade
 
-Case `upgrade_commits_partial_steps`, found by an independent check of the fixes. It is open, with an `xfail` test in tests/coordinator/test_inherited_seals.py.
+Case `upgrade_commits_partial_steps`, found by an independent check of the fixes.
 
-**Cause.** A stored `SkipBackward` applies to its uncommitted windows too, so that such a run continues as it would have, without an operator.
+**Symptom.** A client was dropped just before the upgrade. The resumed run committed partial steps, and failed P1 for good.
 
-**No fix was built.** Those windows' sums may have been read with other rows, so a backward phase needs the discard of their samples.
-That takes an entry that restores the phase, a hold for the operator, and the audit's support for both.
+**Cause.** A stored `SkipBackward` applied to its uncommitted windows too.
+
+**Fix.** The first leader reverts it with `RestoreBackward`. Those windows' sums may have been read with other rows, so they get seals that no repetition
+matches, and their samples are discarded on record: at once within the drop guard's limits, and otherwise with `gpsl run accept-loss`.
+A rest of less than one batch is always discarded.
+
+**Limits.** A snapshot of 0.3.0 does not say why a window lacks its backward phase. If the entry is compacted and the schedule has also ended the client
+layers' training, the window is not recognized. Nor is one of a run that had finished before the upgrade. Neither was reproduced.
+
+**Tests.** tests/coordinator/test_inherited_seals.py and tests/compatibility/test_skipped_backward.py.
+
+**Cost.** The samples of those windows, in one epoch. Such a run no longer ends with the weights that 0.3.0 would have reached.

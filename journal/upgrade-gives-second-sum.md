@@ -13,4 +13,5 @@ an image that changes across the upgrade is not detected in them.
 
 **Test.** tests/coordinator/test_inherited_seals.py.
 
-**Cost.** A drop right after the upgrade, before any client has joined, can discard windows that were never summed.
+**Cost.** A drop discards the summed windows. The first version had three bugs: [1](upgrade-drop-discards-unopened-windows.md),
+[2](upgrade-trusts-empty-gradient-history.md), [3](upgrade-continue-discards-samples.md).

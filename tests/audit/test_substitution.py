@@ -1,12 +1,13 @@
 """Holes and deferrals: the state keeps the planned rows, and the audit derives the same samples."""
 
 import itertools
+from unittest.mock import Mock
 
 import msgspec
 import numpy as np
 import pytest
 
-from gpsl.audit import replay
+from gpsl.audit import replay, substitute_replay
 from gpsl.audit.run import format_audit
 from gpsl.client.records import merge_revisions
 from gpsl.coordinator.readmission import plan_keeping_return
@@ -151,6 +152,16 @@ def test_rounds_are_bounded_if_the_last_holes_need_every_free_sample(tmp_path, m
     result = run.commit_windows().audit(tmp_path)
     assert result.passed and result.dropped_samples == 10_334, format_audit(result)
     assert len(keys) == substitution.MAX_ROUNDS
+
+
+def test_audit_hashes_the_candidates_of_a_round_in_one_call(monkeypatch):
+    compute_hashes = Mock(wraps=substitute_replay._compute_split_mix)
+    monkeypatch.setattr(substitute_replay, "_compute_split_mix", compute_hashes)
+    drawn_keys = set(range(100, 100_000))
+    draws = substitute_replay.replay_substitutes(
+        "0/0", list(range(100)), [range(100_000)], drawn_keys, 64, drawn_keys
+    )
+    assert sorted(key for _, key in draws) == list(range(100)) and compute_hashes.call_count == 65
 
 
 def test_verdict_counts_the_steps_without_deferred_clients(tmp_path):

@@ -20,3 +20,11 @@ def test_horizon_omits_only_the_clients_that_stay_absent(reason, total_steps):
         run.change_membership(DepartClients([departure]))
     run.commit_windows(1).append(PauseRun(0))
     assert plan_continuation(run.state, ContinueRun(b"id", 3, None, None)).total_steps == total_steps
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_horizon_omits_a_client_that_has_left_the_finished_run(is_revoked):
+    run = RecordedRun([400, 400], batch_size=8, epochs=3, max_steps=4).commit_windows()
+    run.state.leaving_clients = set() if is_revoked else {1}
+    command = plan_continuation(run.state, ContinueRun(b"id", None, 1000, None), [1] if is_revoked else [])
+    assert command.total_steps == -(-(3 * 400 + run.state.epoch.schedule.used_counts[1]) // 8)

@@ -91,3 +91,15 @@ def test_samples_that_enter_the_next_epoch_are_no_loss_of_the_current_one():
 def test_departure_before_the_first_epoch_counts_against_all_holdings(run, clients, is_held):
     run.state.epoch = None
     assert bool(check_departures(run.state, clients)) == is_held
+
+
+@pytest.mark.parametrize(
+    ("reason", "is_held"), [("no_contact", True), ("announced", False), ("accepted", False)]
+)
+def test_missed_samples_count_after_a_return_until_a_loss_is_accepted(reason, is_held):
+    run = RecordedRun([9200, 400, 400], batch_size=8).commit_windows(1)
+    run.depart_client(1, reason)
+    assert run.commit_windows(150).readmit_client(1)
+    assert bool(check_departures(run.state, [2])) == is_held
+    run.append(commands.AcceptLoss({}, {}))
+    assert not check_departures(run.state, [2])

@@ -341,19 +341,18 @@ class EpochReplay:
             for client in np.flatnonzero(is_eligible).tolist()
         ]
         draws = replay_substitutes(
-            f"{seed}/{self.index}", rows.tolist(), candidates, self._void_keys, max_rounds
+            f"{seed}/{self.index}", rows.tolist(), candidates, self._void_keys, max_rounds, self._drawn_keys
         )
         indices = np.cumsum(slots.is_usable | slots.is_unreadable)[slots.is_hole].tolist()
         insertions, holes = [], []
         for hole, key in draws:
-            if key not in self._drawn_keys:
-                client, is_readable = key >> 32, key not in self._void_keys
-                insertions.append((indices[hole], client, key & 0xFFFFFFFF, is_readable))
-                self._drawn_keys.add(key)
-                self._void_keys.setdefault(key, planned_rows)
-                self._void_counts[client] += is_readable
-                self.used[client] += is_readable
-                holes.append(hole)
+            client, is_readable = key >> 32, key not in self._void_keys
+            insertions.append((indices[hole], client, key & 0xFFFFFFFF, is_readable))
+            self._drawn_keys.add(key)
+            self._void_keys.setdefault(key, planned_rows)
+            self._void_counts[client] += is_readable
+            self.used[client] += is_readable
+            holes.append(hole)
         indices, *columns = np.array(insertions)[np.argsort(holes, kind="stable")].T
         return Slots(
             *(np.insert(old, indices, new) for old, new in zip(slots.get_samples(), columns, strict=True))

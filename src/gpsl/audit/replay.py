@@ -84,6 +84,9 @@ class _RunReplay:
                     self._defer_client(client, command.withdrawal)
             case commands.SkipBackward():
                 self.history.skipped_backward_windows.update(command.windows)
+            case commands.RestoreBackward():
+                uncommitted_windows = {w for w in command.windows if w >= len(self.history.commits)}
+                self.history.skipped_backward_windows -= uncommitted_windows
             case commands.AdmitClient():
                 self._admit_client(command)
             case commands.DropMissedSamples():

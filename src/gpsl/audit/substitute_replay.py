@@ -1,11 +1,12 @@
 """Repeats the keyed draws of a window's substitutes, so that the audit need not trust the leader's."""
 
-import bisect
 import hashlib
 import itertools
 from collections.abc import Container
+from typing import Any
 
-_MASK = 2**64 - 1
+import numpy as np
+from numpy.typing import NDArray
 
 
 def replay_substitutes(
@@ -14,43 +15,47 @@ def replay_substitutes(
     candidates: list[range],
     void_keys: Container[int],
     max_rounds: int | None,
+    drawn_keys: Container[int] = (),
 ) -> list[tuple[int, int]]:
     """Return the first draw of each sample, as an index into `rows` and a sample key.
 
-    Each row's last one is its substitute.
+    Each row's last one is its substitute. The void `drawn_keys` of earlier windows are omitted.
     """
-    starts = list(itertools.accumulate(map(len, candidates), initial=0))
+    starts = np.array(list(itertools.accumulate(map(len, candidates), initial=0)), np.uint64)
+    first_keys = np.array([keys.start for keys in candidates], np.uint64)
     draws: dict[int, int] = {}
 
-    def draw_candidate(hole: int, index: int) -> bool:
+    def get_keys(indices: NDArray[Any]) -> memoryview:
+        client_indices = np.searchsorted(starts, indices, side="right") - 1
+        return memoryview(first_keys[client_indices] + (indices - starts[client_indices]))
+
+    def draw_candidate(hole: int, key: int) -> bool:
         """Return whether the candidate fills the hole."""
-        client_index = bisect.bisect_right(starts, index) - 1
-        key = candidates[client_index][index - starts[client_index]]
-        if key in draws:
+        if key in drawn_keys or key in draws:
             return False
         draws[key] = hole
         return key not in void_keys
 
-    holes, round_index = list(range(len(rows))), 0
+    holes, round_index, row_array = list(range(len(rows))), 0, np.array(rows, np.uint64)
     while holes and round_index != max_rounds:
-        state = _compute_state(f"{epoch_key}/{round_index}")
-        holes = [h for h in holes if not draw_candidate(h, _compute_split_mix(state, rows[h]) % starts[-1])]
+        keys = get_keys(_compute_split_mix(f"{epoch_key}/{round_index}", row_array[holes]) % starts[-1])
+        holes = [hole for hole, key in zip(holes, keys, strict=True) if not draw_candidate(hole, key)]
         round_index += 1
     if holes:
-        state = _compute_state(f"{epoch_key}/order/{rows[0]}")
-        order = iter(sorted(range(starts[-1]), key=lambda index: _compute_split_mix(state, index)))
+        indices = np.arange(starts[-1], dtype=np.uint64)
+        ranking = np.argsort(_compute_split_mix(f"{epoch_key}/order/{rows[0]}", indices))
+        order = itertools.filterfalse(drawn_keys.__contains__, get_keys(indices[ranking]))
         for hole in holes:
             while not draw_candidate(hole, next(order)):
                 pass
     return [(hole, key) for key, hole in draws.items()]
 
 
-def _compute_state(key: str) -> int:
-    return int.from_bytes(hashlib.shake_128(f"gpsl/substitute/{key}".encode()).digest(8), "little")
-
-
-def _compute_split_mix(state: int, index: int) -> int:
-    value = (state + index * 0x9E3779B97F4A7C15) & _MASK
-    value = (value ^ value >> 30) * 0xBF58476D1CE4E5B9 & _MASK
-    value = (value ^ value >> 27) * 0x94D049BB133111EB & _MASK
-    return value ^ value >> 31
+def _compute_split_mix(key: str, indices: NDArray[Any]) -> NDArray[Any]:
+    """A bijection of the uint64 `indices`, so an order by it has no ties."""
+    state = int.from_bytes(hashlib.shake_128(f"gpsl/substitute/{key}".encode()).digest(8), "little")
+    values: NDArray[Any] = np.uint64(state) + indices * np.uint64(0x9E3779B97F4A7C15)
+    values = (values ^ values >> 30) * np.uint64(0xBF58476D1CE4E5B9)
+    values = (values ^ values >> 27) * np.uint64(0x94D049BB133111EB)
+    values ^= values >> 31
+    return np.asarray(values)

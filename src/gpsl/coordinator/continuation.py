@@ -5,6 +5,7 @@ months before the continuation. So that epoch gets a new inventory round, and ke
 """
 
 import copy
+from collections.abc import Collection
 
 import numpy as np
 from msgspec.structs import replace
@@ -25,7 +26,9 @@ from gpsl.sampling.schedule import Selection, rank_occurrences
 from gpsl.schedule.windows import MAX_TOTAL_STEPS, check_total_steps
 
 
-def plan_continuation(run: RunState | None, request: api.ContinueRun) -> ContinueRun:
+def plan_continuation(
+    run: RunState | None, request: api.ContinueRun, revoked_clients: Collection[int] = ()
+) -> ContinueRun:
     """Raise `GpslError` if the run cannot continue so."""
     if run is None or run.epoch is None or run.is_stopped:
         raise GpslError("no run can continue: it must have opened an epoch, and must not be stopped")
@@ -33,7 +36,7 @@ def plan_continuation(run: RunState | None, request: api.ContinueRun) -> Continu
         raise GpslError("the run is training; `gpsl run pause` pauses it first")
     training, total_steps = run.settings.training, run.total_steps
     epochs, max_steps = request.epochs or training.epochs, request.max_steps or training.max_steps
-    remaining_samples = _estimate_remaining_samples(run, epochs)
+    remaining_samples = _estimate_remaining_samples(run, epochs, run.leaving_clients.union(revoked_clients))
     if epochs <= run.epoch.index or remaining_samples == 0:
         raise GpslError(f"epochs = {epochs} leaves no step; pass a larger --epochs")
     if max_steps and max_steps <= run.step_count:
@@ -115,19 +118,23 @@ def _compute_longer_horizon(run: RunState, remaining_samples: int) -> int | None
     return total_steps if total_steps > run.total_steps else None
 
 
-def _estimate_remaining_samples(run: RunState, epochs: int) -> int:
+def _estimate_remaining_samples(run: RunState, epochs: int, departing_clients: set[int]) -> int:
+    """The departures of `departing_clients` directly follow the continuation."""
     assert run.epoch
-    later_samples = (epochs - 1 - run.epoch.index) * _estimate_pool_size(run)
-    deferred_samples = int(run.epoch.schedule.get_unused_counts()[list(run.deferrals)].sum())
-    return run.get_remaining_samples() + deferred_samples + later_samples
+    later_samples = (epochs - 1 - run.epoch.index) * _estimate_pool_size(run, departing_clients)
+    schedule = run.epoch.schedule
+    clients = {*np.flatnonzero(schedule.is_active).tolist(), *run.deferrals} - departing_clients
+    return int(schedule.get_unused_counts()[list(clients)].sum()) + later_samples
 
 
-def _estimate_pool_size(run: RunState) -> int:
+def _estimate_pool_size(run: RunState, departing_clients: set[int]) -> int:
     """Count the samples of the clients that a later epoch is expected to have."""
     assert run.epoch
     counts = run.holdings | get_sample_counts(run.epoch.allocations)
     absent = {c for c, d in run.departures.items() if d.implies_offline or d.is_exclusion}
-    return sum(counts[client] for client in counts.keys() - absent) or sum(counts.values())
+    return sum(counts[client] for client in counts.keys() - absent - departing_clients) or sum(
+        counts.values()
+    )
 
 
 def _keep_head(allocation: Allocation, previous: Allocation | None) -> Allocation:

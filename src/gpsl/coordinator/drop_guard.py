@@ -3,6 +3,7 @@
 A client's holdings are the largest sample count that it has reported in this run. An epoch loses:
 - all holdings of an absent client, which timed out, changed its sample list or sends other tensor types;
 - a client's shortfall, if its sample list is shorter than its holdings;
+- the samples that such an absent client has missed, if they stay dropped after its return;
 - unreadable samples.
 
 With f = `max_drop_fraction`, a loss needs the operator if any of these holds:
@@ -91,7 +92,9 @@ def _check_current_epoch(
     total_counts = Counter(unreadable_counts)
     total_counts.update(run.get_unreadable_counts())
     sample_counts = get_sample_counts(epoch.allocations) | dict(admitted_counts)
-    return _check_loss(run, run.holdings | holdings, sample_counts, absent_clients, total_counts)
+    return _check_loss(
+        run, run.holdings | holdings, sample_counts, absent_clients, total_counts, epoch.guarded_missed_counts
+    )
 
 
 def _check_loss(
@@ -100,6 +103,7 @@ def _check_loss(
     sample_counts: Mapping[int, int],
     absent_clients: set[int],
     unreadable_counts: Mapping[int, int],
+    missed_counts: Mapping[int, int] = {},
 ) -> GuardedLoss | None:
     """`sample_counts` has the epoch's members."""
     fraction = run.settings.cluster.max_drop_fraction
@@ -116,7 +120,11 @@ def _check_loss(
         run.accepted_unreadable_counts,
     )
     absent_count = sum(holdings.get(client, 0) for client in absent_clients)
-    lost_count, pool_size = absent_count + missing.total() + unreadable.total(), sum(holdings.values())
+    missed_count = sum(
+        n for c, n in missed_counts.items() if c not in absent_clients and c not in run.departures
+    )
+    lost_count = absent_count + missed_count + missing.total() + unreadable.total()
+    pool_size = sum(holdings.values())
     affected_count = len(absent_clients) + sum(n > fraction * holdings[c] for c, n in missing.items())
     excessive = [
         (count, holdings[client])
@@ -130,6 +138,7 @@ def _check_loss(
     elif affected_count > max(1, fraction * len(holdings)) or lost_count > fraction * pool_size:
         causes = {
             "of absent clients": absent_count,
+            "missed by returned clients": missed_count,
             "no longer listed": missing.total(),
             "unreadable": unreadable.total(),
         }

@@ -1,13 +1,18 @@
 """Seals for the planned windows of release 0.3.0, which read gradient sums without a record in the ledger.
 
-Each client of that release stored up to which window it had sent a gradient. A window that lacks the gradient
-of one of its clients has given no sum, and neither has a later one, so these are unsealed again.
+Rules:
+- Each window that may have opened is sealed.
+- Each client of that release stored up to which window it had sent a gradient. That file can be new or stale,
+  so the largest reported count applies. A later window with a row of a reporting client has given no sum.
+- Where 0.3.0 changed a summed window's rows, it removed the backward phase. That phase is restored, and the
+  window gets a seal that no repetition matches, so its samples must be discarded.
 """
 
 import itertools
+from collections.abc import Mapping
 
 from gpsl.coordinator.proposer import Proposer
-from gpsl.ledger.commands import UNKNOWN_ATTEMPT, SealWindow
+from gpsl.ledger.commands import UNKNOWN_ATTEMPT, DiscardSealedWindows, RestoreBackward, SealWindow
 from gpsl.ledger.run_state import RunState
 
 UNSEALED_RELEASE = "0.3.0"
@@ -16,33 +21,70 @@ UNSEALED_RELEASE = "0.3.0"
 def seal_inherited_windows(proposer: Proposer) -> None:
     """Call it before any other proposal of a term that changes rows."""
     run = proposer.proposed.run
-    if not (run and run.epoch and run.build and run.build.release == UNSEALED_RELEASE):
+    if not (run and run.epoch and run.build and run.build.release == UNSEALED_RELEASE) or run.is_finished:
         return
-    if run.is_finished or run.sealed_windows or run.discarded_sample_count:
-        return
+    skipped_windows = _list_skipped_windows(run)
+    if not run.discarded_sample_count:
+        _seal_opened_windows(proposer, run, skipped_windows)
+    if run.window_count in skipped_windows and not run.sealed_windows:
+        _discard_tail(proposer, run)
+    if skipped_windows:
+        proposer.propose(RestoreBackward(skipped_windows))
+
+
+def has_inherited_seals(run: RunState) -> bool:
+    return bool(run.sealed_windows) and run.sealed_windows[-1].attempt == UNKNOWN_ATTEMPT
+
+
+def find_unsummed_window(run: RunState, gradient_window_counts: Mapping[int, int]) -> int:
+    """Return the first window without a sum, according to the clients in `gradient_window_counts`."""
+    changed_limits = [seal.window_index + 1 for seal in run.sealed_windows if seal.has_changed_rows]
+    first_window = max([*gradient_window_counts.values(), *changed_limits])
+    for seal, selection in zip(run.sealed_windows, run.select_sealed_samples(), strict=False):
+        is_unanswered = seal.attempt == UNKNOWN_ATTEMPT and seal.window_index >= first_window
+        if is_unanswered and not gradient_window_counts.keys().isdisjoint(selection.clients.tolist()):
+            return seal.window_index
+    return run.first_unsealed_window
+
+
+def _list_skipped_windows(run: RunState) -> list[int]:
+    """A snapshot of 0.3.0 lacks `skipped_window_limit`, so the schedule is compared too."""
+    assert run.schedule
+    return [
+        index
+        for index, plan in enumerate(run.planned_windows, run.window_count)
+        if not plan.trains_client and (run.schedule.trains_client or index < run.skipped_window_limit)
+    ]
+
+
+def _seal_opened_windows(proposer: Proposer, run: RunState, skipped_windows: list[int]) -> None:
+    assert run.epoch
     training, cursor = run.settings.training, None
     last_step = run.step_count + (1 if run.opening else run.get_remaining_samples() // training.batch_size)
-    for plan, (start, stop) in zip(
-        run.planned_windows, itertools.pairwise(run.list_planned_steps()), strict=True
-    ):
+    windows = zip(run.planned_windows, itertools.pairwise(run.list_planned_steps()), strict=True)
+    for index, (plan, (start, stop)) in enumerate(windows, run.window_count):
         step_count = min(stop, last_step, training.max_steps or stop) - start
-        if step_count <= 0 or not plan.trains_client:
+        may_have_sum = plan.trains_client and (run.may_open_window(start) or start < run.unpaused_step_limit)
+        if step_count <= 0 or not (may_have_sum or index <= max(skipped_windows, default=-1)):
             return
         if not run.opening:
-            if (
-                selection := run.epoch.schedule.select_samples(step_count * training.batch_size, cursor)
-            ) is None:
+            selection = run.epoch.schedule.select_samples(step_count * training.batch_size, cursor)
+            if selection is None:
                 return
             cursor = selection.end
-        proposer.propose(SealWindow(run.first_unsealed_window, UNKNOWN_ATTEMPT, step_count, b"", b""))
+        if index == run.first_unsealed_window:
+            proposer.propose(
+                SealWindow(index, UNKNOWN_ATTEMPT, step_count, b"", b"", index in skipped_windows)
+            )
 
 
-def find_unsummed_window(run: RunState, client: int, gradient_window_count: int) -> int | None:
-    """Return the first inherited window from `gradient_window_count` on that has a row of `client`."""
-    if all(seal.attempt != UNKNOWN_ATTEMPT for seal in run.sealed_windows):
-        return None
-    for seal, selection in zip(run.sealed_windows, run.select_sealed_samples(), strict=False):
-        is_unanswered = seal.attempt == UNKNOWN_ATTEMPT and seal.window_index >= gradient_window_count
-        if is_unanswered and client in selection.clients:
-            return seal.window_index
-    return None
+def _discard_tail(proposer: Proposer, run: RunState) -> None:
+    """Drop the rest of a summed window that no longer fills a step. The boundary step would sum it again."""
+    assert run.epoch
+    row_count = run.get_remaining_samples()
+    if 0 < row_count < run.settings.training.batch_size and (
+        tail := run.epoch.schedule.select_samples(row_count)
+    ):
+        clients = sorted(set(tail.clients.tolist()))
+        positions = {c: sorted(tail.positions[tail.clients == c].tolist()) for c in clients}
+        proposer.propose(DiscardSealedWindows(run.step_count, positions))

@@ -39,7 +39,7 @@ class InventoryRound:
         """They are awaited again after a timeout, but once, since a defective one reconnects for ever."""
         self._offline_clients = offline_clients
         self._candidates: set[int] = set()
-        self._request_id = request_id
+        self.request_id = request_id
         self._run = run
         self._epoch = run.next_epoch_index
         self._sessions = sessions
@@ -69,7 +69,7 @@ class InventoryRound:
         if client in self.missing_clients:
             positions = self._tail_positions.get(client, [])
             allocation = self._run.epoch.get_allocation(client) if self._run.epoch else None
-            request = InventoryRequest(self._request_id, self._epoch, allocation, positions)
+            request = InventoryRequest(self.request_id, self._epoch, allocation, positions)
             self._sessions.send_request(client, request, _ENCODED_INDEX_BYTES * len(positions))
 
     def discard_inventory(self, client: int) -> None:
@@ -95,7 +95,7 @@ class InventoryRound:
         is_valid = all(index < inventory.sample_count for index in inventory.excluded) and all(
             rank < eligible_count <= inventory.sample_count for rank in inventory.unreadable_ranks
         )
-        if inventory.request_id != self._request_id or client not in self.missing_clients or not is_valid:
+        if inventory.request_id != self.request_id or client not in self.missing_clients or not is_valid:
             return False
         self.missing_clients.remove(client)
         self.inventories[client] = inventory

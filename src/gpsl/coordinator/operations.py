@@ -7,6 +7,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from gpsl.coordinator.continuation import plan_continuation
+from gpsl.coordinator.inherited_seals import has_inherited_seals
 from gpsl.coordinator.membership import build_departure, is_excluded_by_operator
 from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.registration import check_registration
@@ -53,16 +54,30 @@ def _may_change_windows(request: api.ChangeRequest) -> bool:
     return isinstance(request, api.DropClients | api.RevokeClient | api.PauseRun)
 
 
+def _count_kept_windows(run: RunState, clients: list[int]) -> int:
+    """Count the oldest sealed windows whose rows survive the departure of `clients`."""
+    if not clients:
+        return len(run.sealed_windows)
+    departures = [build_departure(run, client, "operator", False) for client in clients]
+    return count_unchanged_windows(run, commands.DepartClients(departures, build_withdrawal(run)))
+
+
+def _awaits_gradient_history(run: RunState, clients: list[int], run_leader: RunLeader | None) -> bool:
+    """Return whether excluding `clients` discards a window of 0.3.0 before another of its clients joins."""
+    if not has_inherited_seals(run):
+        return False
+    selections = run.select_sealed_samples()[_count_kept_windows(run, clients) :]
+    other_clients = set(selections[0].clients.tolist()).difference(clients) if selections else set()
+    return bool(other_clients) and not (run_leader and any(c in run_leader.sessions for c in other_clients))
+
+
 def _discard_sealed_windows(
     clients: list[int], operator: str, proposer: Proposer, run_leader: RunLeader | None
 ) -> None:
     """Discard the sealed windows, from the first whose rows the departure of `clients` changes."""
     run = proposer.proposed.run
     assert run
-    departures = [build_departure(run, client, "operator", False) for client in clients]
-    if not departures:
-        return
-    kept_count = count_unchanged_windows(run, commands.DepartClients(departures, build_withdrawal(run)))
+    kept_count = _count_kept_windows(run, clients)
     if kept_count < len(run.sealed_windows):
         if run_leader:
             run_leader.changes.discard_sealed_windows(run.sealed_windows[0].attempt, operator, kept_count)
@@ -81,6 +96,13 @@ def _exclude_clients(
     run = proposer.proposed.run
     assert run
     clients = [client for client in clients if not is_excluded_by_operator(run.departures.get(client))]
+    if _awaits_gradient_history(run, clients, run_leader):
+        if reason == "revoked":
+            return  # Its access has ended. `complete_revocations` proposes the departure.
+        raise GpslError(
+            "only the other clients know which planned steps gpsl 0.3.0 has summed, so this drop would "
+            "discard all their samples; upgrade and start the other clients, and repeat this command"
+        )
     _discard_sealed_windows(clients, operator, proposer, run_leader)
     if run_leader:
         run_leader.membership.record_holdings()
@@ -127,7 +149,15 @@ def _propose_commands(
             )
             proposer.propose(command, blobs, operator)
         case api.ContinueRun():
-            _propose_row_change(plan_continuation(state.run, request), operator, proposer, run_leader)
+            revoked_clients = [client for client, entry in enumerate(state.clients) if not entry.serials]
+            continuation = plan_continuation(state.run, request, revoked_clients)
+            if run_leader:
+                continuation = replace(continuation, has_scheduler=run_leader.has_scheduler)
+            elif run and has_inherited_seals(run):
+                raise GpslError(
+                    "the leader has not loaded the Task; see `gpsl status`, and repeat this command"
+                )
+            _propose_row_change(continuation, operator, proposer, run_leader)
             exclude_revoked_clients(proposer, run_leader)
             depart_leaving_clients(proposer, run_leader)
         case api.ChangeSettings() if state.run and not state.run.is_stopped:  # A finished run may continue.
@@ -192,10 +222,24 @@ def _is_for_run(request: api.RunRequest, run: RunState | None) -> bool:
 
 def exclude_revoked_clients(proposer: Proposer, run_leader: RunLeader | None) -> None:
     """A revocation has no departure yet if the run had finished, or if a failover lost that entry."""
-    state = proposer.proposed
-    if (run := state.run) and not run.is_finished:
-        clients = [c for c in sorted({*run.holdings, *run.departures}) if not state.clients[c].serials]
+    if clients := _list_pending_revocations(proposer):
         _exclude_clients(clients, "revoked", "", proposer, run_leader)
+
+
+def complete_revocations(proposer: Proposer, run_leader: RunLeader) -> None:
+    """Call it when a session has opened, for the departures that await a gradient history of 0.3.0."""
+    if (run := proposer.proposed.run) and has_inherited_seals(run) and _list_pending_revocations(proposer):
+        run_leader.changes.submit_change(
+            lambda: exclude_revoked_clients(proposer, run_leader), is_from_operator=True
+        )
+
+
+def _list_pending_revocations(proposer: Proposer) -> list[int]:
+    state = proposer.proposed
+    if (run := state.run) is None or run.is_finished:
+        return []
+    clients = [c for c in sorted({*run.holdings, *run.departures}) if not state.clients[c].serials]
+    return [client for client in clients if not is_excluded_by_operator(run.departures.get(client))]
 
 
 def depart_leaving_clients(proposer: Proposer, run_leader: RunLeader | None) -> None:

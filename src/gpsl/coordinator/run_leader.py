@@ -72,6 +72,7 @@ class RunLeader:
         self.sessions = Sessions(environment, spans)
         self.pipeline: Pipeline | None = None
         self.evaluation: Evaluation | None = None
+        self.has_scheduler = prepared.has_scheduler
         self._proposer = proposer
         self._prepared = prepared
         self._spans = spans
@@ -435,6 +436,8 @@ class RunLeader:
                     if self.membership.may_refuse_return(client):
                         self.membership.offer_return(client)
                     self.membership.timers.record_progress(client)
+                elif self.opener.inventory and event.request_id < self.opener.inventory.request_id:
+                    self.membership.timers.record_progress(client)  # Its load for this round begins only now.
             case wire.SumKey():
                 if self.changes.seals.add_key(client, event, self.pipeline):
                     self.membership.timers.record_progress(client)

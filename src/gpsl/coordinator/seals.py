@@ -16,8 +16,8 @@ import itertools
 import logging
 from collections import Counter
 
-from gpsl.coordinator.drop_guard import GuardedLoss
-from gpsl.coordinator.inherited_seals import find_unsummed_window
+from gpsl.coordinator.drop_guard import GuardedLoss, check_unreadable_samples
+from gpsl.coordinator.inherited_seals import find_unsummed_window, has_inherited_seals
 from gpsl.coordinator.pipeline import Pipeline
 from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.sessions import Sessions
@@ -44,6 +44,7 @@ class Seals:
         self._key_requests: dict[tuple[int, int], int] = {}
         """The key holder of each unanswered request, by training pass and window."""
         self._closing_clients: set[int] = set()
+        self._gradient_window_counts: dict[int, int] = {}
         self._is_unsealing = False
         self._changed_window: int | None = None
         """A window whose last repetition had other inputs than its seal."""
@@ -53,8 +54,9 @@ class Seals:
 
     def add_gradient_history(self, client: int, gradient_window_count: int) -> None:
         """See `gpsl.coordinator.inherited_seals`."""
-        if (index := find_unsummed_window(self._run, client, gradient_window_count)) is not None:
-            self._first_unexposed_window = min(self._first_unexposed_window, index)
+        if gradient_window_count and has_inherited_seals(self._run):  # A new state directory reports 0.
+            self._gradient_window_counts[client] = gradient_window_count
+            self._first_unexposed_window = find_unsummed_window(self._run, self._gradient_window_counts)
 
     def list_repeated_windows(self, pipeline: Pipeline | None) -> list[int]:
         """Return the exposed windows that still need their clients."""
@@ -64,6 +66,8 @@ class Seals:
 
     def has_stale_seal(self, pipeline: Pipeline | None) -> bool:
         """Return whether a window could be unsealed, and its key is not about to arrive."""
+        if self._run.is_paused and has_inherited_seals(self._run):
+            return False  # A client that joins later may still report a gradient.
         return any(
             pipeline is None
             or (window := pipeline.get_window(seal.attempt, seal.window_index)) is None
@@ -152,7 +156,11 @@ class Seals:
                 names = [repr(self._proposer.proposed.clients[client].name) for client in sorted(clients)]
                 loss = self.build_loss(f"they get no answer from {', '.join(names[:MAX_LISTED_CLIENTS])}")
             elif self._changed_window in indices:
-                loss = self.build_loss("a client now sends other activations or labels for them")
+                loss = self.build_loss(
+                    "gpsl 0.3.0 has changed their rows"
+                    if any(seal.has_changed_rows for seal in run.sealed_windows)
+                    else "a client now sends other activations or labels for them"
+                )
         if loss and not self.guarded_loss:
             logger.error("%s", loss.reason)
         self.guarded_loss = loss
@@ -195,6 +203,14 @@ def count_unchanged_windows(run: RunState, command: commands.Command) -> int:
     if count == len(selections):
         return len(run.sealed_windows)
     return count if count and count_equal_selections(plan_discard(run, count), command) == count else 0
+
+
+def may_discard_changed_rows(run: RunState) -> bool:
+    """Return whether 0.3.0 has changed the next window's rows, and the drop guard allows the discard."""
+    if not run.sealed_windows[0].has_changed_rows:
+        return False
+    counts = Counter(c for selection in run.select_sealed_samples() for c in selection.clients.tolist())
+    return check_unreadable_samples(run, 0, counts) is None
 
 
 def plan_discard(run: RunState, kept_window_count: int) -> commands.DiscardSealedWindows:

@@ -329,6 +329,12 @@ class SkipBackward(_Command, frozen=True, tag="SkipBackward"):
     windows: list[int]
 
 
+class RestoreBackward(_Command, frozen=True, tag="RestoreBackward"):
+    """Reverts `SkipBackward` for windows that had not committed before the upgrade."""
+
+    windows: list[int]
+
+
 UNKNOWN_ATTEMPT = 2**32 - 1
 """Below the attempts of any term. The seal of a window that 0.3.0 had planned has it, and no checksums."""
 
@@ -343,6 +349,8 @@ class SealWindow(_Command, frozen=True, tag="SealWindow"):
     """Of its activations and labels."""
     gradient_checksum: bytes
     """Of its last step's activation gradients, which depend on the learning rates of the steps before."""
+    has_changed_rows: bool = False
+    """Whether 0.3.0 may have summed it with other rows. No repetition matches such a seal."""
 
 
 class UnsealWindows(_Command, frozen=True, tag="UnsealWindows"):
@@ -400,6 +408,8 @@ class ContinueRun(RequestedCommand, frozen=True, tag="ContinueRun"):
     """Multiplies the schedulers' rates."""
     replans_windows: bool
     """Discards all planned windows but the first, so that finished client layers train again at once."""
+    has_scheduler: bool = True
+    """False if the Task is known to have none, so that `total_steps` changes no learning rate."""
 
     def update_settings(self, settings: RunSettings) -> RunSettings:
         training = msgspec.structs.replace(settings.training, epochs=self.epochs, max_steps=self.max_steps)
@@ -527,6 +537,7 @@ Command = (
     | ReadmitClient
     | DropSamples
     | SkipBackward
+    | RestoreBackward
     | SealWindow
     | UnsealWindows
     | DiscardSealedWindows

@@ -22,6 +22,8 @@ class Epoch(msgspec.Struct):
     returned_clients: set[int] = set()
     discarded_counts: dict[int, int] = {}
     """By client, the samples of discarded sealed windows. `schedule` counts them as unreadable."""
+    guarded_missed_counts: dict[int, int] = {}
+    """By client, the samples that stay dropped after a return from an absence that the drop guard counted."""
     is_tail_discarded: bool = False
     """No client returns then: a second tail would borrow the same head, whose sum may have been read."""
 

@@ -102,10 +102,16 @@ class RunState(msgspec.Struct):
     """From index `window_count` on."""
     continued_window_limit: int = 0
     """The windows below this index were sealed before the last `ContinueRun`."""
+    has_changed_rates: bool = False
+    """Whether a `ContinueRun` may have changed the learning rates of a sealed window."""
     discarded_sample_count: int = 0
     """The samples of discarded sealed windows, in all epochs."""
     leaving_clients: set[int] = set()
     """They have announced their departure while the run was finished."""
+    unpaused_step_limit: int = 0
+    """A window that starts before this step may have opened before `pause_step` was last set."""
+    skipped_window_limit: int = 0
+    """One more than the last window of any `SkipBackward`."""
 
     @property
     def first_unsealed_window(self) -> int:
@@ -273,7 +279,8 @@ class RunState(msgspec.Struct):
             return True
         is_continued = seal.window_index < self.continued_window_limit
         if seal.attempt == commands.UNKNOWN_ATTEMPT:
-            return not is_continued
+            is_changed = self.has_changed_rates or seal.step_count != repetition.step_count
+            return not (seal.has_changed_rows or (is_continued and is_changed))
         return seal.input_checksum == repetition.input_checksum and (
             not is_continued or seal.gradient_checksum == repetition.gradient_checksum
         )
@@ -315,9 +322,12 @@ class RunState(msgspec.Struct):
             case commands.RescaleGradients():
                 self.gradient_exponents = command.exponents
             case commands.SkipBackward():
-                for index in (window - self.window_count for window in command.windows):
-                    plan = self.planned_windows[index]
-                    self.planned_windows[index] = msgspec.structs.replace(plan, trains_client=False)
+                self._set_backward_phase(command.windows, trains_client=False)
+                self.skipped_window_limit = max(
+                    self.skipped_window_limit, max(command.windows, default=-1) + 1
+                )
+            case commands.RestoreBackward():
+                self._set_backward_phase(command.windows, trains_client=True)
             case commands.SealWindow():
                 if seal := self.get_seal(command.window_index):
                     assert seal.attempt == commands.UNKNOWN_ATTEMPT
@@ -340,13 +350,18 @@ class RunState(msgspec.Struct):
             case commands.DropMissedSamples():
                 assert self.epoch and command.client in self.departures
                 self.epoch.schedule.drop_missed_samples(command.client)
+                if self.departures[command.client].reason in commands.GUARDED_REASONS:
+                    counts = self.epoch.guarded_missed_counts
+                    counts[command.client] = counts.get(command.client, 0) + command.sample_count
             case commands.AcceptLoss():
                 self.accepted_shortfalls |= command.shortfalls
                 self.accepted_unreadable_counts |= command.unreadable_counts
+                if self.epoch:
+                    self.epoch.guarded_missed_counts.clear()
             case commands.AcceptInputs():
                 self._accept_inputs(command.clients)
             case commands.PauseRun():
-                self.pause_step, self.error = command.step, command.error
+                self._set_pause_step(command.step, command.error)
             case commands.RecordBuild():
                 self.build = command.build
             case commands.RecordActivity():
@@ -360,7 +375,7 @@ class RunState(msgspec.Struct):
                 self.evaluation = command
                 self.validated_clients.update(result.client for result in command.clients)
                 if self.early_stopping and (error := self.early_stopping.add_evaluation(command)):
-                    self.pause_step, self.error = self.step_count, error
+                    self._set_pause_step(self.step_count, error)
             case commands.ContinueRun():
                 self._continue_run(command)
             case commands.ChangeSettings():
@@ -368,6 +383,16 @@ class RunState(msgspec.Struct):
             case _:
                 self._change_membership(command)
         return Effects()
+
+    def _set_backward_phase(self, windows: list[int], trains_client: bool) -> None:
+        for index in (window - self.window_count for window in windows):
+            plan = self.planned_windows[index]
+            self.planned_windows[index] = msgspec.structs.replace(plan, trains_client=trains_client)
+
+    def _set_pause_step(self, step: int | None, error: str) -> None:
+        for start in filter(self.may_open_window, self.list_planned_steps()[:-1]):
+            self.unpaused_step_limit = max(self.unpaused_step_limit, start + 1)
+        self.pause_step, self.error = step, error
 
     def _unseal_windows(self, first_window: int) -> None:
         del self.sealed_windows[first_window - self.window_count :]
@@ -377,6 +402,9 @@ class RunState(msgspec.Struct):
         if self.is_finished and self.latest_checkpoint not in self.checkpoints:
             self.checkpoints.append(self.latest_checkpoint)
         self._begin_rate_change()
+        if self.sealed_windows:
+            self.has_changed_rates |= command.learning_rate_factor != self.learning_rate_factor
+            self.has_changed_rates |= command.has_scheduler and command.total_steps != self.total_steps
         settings = command.update_settings(self.settings)
         if self.opening and self.opening.extended_total_steps and settings != self.settings:
             self.opening = msgspec.structs.replace(self.opening, extended_total_steps=command.total_steps)

@@ -127,6 +127,7 @@ class Prepared(Message):
     first_read_fingerprint: bytes | None = None
     """The `fingerprint` with `RunSettings.has_first_read_order`."""
     has_first_read_order: bool = False
+    has_scheduler: bool = False
 
     def get_tensor_sizes(self, layout: Layout) -> TensorSizes:
         return msgspec.structs.replace(

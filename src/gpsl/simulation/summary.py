@@ -63,6 +63,8 @@ def summarize_ledger(
                 ]
             case commands.SkipBackward():
                 skipped_backward_windows += command.windows
+            case commands.RestoreBackward():
+                skipped_backward_windows = [w for w in skipped_backward_windows if w not in command.windows]
             case commands.ReadmitClient():
                 events.append({"event": "return", "client": command.client, "step": command.step})
             case commands.DropSamples():
