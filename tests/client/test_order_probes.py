@@ -1,16 +1,19 @@
 """The check of an open epoch's order has a bounded cost, and probes the rows that matter."""
 
 import errno
+import random
 from collections import deque
 from unittest.mock import Mock
 
+import msgspec
 import pytest
 import torch
 from torch.utils.data import ConcatDataset
 
 from gpsl.client import content_probes, sample_search
 from gpsl.client.epoch_order import _list_probe_rows
-from gpsl.errors import DataError
+from gpsl.client.row_reader import RowReader
+from gpsl.errors import DataError, TaskError
 from gpsl.settings import ClusterSettings
 from tests.cli.image_task import ImageTask
 from tests.client.test_sample_identity import NumberedSamples, get_numbers, open_epoch, request_rows
@@ -119,3 +122,91 @@ def test_task_without_validation_loads_no_sample_for_an_evaluation(tmp_path, mon
     open_epoch(worker, 0)
     started_at = SlowSamples.elapsed_s
     assert run_validation(worker).total_rows == 0 and SlowSamples.elapsed_s == started_at
+
+
+@pytest.mark.parametrize("container", [list, deque])
+@pytest.mark.parametrize("has_ids", [False, True])
+def test_shuffle_during_an_outage_is_undone_or_refused(tmp_path, container, has_ids):
+    dataset = FailingSamples([])
+    dataset.numbers = container(range(100))
+    dataset.sample_ids = dataset.numbers if has_ids else None
+
+    def load_dataset(client):
+        random.shuffle(dataset.numbers)
+        return dataset
+
+    worker = start_worker(tmp_path, epochs=2, load_dataset=load_dataset)
+    first = open_epoch(worker, 0)
+    expected = get_numbers(request_rows(worker, first, range(100)))
+    dataset.error_number = errno.ENOENT
+    for _ in range(2):
+        with pytest.raises(TaskError, match="no sample of the dataset is readable"):
+            open_epoch(worker, 1, first, [99])
+    dataset.error_number = None
+    if container is deque and not has_ids:
+        with pytest.raises(DataError, match="reordered the data of an open epoch"):
+            open_epoch(worker, 1, first, [99])
+    else:
+        open_epoch(worker, 1, first, [99])
+        assert get_numbers(request_rows(worker, first, range(100))) == expected
+
+
+class SlowBinarySamples(SlowSamples):
+    """No list or array shows the rotation by `shift` rows. `label_offset` stands for a label's transform."""
+
+    shift = label_offset = 0
+
+    def __getitem__(self, index):
+        number = (index + self.shift) % len(self)
+        return super().__getitem__(number)[0], (number + self.label_offset) % 2
+
+
+@pytest.mark.parametrize(("has_ids", "moves_rows"), [(False, True), (True, True), (True, False)])
+def test_search_timeout_hides_no_reordering(tmp_path, monkeypatch, has_ids, moves_rows):
+    monkeypatch.setattr(sample_search, "time", Mock(monotonic=lambda: 100 * SlowSamples.elapsed_s))
+    dataset = SlowBinarySamples(range(100_000))
+
+    def load_dataset(client):
+        if moves_rows:
+            dataset.shift = client.epoch
+        else:
+            dataset.offset = dataset.label_offset = client.epoch
+        if has_ids:
+            dataset.sample_ids = deque(dataset.numbers)
+            dataset.sample_ids.rotate(-dataset.shift)
+        return dataset
+
+    worker = start_worker(tmp_path, epochs=2, load_dataset=load_dataset)
+    first = open_epoch(worker, 0)
+    expected = request_rows(worker, first, range(10)).activations
+    if has_ids:
+        open_epoch(worker, 1, first, [0])
+        assert request_rows(worker, first, range(10)).activations == expected
+    else:
+        with pytest.raises(DataError, match="reordered the data of an open epoch"):
+            open_epoch(worker, 1, first, [0])
+
+
+def test_estimate_of_chance_matches_ends_before_the_departure_timeout(tmp_path, monkeypatch):
+    monkeypatch.setattr(sample_search, "time", Mock(monotonic=lambda: SlowSamples.elapsed_s))
+    reader = RowReader(SlowSamples(range(4096)), start_worker(tmp_path)._engine)
+    started_at = SlowSamples.elapsed_s
+    assert sample_search.estimate_match_probability({}, reader, reader, range(4096)) > 0
+    assert SlowSamples.elapsed_s - started_at < ClusterSettings().departure_timeout_s / 4
+
+
+@pytest.mark.xfail(strict=True, reason="a search that stops early could repeat a sample")
+@pytest.mark.parametrize("is_continued", [False, True])
+def test_search_for_boundary_samples_ends_before_the_departure_timeout(tmp_path, is_continued):
+    def load_dataset(client):
+        return SlowSamples(random.Random(len(allocations)).sample(range(4000), 4000))
+
+    allocations = []
+    worker = start_worker(tmp_path, 2, load_dataset=load_dataset)
+    worker._engine.training = msgspec.structs.replace(worker._engine.training, batch_size=2000)
+    allocations.append(open_epoch(worker, 2 if is_continued else 1, head_count=100 * is_continued))
+    if is_continued:
+        request_rows(worker, allocations[0], range(100), is_head=True)
+    started_at = SlowSamples.elapsed_s
+    open_epoch(worker, 2, allocations[0], range(100))
+    assert SlowSamples.elapsed_s - started_at < ClusterSettings().departure_timeout_s

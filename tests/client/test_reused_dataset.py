@@ -4,8 +4,16 @@ import pytest
 import torch
 from torch.utils.data import Subset
 
-from tests.client.test_sample_identity import Augmented, NumberedSamples, open_epoch, request_rows
-from tests.client.test_worker import run_validation, start_worker
+from gpsl import ClientContext
+from gpsl.client.dataset_source import DatasetSource
+from tests.client.test_sample_identity import (
+    Augmented,
+    NumberedSamples,
+    get_numbers,
+    open_epoch,
+    request_rows,
+)
+from tests.client.test_worker import create_work, finish_job, run_validation, start_worker
 
 
 class EpochSamples(NumberedSamples):
@@ -59,3 +67,44 @@ def test_reused_object_gives_the_activations_of_new_datasets(tmp_path, reused_ob
 
     for reply, expected in zip(iterate_replies(reused_object), iterate_replies("none"), strict=True):
         assert reply.activations == expected.activations
+
+
+def test_transform_that_another_client_changed_first_keeps_its_epoch(tmp_path):
+    worker = start_epoch_worker(tmp_path, "transform", range(100), range(200, 210))
+    first = open_epoch(worker, 0)
+    expected = request_rows(worker, first, range(100)).activations
+    DatasetSource(worker._engine, ClientContext("other"), 99).load_training_dataset(1)
+    open_epoch(worker, 1, first, [99])
+    assert request_rows(worker, first, range(100)).activations == expected
+
+
+class ResizedSamples(NumberedSamples):
+    epoch, corrupt_number = 0, None
+
+    def __getitem__(self, index):
+        inputs, number = super().__getitem__(index)
+        if number == self.corrupt_number:
+            raise ValueError("corrupt")
+        return inputs[:, None].repeat(1, 2 + self.epoch), number
+
+
+@pytest.mark.parametrize("corrupt_row", [0, 7])
+def test_corrupt_sample_of_a_boundary_step_is_reported_alone(tmp_path, corrupt_row):
+    dataset = ResizedSamples(range(100), has_ids=True)
+
+    def load_dataset(client):
+        dataset.epoch = client.epoch
+        return dataset
+
+    def request_boundary_rows():
+        job = create_work(first, [96, 97, 98, 99, 0, 1, 2, 3])
+        job.request.head_allocation, job.request.revision = second, 1
+        return finish_job(worker.run_forward(job))
+
+    worker = start_worker(tmp_path, 2, load_dataset=load_dataset)
+    worker._engine._model.register_forward_pre_hook(lambda _, arguments: arguments[0].amax(2))
+    first = open_epoch(worker, 0)
+    second = open_epoch(worker, 1, first, range(96, 100), head_count=4)
+    dataset.corrupt_number = get_numbers(request_boundary_rows())[corrupt_row]
+    reply = request_boundary_rows()
+    assert (reply.rows, reply.burst_size) == ([corrupt_row], 0)

@@ -232,3 +232,16 @@ def test_rle_runs_may_ignore_the_ends_of_rows():
     header = np.array([1, 64, *[0] * 14], "<u4").tobytes()
     frame = header + b"".join(b"\x7f" + run.tobytes() for run in pixels.reshape(-1, 128))
     assert_dicom_decodes(build_dicom(pixels, compression=uid.RLELossless, frame=frame), 8, pixels / 255)
+
+
+@pytest.mark.parametrize("stored_bits", [10, 11])
+def test_signed_values_beyond_bits_stored_do_not_wrap(stored_bits):
+    assert_dicom_decodes(build_dicom(SIGNED_12, bits=16, BitsStored=stored_bits, HighBit=stored_bits - 1))
+
+
+@pytest.mark.parametrize("density", [0, 0.001, 0.05, 0.5, 1])
+@pytest.mark.parametrize("overlay_value", [4096, -32768])
+def test_undeclared_overlay_of_signed_pixels_is_cleared(density, overlay_value):
+    overlay = np.random.default_rng(0).random(SIGNED_12.shape) < density
+    pixels = SIGNED_12 & 4095 | overlay * np.int16(overlay_value)
+    assert_dicom_decodes(build_dicom(pixels, bits=16, BitsStored=12, HighBit=11))

@@ -116,6 +116,7 @@ def test_blank_no_finding_is_negative_unless_the_file_writes_negatives(tmp_path,
     [
         "path,findings,labels\na,Fluid in both lungs,Edema\nb,Clear lungs,No Finding\n",
         "path,findings,labels\na,,Edema\nb,,No Finding\n",
+        "path,findings,label\na,Edema,abnormal\nb,No Finding,normal\n",
         "path,findings,label\na,Edema,1\nb,Normal,0\n",
         "path,findings,labels\na,edema,Edema|Mass\nb,Normal,No Finding\n",
         "path,findings,Finding Labels\na,Normal,Edema\nb,Edema,No Finding\n",

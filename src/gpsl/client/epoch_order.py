@@ -4,11 +4,14 @@ import contextlib
 import copy
 import functools
 from collections.abc import Callable, Iterator, Mapping, Sequence, Sized
+from typing import Any
 
 from torch.utils.data import ConcatDataset, Subset
 
 from gpsl.client.row_mapping import copy_wrappers, record_order
 from gpsl.client.row_reader import RowReader
+from gpsl.client.sample_list import SampleList
+from gpsl.client.sample_loader import MIN_ROWS_FOR_OUTAGE, raise_if_host_error
 from gpsl.client.sample_search import (
     MAX_SEARCHED_ROWS,
     compute_fingerprints,
@@ -17,12 +20,34 @@ from gpsl.client.sample_search import (
     has_same_labels,
 )
 from gpsl.errors import DataError
+from gpsl.model.task import Task
 
 PROBE_COUNT = 16
 """For every `MAX_SEARCHED_ROWS` rows, so that a search after a shuffle finds about as many."""
 
 MAX_PROBE_COUNT = 1024
 MAX_PROBED_PARTS = 64
+_OUTAGE_MESSAGE = "samples became unreadable during the check of an open epoch's order"
+
+
+def record_initial_order(reader: RowReader, samples: SampleList) -> None:
+    """Record a new dataset's order, because its samples may be unreadable before the next call."""
+    reader.initial_probes = compute_fingerprints(reader, _list_probe_rows(reader)[:PROBE_COUNT])
+    if samples.ids is not None:
+        reader.build_id_view = functools.partial(
+            _build_id_view, reader.engine.task, copy_wrappers(reader.dataset), samples
+        )
+
+
+def _build_id_view(task: Task, dataset: Any, samples: SampleList) -> Any:
+    try:
+        if (ids := task.get_sample_ids(dataset)) is None:
+            return None
+        rows = samples.map_rows(ids)
+    except Exception as error:  # A sample was removed, or the ids are unreadable. The search decides.
+        raise_if_host_error(error)
+        return None
+    return dataset if rows == list(range(len(rows))) else copy_wrappers(Subset(dataset, rows))
 
 
 @contextlib.contextmanager
@@ -33,8 +58,9 @@ def preserve_orders(pending_rows: Mapping[RowReader, Sequence[int]]) -> Iterator
     """
     with contextlib.ExitStack() as stack:
         for reader, rows in pending_rows.items():
-            reader.complete_order_check()
-            if not reader.order_error:
+            with contextlib.suppress(DataError):  # A check that stays pending covers this block too.
+                reader.complete_order_check()
+            if not (reader.order_error or reader.pending_order_check):
                 stack.enter_context(_preserve_order(reader, rows))
         yield
 
@@ -43,6 +69,11 @@ def preserve_orders(pending_rows: Mapping[RowReader, Sequence[int]]) -> Iterator
 def _preserve_order(reader: RowReader, pending_rows: Sequence[int]) -> Iterator[None]:
     reader.dataset = copy_wrappers(reader.dataset)
     probes = compute_fingerprints(reader, _list_probe_rows(reader, pending_rows), reader.probe_timeout_s)
+    initial = reader.initial_probes
+    # Simulated clients share a Task, so another client's call may have changed the transform already.
+    reader.is_shared |= any(probes.get(row, initial[row]) != initial[row] for row in initial)
+    if 2 * len(initial.keys() & probes.keys()) < len(initial):  # An outage.
+        probes = initial | probes
     build_view = record_order(reader.dataset)
     try:
         yield
@@ -79,21 +110,30 @@ def _restore_order(reader: RowReader, view: object, probes: dict[int, bytes]) ->
     current = compute_fingerprints(reader, list(probes))
     if _reproduces_probes(current, probes):  # A permuted column need not determine the order.
         return True
-    reader.is_shared |= not current.items() <= probes.items()
+    if not current and len(probes) >= MIN_ROWS_FOR_OUTAGE:
+        raise DataError(_OUTAGE_MESSAGE)
+    is_changed = not current.items() <= probes.items()
+    reader.is_shared |= is_changed
     base = copy.copy(reader)  # It shares the generators, whose paths determine the augmentations.
+    id_view = None
+    if view is reader.dataset and is_changed and not has_same_labels(probes, current):
+        id_view = reader.build_id_view()
+    if id_view is not None and id_view is not view:
+        base.dataset = id_view
+        view = view if compute_fingerprints(base, list(probes)) == current else id_view
+    base.dataset = view
     if view is not reader.dataset:
-        base.dataset = view
         if _reproduces_probes(remapped := compute_fingerprints(base, list(probes)), probes):
             reader.dataset, reader.is_shuffled_in_place = view, True
             return True
         if has_same_labels(probes, current):
             return True
         if remapped.items() < probes.items() or current.items() < probes.items():
-            raise DataError("samples became unreadable during the check of an open epoch's order")
+            raise DataError(_OUTAGE_MESSAGE)
         return False
     while type(base.dataset) is Subset and isinstance(base.dataset.dataset, Sized):
         base.row_count, base.dataset = len(base.dataset.dataset), base.dataset.dataset
-    return not has_moved_rows(probes, current, base)
+    return not has_moved_rows(probes, current, base, has_same_ids=id_view is not None)
 
 
 def _reproduces_probes(fingerprints: dict[int, bytes], probes: dict[int, bytes]) -> bool:

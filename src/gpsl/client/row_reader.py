@@ -32,6 +32,10 @@ class RowReader:
         self.is_shared = False
         """Whether the dataset's samples may depend on which epoch `load_dataset` was last called for."""
         self.is_shuffled_in_place = False
+        self.initial_probes: dict[int, bytes] = {}
+        """The fingerprints of some rows right after the epoch's `load_dataset` call."""
+        self.build_id_view: Callable[[], object | None] = lambda: None
+        """Returns the dataset in its initial order of ids, or None if ids cannot restore that."""
         self.order_error: str | None = None
         self.pending_order_check: Callable[[], str | None] | None = None
         """Returns the new `order_error`. It raises during an outage, and is then repeated."""

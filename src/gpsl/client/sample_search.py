@@ -87,16 +87,26 @@ def has_same_labels(former: Mapping[int, bytes], current: Mapping[int, bytes]) -
     return probability < MAX_COINCIDENCE_PROBABILITY and not _has_changed_label(former, current)
 
 
-def has_moved_rows(former: Mapping[int, bytes], current: Mapping[int, bytes], reader: RowReader) -> bool:
-    """Distinguish a reordering from a new transform: a replaced sample is at another row of `reader`."""
+def has_moved_rows(
+    former: Mapping[int, bytes], current: Mapping[int, bytes], reader: RowReader, has_same_ids: bool
+) -> bool:
+    """Distinguish a reordering from a new transform: a replaced sample is at another row of `reader`.
+
+    If the search times out, a row that has another row's former label counts as moved, unless `has_same_ids`.
+    """
     replaced = {former[row] for row in current if former[row][:_HASH_BYTES] != current[row][:_HASH_BYTES]}
     if not replaced or has_same_labels(former, current):
         return False
     if len(set(former.values())) < len(former) and not _has_changed_label(former, current):
         return False  # Among equal rows, a match is no evidence.
     rows = draw_rows(range(reader.row_count), MAX_SEARCHED_ROWS)
+    deadline = time.monotonic() + reader.search_timeout_s
     fingerprints = _iterate_fingerprints(reader, rows, reader.search_timeout_s)
-    return any(fingerprint in replaced for _, fingerprint in fingerprints)
+    if any(fingerprint in replaced for _, fingerprint in fingerprints):
+        return True
+    labels = {fingerprint[_HASH_BYTES:] for fingerprint in former.values()}
+    with_former_label = {row: value for row, value in current.items() if value[_HASH_BYTES:] in labels}
+    return time.monotonic() > deadline and not has_same_ids and _has_changed_label(former, with_former_label)
 
 
 def estimate_match_probability(
@@ -105,8 +115,12 @@ def estimate_match_probability(
     """Return the fraction of `control_reader`'s samples that a search like that for `fingerprints` finds."""
     compared = _select_compared_bytes(fingerprints)
     control_rows = range(0, control_reader.row_count, control_reader.row_count // MAX_CONTROL_ROWS + 1)
-    controls = compute_fingerprints(control_reader, control_rows).values()
-    counts = Counter(fingerprint[compared] for fingerprint in compute_fingerprints(reader, rows).values())
+    timeout_s = reader.search_timeout_s
+    controls = compute_fingerprints(
+        control_reader, draw_rows(control_rows, MAX_CONTROL_ROWS), timeout_s
+    ).values()
+    searched = compute_fingerprints(reader, rows, timeout_s).values()
+    counts = Counter(fingerprint[compared] for fingerprint in searched)
     if not controls:  # Each row of `reader` is a control for the others.
         return sum(count for count in counts.values() if count > 1) / max(counts.total(), 1)
     return sum(fingerprint[compared] in counts for fingerprint in controls) / len(controls)

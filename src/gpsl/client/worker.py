@@ -18,7 +18,7 @@ from gpsl.client.boundary_samples import BorrowedSamples, find_tail_rows
 from gpsl.client.content_probes import is_other_content, probe_content
 from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.engine import ClientEngine
-from gpsl.client.epoch_order import preserve_orders
+from gpsl.client.epoch_order import preserve_orders, record_initial_order
 from gpsl.client.inputs import check_finite, measure_magnitude
 from gpsl.client.pass_cache import ChunkKey
 from gpsl.client.protocol import WindowJob
@@ -383,6 +383,7 @@ class ClientWorker:
             dataset = self._datasets.load_training_dataset(epoch, previous_count)
             loader = SampleLoader(dataset, self._engine)
         samples = self._list_samples(loader)
+        record_initial_order(loader, samples)
         self._epochs = {index: data for index, data in self._epochs.items() if abs(index - epoch) == 1}
         for other in (data.loader for data in self._epochs.values()):
             if other.is_shared or collect_dataset_ids(dataset) & collect_dataset_ids(other.dataset):
@@ -399,6 +400,18 @@ class ClientWorker:
         if loader.is_shared and not loader.is_shuffled_in_place and not self._source.is_last_loaded(epoch):
             with self._preserve_orders(), convert_task_errors("load_dataset"):
                 self._source.repeat_load(epoch)
+
+    def _select_epoch(self, data: _EpochData) -> _EpochData:
+        """Return `data`, whose samples may be read until another epoch is selected."""
+        assert data.allocation
+        self._restore_dataset_state(data.loader, data.allocation.epoch)
+        data.loader.check_order()
+        return data
+
+    def _iterate_selected_chunks(self, chunks: list[_Chunk]) -> Iterator[_Chunk]:
+        for chunk in chunks:
+            self._select_epoch(chunk.data)
+            yield chunk
 
     def _open_allocation(self, allocation: Allocation) -> _EpochData:
         data = self._epochs.get(allocation.epoch) or self._load_epoch(allocation.epoch)
@@ -544,10 +557,8 @@ class ClientWorker:
             )
 
     def _load_chunk(self, chunk: _Chunk) -> tuple[Any, torch.Tensor]:
-        loader = chunk.data.loader
+        loader = self._select_epoch(chunk.data).loader
         assert chunk.data.allocation
-        self._restore_dataset_state(loader, chunk.data.allocation.epoch)
-        loader.check_order()
         try:
             inputs, labels = loader.load_rows(chunk.dataset_rows, *chunk.key)
             magnitude = measure_magnitude(inputs)
@@ -570,9 +581,11 @@ class ClientWorker:
         self, job: WindowJob, chunks: list[_Chunk], cause: Exception
     ) -> wire.UnreadableSamples:
         errors, failures = {}, []
-        chunk_errors = [chunk.find_unreadable_rows() for chunk in chunks]
+        chunk_errors = [chunk.find_unreadable_rows() for chunk in self._iterate_selected_chunks(chunks)]
         if is_augmentation := not any(chunk_errors):
-            chunk_errors = [chunk.find_failed_augmentation() for chunk in chunks]
+            chunk_errors = [
+                chunk.find_failed_augmentation() for chunk in self._iterate_selected_chunks(chunks)
+            ]
         for chunk, kinds in zip(chunks, chunk_errors, strict=True):
             for index, error in kinds.items():
                 errors[chunk.first_row + index] = error
@@ -595,12 +608,14 @@ class ClientWorker:
         return wire.UnreadableSamples(job.request_key, list(errors), detail, burst_size, ranges)
 
     def _measure_burst(self, failures: list[tuple[_EpochData, int]], requested_count: int) -> int:
-        data = failures[0][0]
+        data = self._select_epoch(failures[0][0])
         indices = [index for other, index in failures if other is data]
         burst_size = measure_burst(
             data.is_unreadable, data.committed_list.sample_count, indices, requested_count
         )
-        if not (burst_size or all(other.is_unreadable(index) for other, index in failures)):
+        if not (
+            burst_size or all(self._select_epoch(other).is_unreadable(index) for other, index in failures)
+        ):
             raise DataError("samples were unreadable for a moment")  # An outage ended before the probes.
         if burst_size and data.allocation and MISSING_ROW in data.committed_list.get_rows(np.array(indices)):
             self._epochs.pop(data.allocation.epoch, None)  # The next request lists the samples again.

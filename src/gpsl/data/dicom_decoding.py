@@ -124,7 +124,7 @@ def _count_image_bits(pixels: Pixels, declared_bits: int, dataset: pydicom.Datas
     An overlay bit changes independently of them. Clearing a carry bit would turn the brightest areas black.
     """
     if pixels.dtype.kind != "u":
-        return declared_bits
+        return 8 * pixels.itemsize if _has_signed_overflow(pixels, declared_bits, dataset) else declared_bits
     bit_count, max_bit_count = declared_bits, int(pixels.max()).bit_length()
     while bit_count < max_bit_count and not _is_overlay_bit(bit_count, dataset):
         bit_changes = np.diff(((pixels >> bit_count) & 1).astype(np.int8), axis=1)
@@ -136,6 +136,21 @@ def _count_image_bits(pixels: Pixels, declared_bits: int, dataset: pydicom.Datas
             break
         bit_count += 1
     return bit_count
+
+
+def _has_signed_overflow(pixels: Pixels, declared_bits: int, dataset: pydicom.Dataset) -> bool:
+    """Return whether wrapping `pixels` to `declared_bits` would create jumps between similar neighbors."""
+    value_count, low, high = 2**declared_bits, int(pixels.min()), int(pixels.max())
+    limit = value_count // 2
+    if -limit <= low <= high < limit or 0 <= low <= high < value_count:  # With or without sign extension.
+        return False
+    if any(_is_overlay_bit(index, dataset) for index in range(declared_bits, 8 * pixels.itemsize)):
+        return False
+    values = pixels.astype(np.int64)
+    steps, wrapped_steps = np.diff(values, axis=1), np.diff((values + limit) % value_count, axis=1)
+    is_edge = steps != wrapped_steps
+    is_created_jump = np.abs(wrapped_steps[is_edge]) > 3 * np.abs(steps[is_edge])
+    return bool(2 * np.count_nonzero(is_created_jump) > len(is_created_jump))
 
 
 def _is_overlay_bit(bit_index: int, dataset: pydicom.Dataset) -> bool:

@@ -21,7 +21,7 @@ UNKNOWN_WORDS = ("na", "n/a", "#n/a", "nan", "null", "unknown", "uncertain")
 MIN_SIMILARITY = 0.8
 MIN_FRAGMENT_LENGTH = 4
 
-_NORMAL_KEYS = NO_FINDING_KEYS | {"normal"}
+NORMAL_KEYS = NO_FINDING_KEYS | {"normal"}
 _UNKNOWN_KEYS = {*UNKNOWN_WORDS, "missing", "pending", "tbd", "unread", "notread", "notavailable", "noreport"}
 _UNKNOWN_SYMBOL = re.compile(r"-1(\.0)?|\?+|\\N|#\S+[!?]|#NV")
 """Includes a database's null and a spreadsheet's error values."""
@@ -39,22 +39,22 @@ def parse_findings(text: str, class_keys: frozenset[str]) -> tuple[frozenset[str
             if word in class_keys and len(word) < MIN_FRAGMENT_LENGTH:  # `check_findings` covers longer ones.
                 raise ValueError(_describe_resemblance(name, word))
     keys = frozenset(map(fold_column_name, names - unknown_names)) - {""}
-    is_synonym = keys & _NORMAL_KEYS and not keys & _NORMAL_KEYS & class_keys
-    return keys | _NORMAL_KEYS if is_synonym else keys, bool(unknown_names)
+    is_synonym = keys & NORMAL_KEYS and not keys & NORMAL_KEYS & class_keys
+    return keys | NORMAL_KEYS if is_synonym else keys, bool(unknown_names)
 
 
 @functools.lru_cache(maxsize=4096)
 def parse_known_findings(text: str, class_keys: frozenset[str]) -> frozenset[str]:
     """Return the folded names in `text` that are classes, or that mean no finding."""
     with contextlib.suppress(ValueError):  # A report's text may contain a class's name.
-        return parse_findings(text, class_keys)[0] & (class_keys | _NORMAL_KEYS)
+        return parse_findings(text, class_keys)[0] & (class_keys | NORMAL_KEYS)
     return frozenset()
 
 
 def check_findings(csv_path: Path, class_names: Sequence[str], line_numbers: dict[str, int]) -> None:
     """`line_numbers` has the first line of each listed name."""
     class_keys = set(map(fold_column_name, class_names))
-    other_keys = line_numbers.keys() - class_keys - _NORMAL_KEYS
+    other_keys = line_numbers.keys() - class_keys - NORMAL_KEYS
     known_keys, sorted_keys = line_numbers.keys() | class_keys, sorted(other_keys)
 
     def build_error(listed_key: str, detail: str) -> ConfigurationError:

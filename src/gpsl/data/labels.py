@@ -17,6 +17,7 @@ import torch
 from gpsl.data.csv_table import Column, fold_column_name, read_csv_header, read_csv_rows
 from gpsl.data.findings import (
     NO_FINDING_KEYS,
+    NORMAL_KEYS,
     UNKNOWN_WORDS,
     check_findings,
     parse_findings,
@@ -133,6 +134,7 @@ def _select_findings_column(csv_path: Path, path_names: Column, class_keys: froz
     """Return the column that lists each image's findings, if the file has one and no column of a class.
 
     Of several candidates, one may hold a report's text or a number. Such a column lists no known finding.
+    A later candidate that only distinguishes normal images does not contradict one that lists classes.
     """
     try:
         header = read_csv_header(csv_path, [path_names, FINDINGS_COLUMN])
@@ -149,7 +151,8 @@ def _select_findings_column(csv_path: Path, path_names: Column, class_keys: froz
         for name, text in zip(names, texts, strict=True):
             findings_by_name[name].append(parse_known_findings(text, class_keys))
     first, *others = [name for name in names if any(findings_by_name[name])] or names
-    for other in others:
+    class_columns = [name for name in names if any(keys - NORMAL_KEYS for keys in findings_by_name[name])]
+    for other in class_columns if first in class_columns else others:
         if findings_by_name[other] != findings_by_name[first]:
             raise ConfigurationError(
                 f"{csv_path}: the columns {first!r} and {other!r} list different findings; rename the one "
