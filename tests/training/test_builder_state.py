@@ -170,3 +170,25 @@ def test_continuation_renews_buffers_and_options_and_keeps_a_lowered_factor():
     assert (len(server.table), server.limit, server.count) == (2, 2, 1 + STEP_COUNT)
     for (group,) in (half.optimizer.param_groups for half in (model.client, model.server)):
         assert (group["epochs"], group["lr"]) == (2, 0.125)
+
+
+class ClampedGradientTask(CountingTask):
+    def build_optimizer(self, parameters):
+        def clamp_gradient(parameter):
+            parameter.grad.clamp_(-0.01, 0.01)
+
+        optimizer = super().build_optimizer(parameters)
+        for parameter in parameters:
+            if self.config["hook"] == "gradient":
+                parameter.register_hook(lambda gradient: gradient.clamp(-0.01, 0.01))
+            elif self.config["hook"] == "accumulation":
+                parameter.register_post_accumulate_grad_hook(clamp_gradient)
+            else:
+                optimizer.register_step_pre_hook(lambda *_, parameter=parameter: clamp_gradient(parameter))
+        return optimizer
+
+
+@pytest.mark.parametrize("hook", ["gradient", "accumulation"])
+def test_gradient_hook_of_the_builder_applies_to_both_halves(hook):
+    expected = build_run(ClampedGradientTask, hook="step").train_windows()
+    assert_weights_close(assert_same_weights(ClampedGradientTask, hook=hook), expected)

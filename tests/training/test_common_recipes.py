@@ -139,3 +139,22 @@ def test_validation_does_not_concatenate_an_output_without_rows():
     model, (inputs, labels) = run.trainer._engine.model, map(torch.cat, zip(*batches, strict=True))
     expected = model.task.compute_loss(model.server.model(model.client.model(inputs)), labels).item()
     assert evaluate_batches(run, batches)["loss"] == pytest.approx(expected)
+
+
+class DataAliasTask(CountingTask):
+    def __init__(self):
+        super().__init__()
+        self.center, self.matrix = torch.ones(2), torch.ones(2, 2)
+        self.snapshot, self.column = self.center.detach(), self.matrix[:, 0]
+
+    def change_loss(self, loss):
+        self.center.mul_(0.9)
+        self.matrix.mul_(0.9)
+        if self.step == 9:
+            self.center.data = self.center.clone()
+        return loss * (self.center + self.snapshot + self.column).sum()
+
+
+@pytest.mark.parametrize("disturb", [fail_over, discard_speculative_window])
+def test_tensors_share_memory_until_a_step_assigns_their_data(disturb):
+    assert_same_weights(DataAliasTask, disturb)

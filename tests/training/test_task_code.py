@@ -1,6 +1,7 @@
 """Each run gets the Task's current code and a new model, and hosts with other code are told apart."""
 
 import pytest
+import safetensors.torch
 import torch
 from msgspec.structs import replace
 
@@ -127,3 +128,31 @@ def test_only_a_client_with_the_same_function_is_admitted(engine, tmp_path, old,
     (tmp_path / "edited_task.py").write_text(SOURCE.replace(old, new))
     assert TASK_MODULES.unload_changed_modules()
     assert (ClientEngine(SETTINGS, CPU).fingerprint == expected_digest) is is_admitted
+
+
+ANCHOR_SOURCE = """
+from tests.training.tasks import ConfigurableTask
+
+class EditedTask(ConfigurableTask):
+    def build_optimizer(self, parameters):
+        self.anchor, self.weight = parameters[0].detach().clone(), 0.25
+        return super().build_optimizer(parameters)
+"""
+
+
+def test_code_change_keeps_a_value_that_a_builder_derived_from_the_initial_weights(engine, tmp_path):
+    (tmp_path / "edited_task.py").write_text(ANCHOR_SOURCE)
+    TASK_MODULES.unload_changed_modules()
+    run = SplitRun({}, task_name=SETTINGS.training.task)
+    engine = run.trainer._engine
+    weights = {
+        f"{half.name}.{key}": torch.ones_like(tensor)
+        for half in (engine.model.client, engine.model.server)
+        for key, tensor in half.model.state_dict().items()
+    }
+    engine.initialize_state(run.pipeline, engine.plan.total_steps, safetensors.torch.save(weights))
+    run.state = engine.encode_state()
+    (tmp_path / "edited_task.py").write_text(ANCHOR_SOURCE.replace("0.25", "0.5"))
+    fail_over(run)
+    task = run.trainer._engine.model.task
+    assert task.weight == 0.5 and task.anchor.eq(1).all()

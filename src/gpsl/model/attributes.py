@@ -24,6 +24,7 @@ from gpsl.model.namespaces import AttributePath, IndexedItems, Namespaces, is_pl
 from gpsl.model.object_kinds import is_process_local
 from gpsl.model.state_codec import decode_tree, encode_tree
 from gpsl.model.task import Task
+from gpsl.model.tensor_memory import TensorMemory, separate_tensors
 
 _MISSING = object()
 _EMPTY_DICT = encode_tree({})
@@ -39,8 +40,10 @@ class _Checkpoint:
         self._namespaces, self._copies, self._device = namespaces, copies, device
         self._items = {key: dict(namespace.list_items()) for key, namespace in namespaces.items()}
         self._types = {(key, name): describe_types(self._items[key][name]) for key, name in copies}
+        self.memory = TensorMemory({(key, name): self._items[key][name] for key, name in copies})
 
     def undo_changes(self) -> None:
+        self.memory.undo_assignments()
         for key, items in self._items.items():
             namespace = self._namespaces[key]
             for name in namespace.values.keys() - items.keys() - namespace.internal_names:
@@ -229,14 +232,20 @@ class AttributeStore:
 
     def _describe_values(
         self, key: str, values: dict[str, Any], instance: object
-    ) -> dict[str, tuple[bool, bool, ContainerTypes]]:
-        """Return whether each value is the initial object, whether it stays on the CPU, and its types."""
+    ) -> dict[str, tuple[bool, bool, ContainerTypes, list[int]]]:
+        """Return whether each value is the initial object, whether it stays on the CPU, and its types.
+
+        The last item has the indices of its tensors whose `data` a step has assigned.
+        """
         encode = functools.partial(encode_reference, instance=instance)
         return {
             name: (
                 self._initial_values.get((key, name)) is value,
                 self._is_off_device(value),
                 describe_types(value, encode),
+                self._initial_checkpoint.memory.list_reassigned_indices(
+                    self._initial_values.get((key, name))
+                ),
             )
             for name, value in values.items()
             if not isinstance(value, int | float | None)
@@ -255,9 +264,14 @@ def build_descriptor_error(path: str) -> TaskError:
 
 def load_attributes(namespaces: Namespaces, saved: dict[str, Any], device: torch.device) -> None:
     """Load saved values into `namespaces`, which have their initial ones."""
-    paths = []
+    paths, unverified_paths = [], []
     for key in sorted(namespaces.keys() & saved.keys()):
-        values, _, deleted_names = saved[key]
+        values, flags, deleted_names = saved[key]
+        for name, description in flags.items():
+            if len(description) > 3:
+                separate_tensors(namespaces[key].values.get(name), description[3])
+            elif description[0] and torch.is_tensor(values.get(name)):
+                unverified_paths.append((key, name))
         paths += [(_is_container(value), key, name) for name, value in values.items()]
         for name in deleted_names:
             namespaces[key].values.pop(name, None)
@@ -272,6 +286,10 @@ def load_attributes(namespaces: Namespaces, saved: dict[str, Any], device: torch
         value = restore_types(value, types[0], current, namespace.instance) if types else value
         if not (is_in_place and _overwrite_value(current, value)):
             namespace.values[name] = value
+    for key, name in unverified_paths:  # Before state format 4, only their values show separated tensors.
+        current, value = namespaces[key].values[name], saved[key][0][name]
+        if torch.is_tensor(current) and not _is_encoded_as(current, encode_tree(value)):
+            current.data = value.to(current.device)
 
 
 def _is_container(value: object) -> bool:
@@ -296,7 +314,8 @@ def _is_encoded_as(value: object, content: bytes) -> bool:
 def _overwrite_value(current: Any, value: Any) -> bool:
     """Write `value` into `current`, which other objects may refer to. Return whether that is possible."""
     if isinstance(current, torch.Tensor) and isinstance(value, torch.Tensor):
-        layouts = {(tensor.shape, tensor.dtype, tensor.stride()) for tensor in (current, value)}
+        dense = current if 0 in current.stride() else torch.empty_like(current)  # A column is saved so.
+        layouts = {(tensor.shape, tensor.dtype, tensor.stride()) for tensor in (dense, value)}
         if len(layouts) == 1 and not current.is_inference():
             current.data.copy_(value)  # Its views follow.
         else:

@@ -9,7 +9,7 @@ import enum
 import functools
 import inspect
 import types
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, Self
 
 import numpy as np
@@ -37,7 +37,8 @@ class ReadValues:
             for path, module in modules.items()
             for name, parameter in module.named_parameters(recurse=False)
         }
-        self._find_namespaces(functions)
+        self.reached_objects = self._find_namespaces(functions)
+        """By id."""
         self._names -= self._excluded_names
         self._initial_values = self._describe_values()
 
@@ -50,13 +51,16 @@ class ReadValues:
         changed_items = values.items() ^ self._initial_values.items()
         return {path.lstrip("."): values.get(path) for path, _ in sorted(changed_items)}
 
-    def describe_scalars(self) -> dict[str, str]:
+    def list_named_values(self, name: str) -> list[Any]:
+        return [namespace[name] for _, namespace in self._namespaces.values() if name in namespace]
+
+    def describe_scalars(self, is_read: Callable[[Mapping[str, Any], str], bool]) -> dict[str, str]:
         """Omit the containers, to which the code may only append."""
         return {
             f"{path}.{name}": repr(namespace[name])
             for path, namespace in self._namespaces.values()
             for name in namespace.keys() & self._names
-            if isinstance(namespace[name], _SCALAR_TYPES) and name != "training"
+            if isinstance(namespace[name], _SCALAR_TYPES) and name != "training" and is_read(namespace, name)
         }
 
     def _describe_values(self) -> dict[str, str]:
@@ -69,7 +73,7 @@ class ReadValues:
             values[f"{path}.<hooks>"] = str([len(vars(module).get(name, ())) for name in _HOOK_NAMES])
         return values
 
-    def _find_namespaces(self, functions: Iterable[object]) -> None:
+    def _find_namespaces(self, functions: Iterable[object]) -> dict[int, object]:
         """Code obtains a value only through the names and the strings in its code objects."""
         visited: dict[int, object] = {id(module): module for module in self._modules.values()}
         tensors = [tensor for module in self._modules.values() for tensor in _list_state_tensors(module)]
@@ -91,6 +95,7 @@ class ReadValues:
                         self._excluded_names.add(name)
                     elif id(value) not in visited:
                         pending.append((f"{path}.{name}", value))
+        return visited
 
     def _visit_module(self, path: str, module: nn.Module) -> _Children:
         self._add_namespace(path, vars(module))
@@ -170,6 +175,17 @@ def list_instructions(code: types.CodeType) -> Iterator[dis.Instruction]:
     for constant in code.co_consts:
         if isinstance(constant, types.CodeType):
             yield from list_instructions(constant)
+
+
+def is_key_read(instructions: Sequence[dis.Instruction], index: int) -> bool:
+    """Return whether the instruction at `index` loads the string of `x["key"]` or `x.get("key")`."""
+    if instructions[index].opname != "LOAD_CONST" or not isinstance(instructions[index].argval, str):
+        return False
+    following = instructions[index + 1]
+    is_subscript = (
+        following.opname == "BINARY_SUBSCR" or following.argrepr == "[]"
+    )  # Python 3.14 has the latter.
+    return is_subscript or instructions[index - 1].argval == "get"
 
 
 def _is_dense_tensor(value: object) -> bool:

@@ -9,6 +9,7 @@ import hashlib
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
+import torch
 from msgspec.structs import replace
 
 from gpsl.model.attributes import try_encode
@@ -17,7 +18,7 @@ from gpsl.model.namespaces import is_plain_data
 from gpsl.model.state_codec import decode_tree, encode_tree
 from gpsl.model.task_modules import TASK_MODULES
 from gpsl.protocol.trainer_messages import RunPlan
-from gpsl.settings import RunSettings, split_task_name
+from gpsl.settings import PipelineSettings, RunSettings, split_task_name
 from gpsl.trainer.halves import SplitModel
 
 _HASH_BYTES = 8
@@ -49,21 +50,19 @@ def replace_built_values(
     if not (change or has_other_code):
         return
 
-    def build_values(run_settings: RunSettings, total_steps: int) -> _Values:
-        with model.preserve_shared_state():
-            model.task_state.variables.reset_attributes()
-            instance = SplitModel(load_task(run_settings), settings.training.seed, model.device)
-            instance.reset_optimizers(plan.pipeline, total_steps)
-            return _list_values(instance)
-
-    values, previous_values, repeated_values = build_values(settings, plan.total_steps), {}, {}
+    values, previous_values, repeated_values = (
+        build_values(model, settings, plan.pipeline, plan.total_steps),
+        {},
+        {},
+    )
     if change:
         previous_settings = replace(settings, training=change.previous_training or settings.training)
-        previous_values = build_values(previous_settings, change.previous_total_steps)
+        previous_values = build_values(model, previous_settings, plan.pipeline, change.previous_total_steps)
     hashes = set()
     if has_other_code:
         hashes = {saved.hashes[i : i + _HASH_BYTES] for i in range(0, len(saved.hashes), _HASH_BYTES)}
-        repeated_values = build_values(settings, plan.total_steps)  # An unseeded draw must stay.
+        # An unseeded draw must stay, and so must a value that a builder derives from the weights.
+        repeated_values = build_values(model, settings, plan.pipeline, plan.total_steps, trees)
     for key, container, name in list(_iterate_saved_values(model, trees)):
         if key[0] != "attribute" and key not in values:
             continue
@@ -76,6 +75,27 @@ def replace_built_values(
             else:
                 container[name] = decode_tree(values[key])
     trees["built_values"] = hash_built_values(model, values)
+
+
+def build_values(
+    model: SplitModel,
+    settings: RunSettings,
+    pipeline: PipelineSettings,
+    total_steps: int,
+    trees: dict[str, Any] | None = None,
+) -> _Values:
+    """Return the values of a new instance, whose optimizers' builders see the weights of any `trees`."""
+    with model.preserve_shared_state():
+        model.task_state.variables.reset_attributes()
+        instance = SplitModel(load_task(settings), settings.training.seed, model.device)
+        for half in (instance.client, instance.server):
+            weights = trees[half.name]["model"] if trees else {}
+            for name, tensor in (*half.model.named_parameters(), *half.model.named_buffers()):
+                saved = weights.get(name)
+                if torch.is_tensor(saved) and (saved.shape, saved.layout) == (tensor.shape, tensor.layout):
+                    tensor.data.copy_(saved)
+        instance.reset_optimizers(pipeline, total_steps)
+        return _list_values(instance)
 
 
 def _list_values(model: SplitModel) -> _Values:

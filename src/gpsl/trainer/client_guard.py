@@ -9,9 +9,9 @@ from torch.optim import Optimizer
 
 from gpsl.errors import TaskError
 from gpsl.model.model_part import list_model_parts
-from gpsl.model.read_values import ReadValues
 from gpsl.model.tensors import WeightsCodec
 from gpsl.trainer.parameter_groups import describe_groups
+from gpsl.trainer.scheduler_reads import SchedulerReads
 from gpsl.trainer.scheduler_state import list_scheduler_functions
 
 
@@ -62,7 +62,7 @@ class ClientHalfGuard:
         self._model, self._optimizer, self._codec = model, optimizer, codec
         self._is_pipelined = pipeline_depth > 1
         self._tensors = self._list_tensors()
-        self._scheduler_values = ReadValues({}, list_scheduler_functions(scheduler).values())
+        self._scheduler_values = SchedulerReads(list_scheduler_functions(scheduler).values())
         self.record_update()
 
     def record_update(self) -> None:

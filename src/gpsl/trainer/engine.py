@@ -16,7 +16,7 @@ from gpsl.model.loading import load_task
 from gpsl.model.state_codec import Snapshot, decode_state
 from gpsl.protocol.trainer_messages import RunPlan
 from gpsl.settings import PipelineSettings, RateChange, RunSettings, WindowSchedule
-from gpsl.trainer.built_values import BuiltValues, hash_built_values, replace_built_values
+from gpsl.trainer.built_values import BuiltValues, build_values, hash_built_values, replace_built_values
 from gpsl.trainer.client_guard import ClientGradientGuard, ClientHalfGuard
 from gpsl.trainer.client_update import ClientUpdater, TrainedWindow, WindowPosition
 from gpsl.trainer.cpu.threads import set_trainer_threads
@@ -58,11 +58,14 @@ class TrainingEngine:
     ) -> None:
         """Build the state of step 0. Training begins with a `restore_state` of it."""
         self._set_threads(PipelineSettings())  # The followers have built their models with that count.
+        values = None
+        if initial_weights is not None:  # After a code change, the builders run without those weights.
+            values = build_values(self.model, self._settings, pipeline, total_steps)
         self.model = SplitModel(self.model.task, self._training.seed, self._device)
         if initial_weights is not None:
             self.model.load_initial_weights(initial_weights)
         self.model.reset_optimizers(pipeline, total_steps)
-        self._built_values = hash_built_values(self.model)
+        self._built_values = hash_built_values(self.model, values)
         self._reset_client_updater(total_steps)
 
     def restore_state(self, state: memoryview, plan: RunPlan) -> None:

@@ -54,15 +54,10 @@ from gpsl.trainer.parameter_groups import (
     list_group_names,
 )
 from gpsl.trainer.parameter_hooks import ParameterHooks
-from gpsl.trainer.rate_factor import unscale_rates, unscale_rates_in_hooks
+from gpsl.trainer.rate_factor import RateScopes
 from gpsl.trainer.scheduled_keys import find_scheduled_keys, replan_groups
-from gpsl.trainer.scheduler_state import (
-    list_base_rates,
-    list_scheduler_functions,
-    list_scheduler_namespaces,
-    load_scheduler,
-    save_scheduler,
-)
+from gpsl.trainer.scheduler_codec import SchedulerCodec
+from gpsl.trainer.scheduler_state import list_base_rates, list_scheduler_functions, list_scheduler_namespaces
 from gpsl.trainer.task_state import TaskState, create_local_objects
 
 OptimizerBuilder = Callable[[Iterable[torch.nn.Parameter]], torch.optim.Optimizer]
@@ -114,7 +109,8 @@ class ModelHalf:
         self._halves = halves
         self._queries = queries
         self._other_stores: list[AttributeStore] = []
-        self._shared_ids: set[int] = set()
+        self._scheduler_codec: SchedulerCodec | None = None
+        self._rate_scopes = RateScopes(None, 1.0)
         tensors = _list_tensors(halves)
         self.model_attributes = AttributeStore(
             "attributes", lambda: list_model_namespaces(model, task), task, tensors, device, queries
@@ -158,11 +154,16 @@ class ModelHalf:
             self.has_plain_optimizer = is_plain_optimizer(self.optimizer)  # `build_scheduler` may add hooks.
         register_saved_objects(self.optimizer, self.scheduler)
         self._parameter_hooks.record_hooks()
+        if self.name == "client" and self._parameter_hooks.has_later_hooks:
+            self.has_plain_optimizer = False
 
     def watch_scheduler(self, other_stores: Iterable[AttributeStore]) -> None:
         """Call this for a new scheduler. Its `state_dict` omits the state of its functions."""
         self.scheduler_attributes, self._other_stores = None, list(other_stores)
-        self._shared_ids = shared_ids = {i for store in self._other_stores for i in store.list_mutable_ids()}
+        shared_ids = {i for store in self._other_stores for i in store.list_mutable_ids()}
+        self._scheduler_codec = (
+            SchedulerCodec(self.scheduler, self._task, shared_ids) if self.scheduler else None
+        )
         if functions := list_scheduler_functions(self.scheduler):
             self.scheduler_attributes = AttributeStore(
                 "scheduler_attributes",
@@ -186,6 +187,8 @@ class ModelHalf:
 
     def clip_gradients(self) -> None:
         """Call this before each step of the optimizer, which also gets any newly unfrozen parameters."""
+        if self.name == "client":
+            self._parameter_hooks.run_later_hooks()
         if unfrozen := {name: p for name, p in self._initially_frozen.items() if p.grad is not None}:
             add_unfrozen_parameters(self.optimizer, unfrozen, self._group_indices)
         if max_norm := self._task.training_settings.max_gradient_norm:
@@ -206,13 +209,13 @@ class ModelHalf:
             group["lr"] = group["lr"] * factor
 
     def remove_rate_factor(self) -> contextlib.AbstractContextManager[None]:
-        """Run the Task's code in the block with its own rates. One that it sets gets the factor too."""
-        return unscale_rates(self.optimizer, self._rate_factor)
+        """The block is a server-side pass. A rate that it sets gets the factor too."""
+        return self._rate_scopes.wrap_loss(self._task, self._halves[1])
 
     @contextlib.contextmanager
     def wrap_optimizer_step(self) -> Iterator[None]:
-        """The block is the optimizer's step, whose hooks also get the Task's own rates."""
-        with unscale_rates_in_hooks(self.optimizer, self._rate_factor):
+        """The block is the optimizer's step. A rate that its hooks set gets the factor too."""
+        with self._rate_scopes.wrap_hooks():
             yield
         run_custom_zero_grad(self.optimizer)
 
@@ -249,7 +252,7 @@ class ModelHalf:
             "omitted_state": save_omitted_state(self.optimizer, self.model, optimizer_state),
             "group_names": list_group_names(self.optimizer, self.model),
             "frozen_names": [name for name, p in self.model.named_parameters() if not p.requires_grad],
-            "scheduler": save_scheduler(self.scheduler, self._shared_ids),
+            "scheduler": self._scheduler_codec.save_state() if self._scheduler_codec else None,
             "total_steps": self._total_steps,
             "scheduler_steps_left": self._scheduler_steps_left,
             "average": self.read_average(),
@@ -262,6 +265,7 @@ class ModelHalf:
 
     def load_state(self, tree: dict[str, Any], rate_factor: float = 1.0) -> None:
         self._rate_factor = rate_factor
+        self._rate_scopes = RateScopes(self.optimizer, rate_factor)
         self.load_weights(tree)
         if "frozen_names" in tree:
             self._set_frozen_parameters(set(tree["frozen_names"]))
@@ -279,8 +283,8 @@ class ModelHalf:
             load_omitted_state(self.optimizer, self.model, tree.get("omitted_state", {}))
             if "replanned_groups" in tree:
                 replan_groups(self.optimizer.param_groups, *tree["replanned_groups"])
-        if self.scheduler:
-            load_scheduler(self.scheduler, tree["scheduler"])
+        if self._scheduler_codec:
+            self._scheduler_codec.load_state(tree["scheduler"])
         if self.scheduler_attributes:
             self.scheduler_attributes.load_attributes(tree)
             self.scheduler_attributes.begin_attempt(tree)

@@ -20,6 +20,23 @@ class ParameterHooks:
     def record_hooks(self) -> None:
         self._built_hooks = self._list_hooks()
 
+    @property
+    def has_later_hooks(self) -> bool:
+        return bool(self._built_hooks - self._initial_hooks)
+
+    def run_later_hooks(self) -> None:
+        """Apply them to assigned gradients. The clients have run only those of the model's builder."""
+        for name, registry_name, key in sorted(self._built_hooks - self._initial_hooks):
+            parameter = self._parameters[name]
+            hook = getattr(parameter, registry_name).get(key)
+            if hook is None or parameter.grad is None:
+                continue
+            with torch.no_grad():
+                if registry_name != "_backward_hooks":
+                    hook(parameter)
+                elif (gradient := hook(parameter.grad)) is not None:
+                    parameter.grad = torch.empty_like(parameter).copy_(gradient)
+
     def check_hooks(self) -> None:
         if changes := self._list_hooks() ^ self._built_hooks:
             raise TaskError(

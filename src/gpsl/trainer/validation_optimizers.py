@@ -9,7 +9,7 @@ import torch
 from gpsl.model.loading import describe_exception, get_trainable_parameters
 from gpsl.model.object_kinds import register_saved_objects
 from gpsl.model.task import Task
-from gpsl.trainer.scheduler_state import load_scheduler
+from gpsl.trainer.scheduler_codec import load_scheduler
 
 logger = logging.getLogger(__name__)
 

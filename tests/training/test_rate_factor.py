@@ -1,0 +1,64 @@
+"""The rates that a Task's code reads under `--lr-factor`."""
+
+import pytest
+import torch
+
+from gpsl.protocol import trainer_messages as messages
+from gpsl.settings import RateChange
+from tests.training.reference import assert_weights_close
+from tests.training.test_late_changes import CHANGE_STEP, CountingTask, build_run
+from tests.training.test_trainer import DIGEST, STEP_COUNT, TrainerFailedError
+
+
+class RateReadingTask(CountingTask):
+    def build_optimizer(self, parameters):
+        @torch.no_grad()
+        def decay_weights(optimizer, *_):
+            (group,) = optimizer.param_groups
+            if self.config.get("sets_rate") and self.step >= CHANGE_STEP:
+                group["lr"] = 0.01
+            group["params"][0].mul_(1 - group["lr"])
+
+        self.optimizer = torch.optim.SGD(parameters, self.config["rate"])
+        if self.config["caller"] != "loss":
+            getattr(self.optimizer, f"register_step_{self.config['caller']}_hook")(decay_weights)
+        return self.optimizer
+
+    def change_loss(self, loss):
+        return loss * self.optimizer.param_groups[0]["lr"] if self.config["caller"] == "loss" else loss
+
+
+class PlateauRateTask(CountingTask):
+    def build_optimizer(self, parameters):
+        optimizer = torch.optim.SGD(parameters, self.config["rate"])
+        self.plateau = torch.optim.lr_scheduler.ReduceLROnPlateau(optimizer, patience=1)
+        return optimizer
+
+    def change_loss(self, loss):
+        self.plateau.step(1.0)
+        return loss
+
+
+def build_scaled_run(task_class, **config):
+    run = build_run(task_class, rate=0.1, **config)
+    plan = messages.RunPlan(run.pipeline, STEP_COUNT, run.layout, 3.0, RateChange(0, STEP_COUNT, 1.0))
+    run.send_request(messages.Restore(run.attempt, plan, DIGEST))
+    return run
+
+
+@pytest.mark.parametrize("caller", ["loss", "pre", "post"])
+def test_code_that_uses_a_rate_reads_the_scaled_one(caller):
+    expected = build_run(RateReadingTask, caller=caller, rate=0.3).train_windows()
+    assert_weights_close(build_scaled_run(RateReadingTask, caller=caller).train_windows(), expected)
+
+
+def test_scheduler_that_the_loss_steps_gets_the_factor_once():
+    expected = build_run(PlateauRateTask, rate=0.3).train_windows()
+    assert_weights_close(build_scaled_run(PlateauRateTask).train_windows(), expected)
+
+
+def test_code_that_sets_and_uses_a_rate_is_refused_before_its_step_commits():
+    run = build_scaled_run(RateReadingTask, caller="pre", sets_rate=True)
+    with pytest.raises(TrainerFailedError, match="pre-hook changed the 'lr' of parameter group 0"):
+        run.train_windows()
+    assert run.completed_steps == CHANGE_STEP - 1

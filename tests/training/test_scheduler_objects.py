@@ -1,0 +1,125 @@
+"""A scheduler's objects are restored exactly, or their change is refused before it commits."""
+
+import dataclasses
+import enum
+from collections import OrderedDict, defaultdict, deque, namedtuple
+from types import SimpleNamespace
+
+import pytest
+from torch.optim.lr_scheduler import ExponentialLR, LambdaLR, LRScheduler
+
+from gpsl.model.state_codec import decode_tree, encode_tree
+from gpsl.settings import PipelineSettings
+from gpsl.trainer.scheduler_codec import load_scheduler
+from tests.training.reference import assert_weights_close
+from tests.training.test_late_changes import CHANGE_STEP, CountingTask, build_run
+from tests.training.test_trainer import TrainerFailedError, fail_over
+
+pytestmark = pytest.mark.filterwarnings("ignore:Detected call of")
+
+Phase = enum.Enum("Phase", ["FIRST", "SECOND"])
+Options = namedtuple("Options", ["factors", "function"])
+
+
+@dataclasses.dataclass(slots=True, frozen=True)
+class Stage:
+    factor: int
+
+
+# The initial value, its replacement at CHANGE_STEP, and the factor, which changes from 1 to 2.
+VARIANTS = {
+    "number": (lambda: 1, lambda _: 2, lambda value: value),
+    "deque": (lambda: deque([1], 1), lambda s: s.value.append(2) or s.value, sum),
+    "enum": (lambda: Phase.FIRST, lambda _: Phase.SECOND, lambda value: value.value),
+    "slots": (lambda: Stage(1), lambda _: Stage(2), lambda value: value.factor),
+    "functions": (lambda: {0: abs}, lambda s: s.value | {1: 0}, lambda value: value[0](len(value))),
+    "ordered": (lambda: OrderedDict(f=abs), lambda s: s.value | {1: 0}, lambda value: value["f"](len(value))),
+    "defaultdict": (lambda: defaultdict(int), lambda s: s.value | {0: s.value[1] + 1}, lambda v: v[0] + 1),
+    "namedtuple": (lambda: Options([1], sum), lambda _: Options([2], sum), lambda v: v.function(v.factors)),
+}
+REFUSED_VARIANTS = {
+    "late scheduler": (lambda: None, lambda s: ExponentialLR(s.optimizer, 0.5), lambda _: 1),
+    "replaced function": (lambda: min, lambda _: max, lambda value: value(1, 2)),
+    "removed function": (lambda: {0: min}, lambda _: {}, len),
+    "other class": (lambda: Stage(1), lambda _: SimpleNamespace(factor=2), lambda value: value.factor),
+    "new alias": (lambda: [Stage(1), Stage(2)], lambda s: [s.value[1]] * 2, len),
+}
+
+
+class ChangingScheduler(LRScheduler):
+    def __init__(self, optimizer, kind):
+        build_value, self.change_value, self.read_factor = (VARIANTS | REFUSED_VARIANTS)[kind]
+        self.value = build_value()
+        super().__init__(optimizer)
+
+    def get_lr(self):
+        if self.last_epoch == CHANGE_STEP:
+            self.value = self.change_value(self)
+        return [rate * self.read_factor(self.value) for rate in self.base_lrs]
+
+
+class ChangingSchedulerTask(CountingTask):
+    def build_scheduler(self, optimizer, total_steps):
+        return ChangingScheduler(optimizer, self.config["kind"])
+
+
+@pytest.mark.parametrize("kind", VARIANTS)
+def test_changed_value_is_restored(kind):
+    expected = build_run(ChangingSchedulerTask, kind="number").train_windows()
+    run = build_run(ChangingSchedulerTask, kind=kind)
+    assert_weights_close(run.train_windows(before_window=fail_over), expected, 0)
+
+
+@pytest.mark.parametrize("kind", REFUSED_VARIANTS)
+def test_changed_object_is_refused_before_its_step_commits(kind):
+    run = build_run(ChangingSchedulerTask, kind=kind)
+    with pytest.raises(TrainerFailedError, match=r"replaced the object 'scheduler\.value"):
+        run.train_windows()
+    assert run.completed_steps == CHANGE_STEP - 1
+    fail_over(run)
+
+
+def test_state_of_format_3_keeps_the_functions_of_a_dict_in_order():
+    scheduler = build_run(ChangingSchedulerTask, kind="number").trainer._engine.model.server.scheduler
+    scheduler.value = {0: abs, 1: 0.5}
+    load_scheduler(scheduler, decode_tree(encode_tree(scheduler.state_dict())))
+    assert list(scheduler.value.items()) == [(0, abs), (1, 0.5)]
+
+
+class EqualNameTask(CountingTask):
+    def __init__(self):
+        super().__init__()
+        self.options, self.progress, self.counts = (
+            SimpleNamespace(step=1),
+            SimpleNamespace(step=1),
+            {"step": 1},
+        )
+
+    def change_loss(self, loss):
+        self.progress.step = self.counts["step"] = self.step
+        return loss
+
+    def build_scheduler(self, optimizer, total_steps):
+        options = self.options
+        functions = {
+            "config key": lambda: self.config["step"] * self.config.get("step"),
+            "constant attribute": lambda: self.options.step * options.step,
+            "attribute": lambda: self.progress.step,
+            "key": lambda: self.counts["step"],
+            "getattr": lambda: getattr(self, "step", 0),
+            "vars": lambda: vars(self).get("step", 0),
+        }
+        read_step = functions[self.config["kind"]]
+        return LambdaLR(optimizer, lambda _: 0.1 if read_step() > CHANGE_STEP else 1)
+
+
+@pytest.mark.parametrize("kind", ["config key", "constant attribute"])
+def test_pipelined_scheduler_may_read_a_constant_with_the_name_of_a_counter(kind):
+    run = build_run(EqualNameTask, PipelineSettings(1, 2), kind=kind, step=1)
+    assert_weights_close(run.train_windows(), build_run(CountingTask, PipelineSettings(1, 2)).train_windows())
+
+
+@pytest.mark.parametrize("kind", ["attribute", "key", "getattr", "vars"])
+def test_pipelined_scheduler_that_reads_a_counter_is_refused(kind):
+    with pytest.raises(TrainerFailedError, match=r"scheduler reads 'self\..*step'"):
+        build_run(EqualNameTask, PipelineSettings(1, 2), kind=kind).train_windows()
