@@ -6,7 +6,8 @@ Case `export_widens_permissions`, found by an independent test of the operator's
 
 **Cause.** The temporary file had the default mode.
 
-**Fix.** It is created with the mode of the file that it replaces.
+**Fix.** It is created with the mode of the file that it replaces. If its group differs, that group gets only the
+access of others.
 
 **Test.** `test_an_atomic_write_keeps_a_file_private` in tests/storage/test_files.py.
 

@@ -66,3 +66,5 @@ def test_lookup_names_a_corrupt_file(tmp_path, is_corrupt):
     path.write_bytes(content)
     lookup = find_sample_uses("17", tmp_path / "sample-lists", path.parent.parent)
     assert (f"{path} was not searched" in format_lookup(lookup)) == is_corrupt
+    path.write_bytes(b"")
+    assert find_sample_uses("17", tmp_path, path.parent.parent).damaged_files == {str(path): 0}

@@ -17,6 +17,15 @@ def test_an_atomic_write_replaces_longer_content_and_leaves_no_other_file(tmp_pa
     assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == {"file": b"short"}
 
 
+@pytest.mark.parametrize(("gid_offset", "expected_mode"), [(0, 0o640), (1, 0o600)])
+def test_an_atomic_write_gives_another_group_no_access(tmp_path, monkeypatch, gid_offset, expected_mode):
+    (path := tmp_path / "file").touch(0o640)
+    previous = path.stat()
+    monkeypatch.setattr("os.getegid", lambda: previous.st_gid + gid_offset)
+    write_file_atomically(path, b"weights")
+    assert path.stat().st_mode & 0o777 == expected_mode & previous.st_mode
+
+
 def test_an_atomic_write_keeps_a_file_private(tmp_path):
     (tmp_path / "file").touch(0o600)
     write_file_atomically(tmp_path / "file", b"weights")

@@ -112,7 +112,7 @@ def format_lookup(lookup: SampleLookup) -> str:
 def _find_damage(path: Path) -> int | None:
     content = path.read_bytes()
     offset = sum(RECORD_HEADER.size + len(payload) for payload in iterate_records(content))
-    return offset if offset < len(content) else None
+    return offset if offset < len(content) or not content else None
 
 
 def _find_similar_ids(sample_id: str, ids: list[str]) -> Iterator[str]:

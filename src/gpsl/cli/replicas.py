@@ -108,6 +108,11 @@ def accept_build(
         raise GpslError(f"cannot read the build of replica {replica}: {cause}")
     call_leader(operator, api.AcceptBuild(replica, status.build), api.Done)
     print_lines(f"From now on, only replicas with this build train the run: {status.build}")
+    if status.run and status.run.build == status.build:
+        print_lines(
+            f"note: the run already had this build; to load a changed Task, restart replica {replica} first",
+            to_stderr=True,
+        )
 
 
 def _describe_client_bundles(replicas: "ReplicaSet") -> str:

@@ -4,6 +4,7 @@ import errno
 import fcntl
 import os
 import shutil
+import stat
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -171,8 +172,16 @@ def replace_file(file_system: FileSystem, path: str, data: Buffer) -> None:
 
 def write_file_atomically(path: Path, data: Buffer) -> None:
     """Durably replace `path`, without adding a permission. Concurrent writers are not supported."""
-    file_mode = path.stat().st_mode & 0o666 if path.exists() else 0o666
-    replace_file(LocalFileSystem(path.parent, file_mode), path.name, data)
+    replace_file(LocalFileSystem(path.parent, _choose_replacement_mode(path)), path.name, data)
+
+
+def _choose_replacement_mode(path: Path) -> int:
+    if not path.exists():
+        return 0o666
+    previous, directory = path.stat(), path.parent.stat()
+    if previous.st_gid == (directory.st_gid if directory.st_mode & stat.S_ISGID else os.getegid()):
+        return previous.st_mode & 0o666
+    return previous.st_mode & 0o606 | (previous.st_mode & 0o006) << 3  # The new group's members were others.
 
 
 def create_directory(path: Path, mode: int = 0o777) -> None:
