@@ -6,7 +6,8 @@ Case `quota_of_one_gives_wrong_gradient`, found by an independent test of the cl
 
 **Cause.** PyTorch's CPU backward pass of `batch_norm` is wrong for one row whose gradient is a channels-last view.
 
-**Fix.** For one row, each such node of the graph gets a contiguous copy of its gradient. A node inside a reentrant
+**Fix.** For one row, each such node of the graph gets a
+[strided copy](one-row-fix-breaks-token-batch-norm.md) of its gradient. A node inside a reentrant
 checkpoint is not in that graph, and is not corrected.
 
 **Test.** tests/training/test_single_row.py.

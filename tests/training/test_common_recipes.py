@@ -158,3 +158,26 @@ class DataAliasTask(CountingTask):
 @pytest.mark.parametrize("disturb", [fail_over, discard_speculative_window])
 def test_tensors_share_memory_until_a_step_assigns_their_data(disturb):
     assert_same_weights(DataAliasTask, disturb)
+
+
+OPTIMIZERS = []
+
+
+class RegistryTask(CountingTask):
+    def build_optimizer(self, parameters):
+        OPTIMIZERS.append(super().build_optimizer(parameters))
+        return OPTIMIZERS[-1]
+
+    def change_loss(self, loss):
+        OPTIMIZERS[-1].param_groups[0]["lr"] = 0.001
+        return loss
+
+
+def test_validation_leaves_a_global_list_of_optimizers_unchanged():
+    def begin_evaluation(run):
+        expected = list(OPTIMIZERS)
+        with run.trainer._evaluator._preserve_shared_state():
+            run.trainer._evaluator.load_state(run.state, run.layout)
+        assert expected == OPTIMIZERS
+
+    assert_same_weights(RegistryTask, begin_evaluation)

@@ -21,7 +21,7 @@ from gpsl.model.container_types import ContainerTypes, describe_types, encode_re
 from gpsl.model.hidden_state import DESCRIPTOR, Queries
 from gpsl.model.model_part import join_path
 from gpsl.model.namespaces import AttributePath, IndexedItems, Namespaces, is_plain_data
-from gpsl.model.object_kinds import is_process_local
+from gpsl.model.object_kinds import MAX_SEARCHED_ITEMS, is_process_local
 from gpsl.model.state_codec import decode_tree, encode_tree
 from gpsl.model.task import Task
 from gpsl.model.tensor_memory import TensorMemory, separate_tensors
@@ -180,9 +180,17 @@ class AttributeStore:
     def preserve_attributes(self) -> Iterator[None]:
         """Undo the block's changes."""
         checkpoint = _Checkpoint(self._list_namespaces(), self.encode_values(), self._device)
+        containers = [
+            (value, dict(value) if isinstance(value, dict) else list(value), _list_item_ids(value))
+            for value in self._list_objects().values()
+            if isinstance(value, dict | list | set) and len(value) <= MAX_SEARCHED_ITEMS
+        ]
         try:
             yield
         finally:
+            for container, items, item_ids in containers:
+                if _list_item_ids(container) != item_ids:
+                    _overwrite_value(container, items)
             checkpoint.undo_changes()
 
     def encode_values(self) -> dict[AttributePath, bytes]:
@@ -334,6 +342,10 @@ def _overwrite_value(current: Any, value: Any) -> bool:
     else:
         return False
     return True
+
+
+def _list_item_ids(container: Iterable[object]) -> list[int]:
+    return list(map(id, [*container, *container.values()] if isinstance(container, dict) else container))
 
 
 def _move_tensors(value: Any, device: torch.device) -> Any:

@@ -58,15 +58,18 @@ def _normalize_gradient_strides(outputs: torch.Tensor) -> None:
     visited = set(nodes)
     for node in nodes:
         if "BatchNorm" in node.name():
-            node.register_prehook(_copy_contiguously)
+            node.register_prehook(lambda gradients: tuple(map(_copy_with_stride, gradients)))
         for child, _ in node.next_functions:
             if child is not None and child not in visited:
                 visited.add(child)
                 nodes.append(child)
 
 
-def _copy_contiguously(gradients: Sequence[torch.Tensor | None]) -> tuple[torch.Tensor | None, ...]:
-    return tuple(x if x is None else x.clone(memory_format=torch.contiguous_format) for x in gradients)
+def _copy_with_stride(gradient: torch.Tensor | None) -> torch.Tensor | None:
+    """A gradient that is contiguous in no memory format selects the kernel that reads all strides."""
+    if gradient is None or not gradient.is_cpu:
+        return gradient
+    return gradient.new_empty(*gradient.shape, 2)[..., 0].copy_(gradient)
 
 
 def _accumulate_gradients(outputs: torch.Tensor, output_gradients: torch.Tensor) -> None:
