@@ -8,8 +8,7 @@ Case `scheduler_deque_is_not_restored`, found by an independent check of the tra
 describe, and took the new scheduler's instead.
 
 **Fix.** `SchedulerCodec` saves containers, Enum members and helpers' attributes and slots. It records every object that
-a restore takes from the new scheduler, and refuses by path a step that adds, removes or replaces one. A list that the
-scheduler shares with the Task is still restored as a copy.
+a restore takes from the new scheduler, and refuses by path a step that adds, removes or replaces one.
 
 **Test.** tests/training/test_scheduler_objects.py.
 

@@ -123,3 +123,34 @@ def test_pipelined_scheduler_may_read_a_constant_with_the_name_of_a_counter(kind
 def test_pipelined_scheduler_that_reads_a_counter_is_refused(kind):
     with pytest.raises(TrainerFailedError, match=r"scheduler reads 'self\..*step'"):
         build_run(EqualNameTask, PipelineSettings(1, 2), kind=kind).train_windows()
+
+
+class HistoryScheduler(LRScheduler):
+    def __init__(self, optimizer, history):
+        self.history = history
+        super().__init__(optimizer)
+
+    def get_lr(self):
+        return [rate / (1 + len(self.history)) for rate in self.base_lrs]
+
+
+class HistoryTask(CountingTask):
+    def __init__(self):
+        super().__init__()
+        self.history = []
+
+    def build_scheduler(self, optimizer, total_steps):
+        if self.config.get("is_reference"):
+            return LambdaLR(optimizer, lambda _: 1 / (1 + len(self.history)))
+        return HistoryScheduler(optimizer, self.history)
+
+    def change_loss(self, loss):
+        self.history.append(loss.item())
+        return loss
+
+
+def test_list_of_the_task_stays_shared_and_is_refused_in_a_pipeline():
+    expected = build_run(HistoryTask, is_reference=True).train_windows()
+    assert_weights_close(build_run(HistoryTask).train_windows(before_window=fail_over), expected)
+    with pytest.raises(TrainerFailedError, match="scheduler shares 'history'"):
+        build_run(HistoryTask, PipelineSettings(1, 2)).train_windows()

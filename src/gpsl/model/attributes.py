@@ -55,7 +55,7 @@ class _Checkpoint:
             content = self._copies[key, name]
             if not _is_encoded_as(value := self._items[key][name], content):
                 saved = _move_tensors(decode_tree(content), self._device)
-                _overwrite_value(value, restore_types(saved, self._types[key, name]))
+                overwrite_value(value, restore_types(saved, self._types[key, name]))
 
 
 class AttributeStore:
@@ -190,7 +190,7 @@ class AttributeStore:
         finally:
             for container, items, item_ids in containers:
                 if _list_item_ids(container) != item_ids:
-                    _overwrite_value(container, items)
+                    overwrite_value(container, items)
             checkpoint.undo_changes()
 
     def encode_values(self) -> dict[AttributePath, bytes]:
@@ -292,7 +292,7 @@ def load_attributes(namespaces: Namespaces, saved: dict[str, Any], device: torch
         is_in_place |= isinstance(namespace.values, IndexedItems)
         value = value if is_off_device else _move_tensors(value, device)
         value = restore_types(value, types[0], current, namespace.instance) if types else value
-        if not (is_in_place and _overwrite_value(current, value)):
+        if not (is_in_place and overwrite_value(current, value)):
             namespace.values[name] = value
     for key, name in unverified_paths:  # Before state format 4, only their values show separated tensors.
         current, value = namespaces[key].values[name], saved[key][0][name]
@@ -319,7 +319,7 @@ def _is_encoded_as(value: object, content: bytes) -> bool:
     return is_plain_data(value) and encode_tree(value) == content
 
 
-def _overwrite_value(current: Any, value: Any) -> bool:
+def overwrite_value(current: Any, value: Any) -> bool:
     """Write `value` into `current`, which other objects may refer to. Return whether that is possible."""
     if isinstance(current, torch.Tensor) and isinstance(value, torch.Tensor):
         dense = current if 0 in current.stride() else torch.empty_like(current)  # A column is saved so.
@@ -332,7 +332,7 @@ def _overwrite_value(current: Any, value: Any) -> bool:
         current[...] = value
     elif isinstance(current, tuple) and len(current) == len(value):
         for pair in zip(current, value, strict=True):
-            _overwrite_value(*pair)
+            overwrite_value(*pair)
     elif isinstance(current, list | deque):
         current.clear()
         current.extend(value)

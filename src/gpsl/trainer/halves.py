@@ -56,6 +56,7 @@ from gpsl.trainer.parameter_groups import (
 from gpsl.trainer.parameter_hooks import ParameterHooks
 from gpsl.trainer.rate_factor import RateScopes
 from gpsl.trainer.scheduled_keys import find_scheduled_keys, replan_groups
+from gpsl.trainer.scheduler_aliases import SchedulerAliases
 from gpsl.trainer.scheduler_codec import SchedulerCodec
 from gpsl.trainer.scheduler_state import list_base_rates, list_scheduler_functions, list_scheduler_namespaces
 from gpsl.trainer.task_state import TaskState, create_local_objects
@@ -110,6 +111,7 @@ class ModelHalf:
         self._queries = queries
         self._other_stores: list[AttributeStore] = []
         self._scheduler_codec: SchedulerCodec | None = None
+        self._scheduler_aliases = SchedulerAliases(None, set(), False)
         self._rate_scopes = RateScopes(None, 1.0)
         tensors = _list_tensors(halves)
         self.model_attributes = AttributeStore(
@@ -164,6 +166,8 @@ class ModelHalf:
         self._scheduler_codec = (
             SchedulerCodec(self.scheduler, self._task, shared_ids) if self.scheduler else None
         )
+        is_pipelined_client = self.name == "client" and self._task.pipeline.pipeline_depth > 1
+        self._scheduler_aliases = SchedulerAliases(self.scheduler, shared_ids, is_pipelined_client)
         if functions := list_scheduler_functions(self.scheduler):
             self.scheduler_attributes = AttributeStore(
                 "scheduler_attributes",
@@ -253,6 +257,7 @@ class ModelHalf:
             "group_names": list_group_names(self.optimizer, self.model),
             "frozen_names": [name for name, p in self.model.named_parameters() if not p.requires_grad],
             "scheduler": self._scheduler_codec.save_state() if self._scheduler_codec else None,
+            "scheduler_aliases": self._scheduler_aliases.save_aliases(),
             "total_steps": self._total_steps,
             "scheduler_steps_left": self._scheduler_steps_left,
             "average": self.read_average(),
@@ -285,6 +290,7 @@ class ModelHalf:
                 replan_groups(self.optimizer.param_groups, *tree["replanned_groups"])
         if self._scheduler_codec:
             self._scheduler_codec.load_state(tree["scheduler"])
+            self._scheduler_aliases.restore_aliases(tree.get("scheduler_aliases", {}))
         if self.scheduler_attributes:
             self.scheduler_attributes.load_attributes(tree)
             self.scheduler_attributes.begin_attempt(tree)

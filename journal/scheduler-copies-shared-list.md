@@ -1,0 +1,15 @@
+# A scheduler missed the changes to a list of the Task
+
+Case `scheduler_copies_shared_list`, found by a review of the trainer's fixes.
+
+**Symptom.** A schedule that depends on the recorded losses never lowered the rate, also without a fault.
+
+**Cause.** The restore before step 1 gave the scheduler a copy.
+
+**Fix.** A state names the scheduler's attributes that are shared plain data. A restore keeps their identity, and
+overwrites only those that have changed. The attributes of inner schedulers and helpers are still copied, and so are
+those of a state of 0.3.0.
+
+**Test.** tests/training/test_scheduler_objects.py.
+
+**Cost.** With a `pipeline_depth` above 1, a change of a value that the client-side scheduler shares is refused.
