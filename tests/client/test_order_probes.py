@@ -13,7 +13,9 @@ from torch.utils.data import ConcatDataset
 from gpsl.client import content_probes, sample_search
 from gpsl.client.epoch_order import _list_probe_rows
 from gpsl.client.row_reader import RowReader
+from gpsl.client.sample_list import SampleList
 from gpsl.errors import DataError, TaskError
+from gpsl.protocol import client_messages as wire
 from gpsl.settings import ClusterSettings
 from tests.cli.image_task import ImageTask
 from tests.client.test_sample_identity import NumberedSamples, get_numbers, open_epoch, request_rows
@@ -210,3 +212,16 @@ def test_search_for_boundary_samples_ends_before_the_departure_timeout(tmp_path,
     started_at = SlowSamples.elapsed_s
     open_epoch(worker, 2, allocations[0], range(100))
     assert SlowSamples.elapsed_s - started_at < ClusterSettings().departure_timeout_s
+
+
+def test_outage_during_the_label_probes_hides_no_outlier(tmp_path, monkeypatch):
+    class LargeLabels(FailingSamples):
+        def __getitem__(self, index):
+            return super().__getitem__(index)[0], torch.tensor(1000.0)
+
+    dataset = LargeLabels(range(100))
+    worker = start_worker(tmp_path, load_dataset=lambda _: dataset)
+    with monkeypatch.context() as patch:
+        patch.setattr(SampleList, "save", lambda *_: patch.setattr(dataset, "error_number", errno.ENOENT))
+        allocation = msgspec.structs.replace(open_epoch(worker, 0), max_label_magnitude=100.0)
+    assert isinstance(request_rows(worker, allocation, [0]), wire.InputOutlier)

@@ -1,5 +1,7 @@
 """Each sample gets its own epoch's transform, although `load_dataset` changes a reused object."""
 
+from unittest.mock import Mock
+
 import pytest
 import torch
 from torch.utils.data import Subset
@@ -78,6 +80,25 @@ def test_transform_that_another_client_changed_first_keeps_its_epoch(tmp_path):
     assert request_rows(worker, first, range(100)).activations == expected
 
 
+def request_boundary_rows(worker, first, second, window=0):
+    job = create_work(first, [96, 97, 98, 99, 0, 1, 2, 3], window)
+    job.request.head_allocation, job.request.revision = second, 1
+    return finish_job(worker.run_forward(job))
+
+
+def test_boundary_step_calls_load_dataset_once_although_it_is_repeated(tmp_path):
+    replies = []
+    for reused_object, expected_count in (("none", 0), ("dataset", 1)):
+        worker = start_epoch_worker(tmp_path / reused_object, reused_object, range(100), range(200, 210))
+        first = open_epoch(worker, 0)
+        second = open_epoch(worker, 1, first, range(96, 100), head_count=4)
+        task = worker._engine.task
+        task.load_dataset = Mock(wraps=task.load_dataset)
+        replies += [request_boundary_rows(worker, first, second) for _ in range(2)]
+        assert task.load_dataset.call_count == expected_count
+    assert len({bytes(reply.activations) for reply in replies}) == 1
+
+
 class ResizedSamples(NumberedSamples):
     epoch, corrupt_number = 0, None
 
@@ -96,15 +117,10 @@ def test_corrupt_sample_of_a_boundary_step_is_reported_alone(tmp_path, corrupt_r
         dataset.epoch = client.epoch
         return dataset
 
-    def request_boundary_rows():
-        job = create_work(first, [96, 97, 98, 99, 0, 1, 2, 3])
-        job.request.head_allocation, job.request.revision = second, 1
-        return finish_job(worker.run_forward(job))
-
     worker = start_worker(tmp_path, 2, load_dataset=load_dataset)
     worker._engine._model.register_forward_pre_hook(lambda _, arguments: arguments[0].amax(2))
     first = open_epoch(worker, 0)
     second = open_epoch(worker, 1, first, range(96, 100), head_count=4)
-    dataset.corrupt_number = get_numbers(request_boundary_rows())[corrupt_row]
-    reply = request_boundary_rows()
+    dataset.corrupt_number = get_numbers(request_boundary_rows(worker, first, second))[corrupt_row]
+    reply = request_boundary_rows(worker, first, second, window=1)
     assert (reply.rows, reply.burst_size) == ([corrupt_row], 0)

@@ -245,3 +245,9 @@ def test_undeclared_overlay_of_signed_pixels_is_cleared(density, overlay_value):
     overlay = np.random.default_rng(0).random(SIGNED_12.shape) < density
     pixels = SIGNED_12 & 4095 | overlay * np.int16(overlay_value)
     assert_dicom_decodes(build_dicom(pixels, bits=16, BitsStored=12, HighBit=11))
+
+
+@pytest.mark.parametrize("center", [4096, 8192, 12288, 16384])
+def test_values_that_carry_into_any_excess_bit_do_not_wrap(center):
+    pixels = PIXELS_12 + np.uint16(center - 2048)
+    assert_dicom_decodes(build_dicom(pixels, bits=16, BitsStored=12, HighBit=11))

@@ -70,6 +70,7 @@ from gpsl.sampling.permutation import (
 logger = logging.getLogger(__name__)
 
 _ForwardOutcome = wire.ForwardReply | wire.UnreadableSamples | wire.InputOutlier
+_BatchKey = tuple[ChunkKey, SampleLoader, bytes]
 
 
 @dataclasses.dataclass
@@ -80,6 +81,7 @@ class _EpochData:
     content_probes: bytes = b""
     """Those of `current_list`, once an inventory has reported them."""
     label_magnitude: float = 0.0
+    has_repeated_label_probes: bool = False
     allocation: Allocation | None = None
     committed_list: SampleList = dataclasses.field(init=False)
     order: Array = dataclasses.field(init=False)
@@ -97,6 +99,10 @@ class _Chunk(NamedTuple):
     @property
     def dataset_rows(self) -> Array:
         return self.data.committed_list.get_rows(self.indices)
+
+    @property
+    def batch_key(self) -> _BatchKey:
+        return self.key, self.data.loader, self.dataset_rows.tobytes()
 
     def find_unreadable_rows(self) -> dict[int, str]:
         return self.data.loader.find_unreadable_rows(
@@ -162,6 +168,7 @@ class ClientWorker:
         self._inventory_id: int | None = None
         self._unreadable_heads: dict[tuple[int, bytes], dict[int, bool]] = {}
         """For each index, whether only its augmentation failed, so that checking it again shows nothing."""
+        self._boundary_batches: dict[_BatchKey, tuple[Any, torch.Tensor]] = {}
         self._read_ahead = ReadAhead(
             lambda request: _prefetch_chunks(self._split_request(request, request.first_row))
         )
@@ -250,6 +257,7 @@ class ClientWorker:
         self._engine.discard_windows(job.link_count - 1)
         if request.revision:
             self._engine.discard_chunks([chunk.key for chunk in chunks])
+        yield from self._preload_boundary_batches(job, chunks)
         backward_attempt = request.spec.attempt if request.spec.trains_client else None
         activation_parts: list[memoryview] = []
         label_parts = []
@@ -289,6 +297,23 @@ class ClientWorker:
             layout=layout,
             checksums=self._get_checksums(request, chunks),
         )
+
+    def _preload_boundary_batches(self, job: WindowJob, chunks: list[_Chunk]) -> Iterator[None]:
+        """Load a reused dataset's boundary step with one `load_dataset` call, and keep it until it commits.
+
+        Two slow calls within one request could exceed `departure_timeout_s`.
+        """
+        batches = self._boundary_batches
+        for key in [key for key in batches if key[0][0] < job.link_count - 1]:
+            del batches[key]
+        for chunk in reversed(chunks) if job.request.head_allocation else ():  # The head's epoch is selected.
+            if chunk.data.loader.is_shared and chunk.batch_key not in batches:
+                with (
+                    contextlib.suppress(_UnreadableChunkError, _InputOutlierError),
+                    _prefetch_chunks([chunk]),
+                ):
+                    batches[chunk.batch_key] = self._load_chunk(chunk)
+                yield
 
     def run_backward(
         self, job: WindowJob, gradient_parts: deque[memoryview]
@@ -557,10 +582,11 @@ class ClientWorker:
             )
 
     def _load_chunk(self, chunk: _Chunk) -> tuple[Any, torch.Tensor]:
-        loader = self._select_epoch(chunk.data).loader
+        batch = self._boundary_batches.get(chunk.batch_key) if self._boundary_batches else None
+        loader = (chunk.data if batch else self._select_epoch(chunk.data)).loader
         assert chunk.data.allocation
         try:
-            inputs, labels = loader.load_rows(chunk.dataset_rows, *chunk.key)
+            inputs, labels = batch or loader.load_rows(chunk.dataset_rows, *chunk.key)
             magnitude = measure_magnitude(inputs)
             measure_magnitude(_check_labels(labels, loader))
         except Exception as error:
@@ -573,6 +599,14 @@ class ClientWorker:
         if limit and magnitude > limit:
             raise _InputOutlierError("inputs", magnitude, limit)
         limit = chunk.data.allocation.max_label_magnitude
+        if (
+            limit
+            and not (chunk.data.label_magnitude or chunk.data.has_repeated_label_probes)
+            and labels.any()
+        ):
+            # An outage may have hidden the labels from the first probes.
+            chunk.data.label_magnitude = probe_content(loader, chunk.data.committed_list).label_magnitude
+            chunk.data.has_repeated_label_probes = True
         if limit and chunk.data.label_magnitude > limit:
             raise _InputOutlierError("labels", chunk.data.label_magnitude, limit)
         return inputs, labels

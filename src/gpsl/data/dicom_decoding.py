@@ -127,8 +127,8 @@ def _count_image_bits(pixels: Pixels, declared_bits: int, dataset: pydicom.Datas
         return 8 * pixels.itemsize if _has_signed_overflow(pixels, declared_bits, dataset) else declared_bits
     bit_count, max_bit_count = declared_bits, int(pixels.max()).bit_length()
     while bit_count < max_bit_count and not _is_overlay_bit(bit_count, dataset):
-        bit_changes = np.diff(((pixels >> bit_count) & 1).astype(np.int8), axis=1)
-        is_edge, lower_bits = bit_changes != 0, pixels & (2**bit_count - 1)
+        bit_changes = np.diff((pixels >> bit_count).astype(np.int32), axis=1)
+        is_edge, lower_bits = np.abs(bit_changes) == 1, pixels & (2**bit_count - 1)
         drops = (lower_bits[:, :-1][is_edge].astype(np.int64) - lower_bits[:, 1:][is_edge]) * bit_changes[
             is_edge
         ]
