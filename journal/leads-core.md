@@ -11,7 +11,7 @@
 | Trial runs with 4 s timeouts stall | Not reproduced in one run of 9 minutes with 100 clients, a failed trial and a load of up to 180. It still committed when it was interrupted, but had fallen from 26 to 8 steps/s during repeated timeouts. |
 | A queued error drops a used sample | [Fixed](queued-error-drops-used-sample.md) |
 | `--leave` after a timeout | [Fixed](leave-after-timeout-is-unrecorded.md) |
-| The audit's draw of substitutes | [Bounded](substitute-draw-spins.md), but in plain Python. With half of 30 million samples leaving 460 planned windows, the audit was stopped after 5.6 CPU minutes. |
+| The audit's draw of substitutes | [Bounded](substitute-draw-spins.md). With half of 30 million samples leaving 460 planned windows, the audit of a generated ledger passes in 256 CPU seconds. |
 | The drop guard forgets a returned client's missed samples | Reproduced, and [fixed](guard-forgets-missed-samples.md) |
 | An unseeded generator in `__getitem__` holds a failover's sealed windows | Not reproduced: a client refuses such a dataset when it loads it (tests/training/test_task_state.py). By reading, a generator that affects none of the probed loads would hold a window whose input it changes, as any changed input must. |
 | Two sums after a client's disk loss | [Fixed](failover-and-departure-skip-client-update.md); the simulation has no exemption |

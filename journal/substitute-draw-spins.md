@@ -15,6 +15,9 @@ of rounds, and older entries have none, so stored runs replay to the same rows. 
 Opening all 458 windows still took 18 s of CPU time in one call, and on an overloaded machine the leader counted as hung.
 It now opens windows for half a second at a time. A departure while all of them are open still selects them anew in one call.
 
+The audit's copy hashed each candidate of each such window in plain Python, and was stopped after 5.6 CPU minutes when half of 30 million samples had left.
+It now hashes arrays: 5 s instead of 26 s under the profiler for a million samples, and 256 s for a generated ledger of 30 million.
+
 **Rejected.** Drawing by rank among the free samples: one more unreadable sample would shift every substitute, so the
 time at which a file is found would change the result. Vectorizing the rounds keeps the rows, but still needs a round
 for each void sample.

@@ -100,6 +100,7 @@ def test_missed_samples_count_after_a_return_until_a_loss_is_accepted(reason, is
     run = RecordedRun([9200, 400, 400], batch_size=8).commit_windows(1)
     run.depart_client(1, reason)
     assert run.commit_windows(150).readmit_client(1)
-    assert bool(check_departures(run.state, [2])) == is_held
+    assert not check_departures(run.state, [2]) and not check_unreadable_samples(run.state, 0, {0: 250})
+    assert bool(check_unreadable_samples(run.state, 0, {0: 400})) == is_held
     run.append(commands.AcceptLoss({}, {}))
-    assert not check_departures(run.state, [2])
+    assert not check_unreadable_samples(run.state, 0, {0: 400})

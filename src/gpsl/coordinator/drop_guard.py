@@ -3,7 +3,8 @@
 A client's holdings are the largest sample count that it has reported in this run. An epoch loses:
 - all holdings of an absent client, which timed out, changed its sample list or sends other tensor types;
 - a client's shortfall, if its sample list is shorter than its holdings;
-- the samples that such an absent client has missed, if they stay dropped after its return;
+- the samples that stay dropped after an absent client's return, as far as they exceed the used samples of
+  the clients that are absent now;
 - unreadable samples.
 
 With f = `max_drop_fraction`, a loss needs the operator if any of these holds:
@@ -20,6 +21,7 @@ from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 from gpsl.ledger.commands import GUARDED_REASONS, get_sample_counts
+from gpsl.ledger.epoch import Epoch
 from gpsl.ledger.run_state import RunState
 
 ALLOWED_UNREADABLE_SAMPLES = 5
@@ -92,9 +94,7 @@ def _check_current_epoch(
     total_counts = Counter(unreadable_counts)
     total_counts.update(run.get_unreadable_counts())
     sample_counts = get_sample_counts(epoch.allocations) | dict(admitted_counts)
-    return _check_loss(
-        run, run.holdings | holdings, sample_counts, absent_clients, total_counts, epoch.guarded_missed_counts
-    )
+    return _check_loss(run, run.holdings | holdings, sample_counts, absent_clients, total_counts, epoch)
 
 
 def _check_loss(
@@ -103,7 +103,7 @@ def _check_loss(
     sample_counts: Mapping[int, int],
     absent_clients: set[int],
     unreadable_counts: Mapping[int, int],
-    missed_counts: Mapping[int, int] = {},
+    epoch: Epoch | None = None,
 ) -> GuardedLoss | None:
     """`sample_counts` has the epoch's members."""
     fraction = run.settings.cluster.max_drop_fraction
@@ -120,9 +120,14 @@ def _check_loss(
         run.accepted_unreadable_counts,
     )
     absent_count = sum(holdings.get(client, 0) for client in absent_clients)
-    missed_count = sum(
-        n for c, n in missed_counts.items() if c not in absent_clients and c not in run.departures
-    )
+    missed_count = 0
+    if epoch:
+        returned_count = sum(n for c, n in epoch.guarded_missed_counts.items() if c not in absent_clients)
+        used_count = sum(
+            int(epoch.schedule.used_counts[c]) for c in absent_clients if epoch.get_allocation(c)
+        )
+        if returned_count > used_count:  # The true loss then exceeds the absent clients' holdings.
+            absent_count, missed_count = absent_count - used_count, returned_count
     lost_count = absent_count + missed_count + missing.total() + unreadable.total()
     pool_size = sum(holdings.values())
     affected_count = len(absent_clients) + sum(n > fraction * holdings[c] for c, n in missing.items())
