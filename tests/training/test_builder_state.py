@@ -192,3 +192,49 @@ class ClampedGradientTask(CountingTask):
 def test_gradient_hook_of_the_builder_applies_to_both_halves(hook):
     expected = build_run(ClampedGradientTask, hook="step").train_windows()
     assert_weights_close(assert_same_weights(ClampedGradientTask, hook=hook), expected)
+
+
+class RestoredHookTask(AnchorTask):
+    is_frozen = False
+
+    def freeze_weight(self):
+        self.is_frozen = True
+        self.parameters[0].register_hook(torch.zeros_like)
+
+    def change_loss(self, loss):
+        if not self.is_frozen:
+            self.freeze_weight()
+        return loss
+
+    def state_dict(self):
+        return {"is_frozen": self.is_frozen}
+
+    def load_state_dict(self, state):
+        if state["is_frozen"]:
+            self.freeze_weight()
+
+
+class LazyHookTask(RestoredHookTask):
+    handle = None
+
+    def change_loss(self, loss):
+        self.handle = self.handle or self.parameters[0].register_hook(torch.zeros_like)
+        return loss
+
+    def load_state_dict(self, state):
+        self.handle = None
+
+
+class LargeAttributeTask(CountingTask):
+    def build_server_model(self):
+        self.server = super().build_server_model()
+        self.server[0].weight.scores = torch.ones(2**15)
+        return self.server
+
+    def change_loss(self, loss):
+        return loss * self.server[0].weight.scores.mul_(0.9).mean()
+
+
+@pytest.mark.parametrize("task_class", [RestoredHookTask, LazyHookTask, LargeAttributeTask])
+def test_covered_hook_and_large_attribute_of_a_parameter_are_restored(task_class):
+    assert_same_weights(task_class)

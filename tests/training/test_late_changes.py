@@ -111,6 +111,21 @@ def test_descriptor_of_the_constructor_is_not_copied_and_that_of_a_step_is_refus
     assert run.trainer._engine.model.task.own_descriptor == sys.__stderr__.fileno()
 
 
+def test_descriptor_in_a_state_of_format_3_is_ignored():
+    run, snapshot = build_run(DescriptorTask, stream="__stdout__"), Snapshot()
+    run.train_window(run.batches[:1])
+    trees = decode_state(run.state)
+    trees["server"]["other_attributes"][""][0]["own_descriptor"] = 999
+    for name, tree in trees.items():
+        snapshot.add_tree(name, tree)
+    run.state = memoryview(snapshot.encode_state())
+    fail_over(run)
+    run.trainer._evaluator.load_state(run.state, run.layout)
+    run.train_window(run.batches[1:2])
+    for task in (run.trainer._engine.model.task, run.trainer._evaluator._task):
+        assert task.own_descriptor == sys.__stdout__.fileno()
+
+
 class LatePenaltyTask(CountingTask):
     def build_client_model(self):
         self.client = super().build_client_model()

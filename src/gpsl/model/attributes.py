@@ -87,7 +87,8 @@ class AttributeStore:
             if path in self._initial_objects:
                 continue
             content = None if model_storages & _list_storages(tree_leaves(value)) else try_encode(value)
-            if content and len(content) <= MAX_COPIED_BYTES:
+            # A parameter's attribute, such as a mask, often has the parameter's size.
+            if content and (len(content) <= MAX_COPIED_BYTES or path[0].endswith(".__dict__")):
                 self._copies[path] = content
                 continue
             self._uncopied_paths.add(path)
@@ -164,6 +165,14 @@ class AttributeStore:
         name = self.name
         return {name: saved, f"{name}_objects": self._guard.assigned_objects, f"{name}_local": local_paths}
 
+    def remove_descriptors(self, tree: dict[str, Any]) -> None:
+        """Before state format 4, `tree` has the file descriptors of another process's constructor."""
+        for key, (values, _, _) in tree.get(self.name, {}).items():
+            for name in self._descriptor_names & values.keys():
+                pair = values[name], self._initial_values.get((key, name))
+                if all(isinstance(value, int) and value >= 0 for value in pair):
+                    del values[name]
+
     def load_attributes(self, tree: dict[str, Any]) -> None:
         if saved := tree.get(self.name):
             load_attributes(self._list_namespaces(), saved, self._device)
@@ -235,7 +244,8 @@ class AttributeStore:
             return False
         if path not in self._copies:
             return path in self._uncopied_paths
-        is_always_saved = isinstance(value, _NUMBER_TYPES) and not is_in_library
+        is_small = len(self._copies[path]) <= MAX_COPIED_BYTES
+        is_always_saved = isinstance(value, _NUMBER_TYPES) and is_small and not is_in_library
         return not is_always_saved and _is_encoded_as(value, self._copies[path])
 
     def _describe_values(

@@ -51,6 +51,9 @@ class ReadValues:
         changed_items = values.items() ^ self._initial_values.items()
         return {path.lstrip("."): values.get(path) for path, _ in sorted(changed_items)}
 
+    def has_name(self, name: str) -> bool:
+        return name in self._names
+
     def list_named_values(self, name: str) -> list[Any]:
         return [namespace[name] for _, namespace in self._namespaces.values() if name in namespace]
 

@@ -85,6 +85,7 @@ class Evaluator:
         self._shared_modules: list[torch.nn.Module] = []
         """The layers without tensors that the trained model has too."""
         self._model: torch.nn.Module
+        self._remove_descriptors = trained.remove_descriptors
         self._layout: Layout
         self._batch_value_indices: list[int] | None = None
         self._generators = PrivateGenerators(())
@@ -138,6 +139,7 @@ class Evaluator:
         self._layout, thread_count = layout, torch.get_num_threads()
         modes = {module: module.training for module in self._trained_model.modules()}
         trees = decode_state(state)
+        self._remove_descriptors(trees)
         if self._halves:
             self._task_attributes.reset_attributes()
         client_model = build_client_model(self._task, self._training.seed, self._device)

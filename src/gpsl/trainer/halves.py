@@ -240,7 +240,7 @@ class ModelHalf:
 
     def save_state(self, snapshot: Snapshot) -> None:
         """Add this half to `snapshot`. Raise `TaskError` if a weight or an optimizer value is not finite."""
-        self._parameter_hooks.check_hooks()
+        self._parameter_hooks.check_hooks(self._task if self.name == "server" else None)
         optimizer_state = self.optimizer.state_dict() if self.optimizer else {"state": {}}
         unfrozen = (parameter for parameter in self._initially_frozen.values() if parameter.requires_grad)
         tensors = [*self.parameters, *unfrozen, *tree_leaves(optimizer_state.get("state", optimizer_state))]
@@ -378,6 +378,10 @@ class SplitModel:
         """Return the present values of all attributes that a restore covers, by path."""
         return {path: value for _, store in self.stores for path, value in store.list_values().items()}
 
+    def remove_descriptors(self, trees: dict[str, Any]) -> None:
+        for name, store in self.stores:
+            store.remove_descriptors(trees.get(name, {}))
+
     def seed_private_generators(self, window: int) -> None:
         self._generators.seed_all(self._seed, "server window", window)
 
@@ -476,6 +480,7 @@ class SplitModel:
         previous_factor: float = 1.0,
     ) -> None:
         """With `replanned_steps`, new schedulers advance that far instead of loading the saved ones."""
+        self.remove_descriptors(trees)
         if replanned_steps is not None:  # That comes first, because a builder may set an attribute.
             trees = trees | {
                 half.name: half.replan_rates(trees[half.name], replanned_steps, rate_factor, previous_factor)
