@@ -16,6 +16,7 @@
 | A continuation is refused before a trial's verdict | Unchanged. It needs `automatic_schedule`, and works after the verdict. |
 | A continuation refuses data without ids that was replaced as a whole | Unchanged. The client cannot tell it from changed data that still has the borrowed samples. |
 | Master weights are refused | [Fixed](master-weights-refused.md) |
+| Stored runs with a covered gradient hook, a parameter's large attribute or a constructor's descriptor | [Fixed](upgrade-refuses-stored-tasks.md) |
 | A rate that the Task sets, under `--lr-factor` | [Fixed](own-rate-ignores-factor.md), except in an optimizer's own `step` method |
 | A comment needs `accept-build` | [Fixed](comment-changes-build.md) |
 | A random or stateful loss counts as auxiliary | [Fixed](unseeded-validation.md) for a random one. A stateful one gets the mean of its batches' losses, as in a plain loop. |

@@ -9,6 +9,7 @@ process.
 
 **Fix.** The forward pass, the loss and the step hooks see unscaled rates, and what they set is scaled. Scaling every
 changed rate was rejected, because `lr *= 0.9` would get the factor in each step.
+That now applies [only to code that sets rates](lr-factor-hides-rate-from-hooks.md).
 
 **Test.** tests/training/test_late_changes.py.
 
