@@ -30,6 +30,7 @@ def test_changes_under_random_faults_break_no_promise():
 @pytest.mark.parametrize(
     ("plant_bug", "message"),
     [
+        (planted_bugs.count_learners, "quorum"),
         (planted_bugs.forget_replicas_at_restart, "committed|is false after"),
     ],
 )

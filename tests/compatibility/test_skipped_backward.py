@@ -6,6 +6,7 @@ import shutil
 from gpsl.audit.run import audit_run
 from gpsl.deployment.bundle import read_bundle_file
 from gpsl.deployment.provision import reissue_cluster
+from gpsl.ledger.chain import MAGIC, decode_links
 from tests.compatibility.test_released_data import DIRECTORY
 from tests.end_to_end.command import Simulation
 
@@ -33,5 +34,9 @@ def test_stored_skip_backward_entry_applies_only_to_committed_windows(tmp_path):
     assert len(chain_paths) == 3
     for path in chain_paths:
         assert (tmp_path / path.relative_to(RELEASE)).read_bytes().startswith(path.read_bytes())
+    chain = max((path.read_bytes() for path in output.glob("records/*/*/chain")), key=len)
+    digests = [link.weights_digest for link in decode_links(chain.removeprefix(MAGIC))]
+    assert len(digests) > 10
+    assert [window for window, digest in enumerate(digests[1:]) if digest == digests[window]] == [6, 7]
     verdicts = audit_run(output / "ledger", output / "records").verdicts
     assert [verdict.status for verdict in verdicts] == ["failed", *["passed"] * 4]
