@@ -146,7 +146,10 @@ def list_namespaces(roots: dict[str, object], task: object, halves: Iterable[tor
 def list_model_namespaces(model: torch.nn.Module, task: object) -> Namespaces:
     """The server half of a split model also has the attributes of the modules that contain the cut."""
     roots: dict[str, object] = dict(model.named_modules())
-    roots |= {f"{name}.__dict__": vars(parameter) for name, parameter in model.named_parameters()}
+    for name, parameter in model.named_parameters():
+        # The attributes of a wrapper subclass are its own data, which the `state_dict` has.
+        if type(parameter).__torch_dispatch__ is torch.Tensor.__torch_dispatch__:
+            roots[f"{name}.__dict__"] = vars(parameter)
     parts = list_model_parts(model)
     for path, part in parts.items():
         if not part.is_client:
