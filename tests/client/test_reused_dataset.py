@@ -124,3 +124,27 @@ def test_corrupt_sample_of_a_boundary_step_is_reported_alone(tmp_path, corrupt_r
     dataset.corrupt_number = get_numbers(request_boundary_rows(worker, first, second))[corrupt_row]
     reply = request_boundary_rows(worker, first, second, window=1)
     assert (reply.rows, reply.burst_size) == ([corrupt_row], 0)
+
+
+@pytest.mark.parametrize(("kind", "expected"), [("plain", [1]), ("random", [0, 1]), ("stored", [0, 1])])
+def test_restarted_client_loads_the_first_epoch_only_if_it_may_matter(tmp_path, kind, expected):
+    def load_dataset(client):
+        epochs.append(client.epoch)
+        return NumberedSamples(torch.randperm(80) if kind == "random" else range(80))
+
+    def load_validation_dataset(_):
+        return NumberedSamples(range(80, 100)) if kind != "stored" or 0 in epochs else None
+
+    for epoch in range(2):
+        epochs = []
+        worker = start_worker(
+            tmp_path, 2, load_dataset=load_dataset, load_validation_dataset=load_validation_dataset
+        )
+        open_epoch(worker, epoch)
+        assert run_validation(worker).total_rows == 20
+    assert epochs == expected
+
+
+@pytest.mark.xfail(strict=True, reason="the first epoch's random numbers may determine a stored split")
+def test_restarted_client_loads_a_shuffled_dataset_once(tmp_path):
+    test_restarted_client_loads_the_first_epoch_only_if_it_may_matter(tmp_path, "random", [1])
