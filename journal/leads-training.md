@@ -23,7 +23,7 @@
 | An evaluator's exception is logged as "cannot load the Task" | No longer so: the evaluator answers every exception with `EvaluationFailed` |
 | Refusals for timm's gradient checkpointing and DINOv3 | Both are right: a checkpointed ResNet never calls `layer1`, and DINOv3's blocks need the grid's size. The messages now point to `layer1`'s last child and to `patch_embed`. |
 | Groups with equal options are no longer refused | A hole if the scheduler gave them different rates, and neither a member nor the index identified the group. Unfreezing then pauses the run by name. Test: tests/training/test_late_changes.py. |
-| torch 2.6 never ran | A reading found no public name newer than 2.6, but cannot vouch for the private ones. The requirement is now 2.13, the oldest tested version. |
+| torch 2.6 never ran | A reading found no public name newer than 2.6, but cannot vouch for the private ones. The requirement stays, since a higher one would change the arithmetic of runs in progress. It is a known issue. |
 | `hf:` weights fail with "timeout is too large" | Not gpsl. With `HF_HUB_ETAG_TIMEOUT=1500000000`, a second plain `hf_hub_download` after 7 s fails alike: httpcore2 passes that timeout to `epoll` when it connects. |
 | `continue_keeps_old_code`: `run continue` with unchanged limits does not import edited files | Reproduced by an independent test, and unchanged. Every host keeps the code of the run's recorded build. docs/deployment.md promised a reload, unlike docs/runs.md, and now agrees with it. A reload would make every client load its dataset again within the epoch. |
 | Attributes on parameters; `scale_grad_by_freq`; Lookahead | [Fixed](parameter-hook-lost-in-failover.md); [refused](padded-pooling-mixes-samples.md); [fixed](lookahead-loses-slow-weights.md) |
