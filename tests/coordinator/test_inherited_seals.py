@@ -1,6 +1,6 @@
 """The windows that release 0.3.0 may have summed are sealed after an upgrade."""
 
-from unittest.mock import Mock
+from unittest.mock import MagicMock, Mock
 
 import pytest
 
@@ -97,6 +97,18 @@ def test_exclusion_awaits_the_gradient_history_of_another_client():
     leader.changes.seals.add_gradient_history(0, 2)
     complete_revocations(proposer, leader)
     assert run.state.departures[1].reason == "revoked" and not run.state.discarded_sample_count
+
+
+@pytest.mark.parametrize(("sessions", "has_departed"), [({0}, False), ({0, 2}, True)])
+def test_client_without_a_history_ends_the_wait_only_as_the_last_one(sessions, has_departed):
+    run = RecordedRun([400] * 3, batch_size=8).commit_windows(2)
+    proposer = upgrade_recorded_run(run)
+    propose_change(api.RevokeClient(run.names[1]), "operator", proposer, None, Mock())
+    leader = Mock(pipeline=None, sessions=MagicMock(__contains__=lambda _, client: client in sessions))
+    leader.changes = RowChanges(run.state, proposer, leader, lambda: 0.0)
+    leader.changes.seals.add_gradient_history(0, 0)
+    complete_revocations(proposer, leader)
+    assert bool(run.state.departures) == bool(run.state.discarded_sample_count) == has_departed
 
 
 @pytest.mark.parametrize("is_from_snapshot", [False, True])

@@ -132,6 +132,9 @@ def _estimate_pool_size(run: RunState, departing_clients: set[int]) -> int:
     assert run.epoch
     counts = run.holdings | get_sample_counts(run.epoch.allocations)
     absent = {c for c, d in run.departures.items() if d.implies_offline or d.is_exclusion}
+    if run.opening:
+        next_counts = get_sample_counts(run.opening.allocations)
+        counts, absent = counts | next_counts, absent - next_counts.keys()
     return sum(counts[client] for client in counts.keys() - absent - departing_clients) or sum(
         counts.values()
     )

@@ -63,12 +63,14 @@ def _count_kept_windows(run: RunState, clients: list[int]) -> int:
 
 
 def _awaits_gradient_history(run: RunState, clients: list[int], run_leader: RunLeader | None) -> bool:
-    """Return whether excluding `clients` discards a window of 0.3.0 before another of its clients joins."""
+    """Return whether excluding `clients` discards a window of 0.3.0 that an absent client could unseal."""
     if not has_inherited_seals(run):
         return False
     selections = run.select_sealed_samples()[_count_kept_windows(run, clients) :]
     other_clients = set(selections[0].clients.tolist()).difference(clients) if selections else set()
-    return bool(other_clients) and not (run_leader and any(c in run_leader.sessions for c in other_clients))
+    if run_leader and any(map(run_leader.changes.seals.has_gradient_history, other_clients)):
+        return False
+    return any(run_leader is None or client not in run_leader.sessions for client in other_clients)
 
 
 def _discard_sealed_windows(

@@ -58,6 +58,9 @@ class Seals:
             self._gradient_window_counts[client] = gradient_window_count
             self._first_unexposed_window = find_unsummed_window(self._run, self._gradient_window_counts)
 
+    def has_gradient_history(self, client: int) -> bool:
+        return client in self._gradient_window_counts
+
     def list_repeated_windows(self, pipeline: Pipeline | None) -> list[int]:
         """Return the exposed windows that still need their clients."""
         windows = pipeline.windows if pipeline else {}
