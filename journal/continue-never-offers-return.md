@@ -17,10 +17,9 @@ An epoch also opened without a connected client that had timed out earlier in th
 (`test_client_that_reconnects_after_its_timeout_is_awaited_once_more`), so a defective client can cost a second timeout.
 With a timeout of 20 s and loads of 12 s, the epoch still opens without that client, which then enters it later; with 40 s it is a member.
 
-So `--reopened` still failed. The stacks of its `load_dataset` calls show why: a restarted client of a Task with validation loads epoch 0 first,
+So `--reopened` still fails as written. The stacks of its `load_dataset` calls show why: a restarted client of a Task with validation loads epoch 0 first,
 to detect a stored `random_split`, and the two loads exceed the timeout. Its admission takes a third, and the case's epoch ends meanwhile.
-The client now skips that load if no `load_dataset` call of the run has drawn random numbers, and the Task returns the recorded validation samples without it
-(tests/client/test_reused_dataset.py; one field in the split's format 2). Otherwise it stays, because its result may matter.
+The first load stays: loading the current epoch first would make three loads of every dataset that draws random numbers.
 
 The same trace showed a second timeout. A restarted inventory round made the client load again, and its answer to the earlier round counted as no progress.
 It now does (tests/coordinator/test_superseded_inventory.py).

@@ -23,3 +23,10 @@ deleted three fitted corrections and limited the staleness by the rate. A regres
 The demo had an explicit 16 × 8, and takes 190 s with the automatic schedule. It then ends 0.04 points below centralized training.
 
 **What remains.** `high_adam_rate` and `unscaled_input_column` compare with other sample orders, whose noise exceeds their tolerance. On the same batches they pass.
+The scripts report deficits of 1.8 and 3.0 points, and a comparison on the same batches would hide a worse sample order. So each script's plain PyTorch loop
+ran on 45 orders of each kind. Single runs have a standard deviation of 1.6 to 4.2 points.
+
+| Accuracy in percent | `torch.randperm` | `gpsl.sampling.iterate_batches` |
+| --- | --- | --- |
+| `high_adam_rate` | 68.6 ± 0.3 | 68.3 ± 0.3 |
+| `unscaled_input_column` | 94.6 ± 0.5 | 94.6 ± 0.5 |

@@ -170,7 +170,7 @@ def test_search_timeout_hides_no_reordering(tmp_path, monkeypatch, has_ids, move
 
     def load_dataset(client):
         if moves_rows:
-            dataset.shift += 1
+            dataset.shift = client.epoch
         else:
             dataset.offset = dataset.label_offset = client.epoch
         if has_ids:

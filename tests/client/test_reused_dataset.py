@@ -4,7 +4,7 @@ from unittest.mock import Mock
 
 import pytest
 import torch
-from torch.utils.data import Subset
+from torch.utils.data import Subset, default_collate
 
 from gpsl import ClientContext
 from gpsl.client.dataset_source import DatasetSource
@@ -126,25 +126,41 @@ def test_corrupt_sample_of_a_boundary_step_is_reported_alone(tmp_path, corrupt_r
     assert (reply.rows, reply.burst_size) == ([corrupt_row], 0)
 
 
-@pytest.mark.parametrize(("kind", "expected"), [("plain", [1]), ("random", [0, 1]), ("stored", [0, 1])])
-def test_restarted_client_loads_the_first_epoch_only_if_it_may_matter(tmp_path, kind, expected):
+def test_boundary_batches_do_not_share_the_buffer_of_load_batch(tmp_path, monkeypatch):
+    def load_batch(dataset, indices):
+        inputs, labels = default_collate([dataset[int(index)] for index in indices])
+        return inputs, buffer[: len(labels)].copy_(labels)
+
+    buffer = torch.zeros(100, dtype=torch.int64)
+    monkeypatch.setattr(Augmented, "load_batch", load_batch, raising=False)
+    worker = start_epoch_worker(tmp_path, "dataset", range(100), range(200, 210))
+    first = open_epoch(worker, 0)
+    second = open_epoch(worker, 1, first, range(96, 100), head_count=4)
+    assert len(set(get_numbers(request_boundary_rows(worker, first, second)))) == 8
+
+
+def list_calls_after_restart(directory):
     def load_dataset(client):
-        epochs.append(client.epoch)
-        return NumberedSamples(torch.randperm(80) if kind == "random" else range(80))
+        calls.append(client.epoch)
+        return NumberedSamples(range(80))
 
     def load_validation_dataset(_):
-        return NumberedSamples(range(80, 100)) if kind != "stored" or 0 in epochs else None
+        calls.append("validation")
+        return NumberedSamples(range(80, 100))
 
     for epoch in range(2):
-        epochs = []
+        calls = []
         worker = start_worker(
-            tmp_path, 2, load_dataset=load_dataset, load_validation_dataset=load_validation_dataset
+            directory, 2, load_dataset=load_dataset, load_validation_dataset=load_validation_dataset
         )
         open_epoch(worker, epoch)
-        assert run_validation(worker).total_rows == 20
-    assert epochs == expected
+    return calls
 
 
-@pytest.mark.xfail(strict=True, reason="the first epoch's random numbers may determine a stored split")
-def test_restarted_client_loads_a_shuffled_dataset_once(tmp_path):
-    test_restarted_client_loads_the_first_epoch_only_if_it_may_matter(tmp_path, "random", [1])
+def test_restarted_client_loads_the_training_data_first(tmp_path):
+    assert list_calls_after_restart(tmp_path)[0] != "validation"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="epoch 0 may determine a stored split")
+def test_restarted_client_loads_one_epoch(tmp_path):
+    assert [call for call in list_calls_after_restart(tmp_path) if call != "validation"] == [1]

@@ -84,3 +84,10 @@ def test_stored_demo_keeps_its_explicit_windows(tmp_path):
     (tmp_path / "simulation.json").write_bytes(msgspec.json.encode(Manifest(2, workload, None)))
     directory = SimulationDirectory(tmp_path)
     assert directory.claim(load_workload(DEMO_WORKLOAD, directory.list_former_window_overrides(), None), None)
+
+
+def test_demo_takes_no_windows_from_the_failed_run_that_it_replaces(tmp_path):
+    workload = load_workload(DEMO_WORKLOAD, ["training.window_steps=16"], None)
+    manifest = Manifest(2, workload, None, is_replaceable=True)
+    (tmp_path / "simulation.json").write_bytes(msgspec.json.encode(manifest))
+    assert SimulationDirectory(tmp_path).list_former_window_overrides() == []

@@ -20,8 +20,6 @@ class DatasetSource:
     client_index: int
     is_split_random: bool = False
     """Whether the validation set depends on the random state, which every epoch must then repeat."""
-    has_random_load: bool = False
-    """Whether any `load_dataset` call has drawn random numbers."""
     _deterministic_epoch: int | None = None
     """The epoch that was loaded last, if loading it drew no random numbers."""
     _last_call: tuple[int, int] | None = None
@@ -92,9 +90,7 @@ class DatasetSource:
         if any(attributes.get(name, value) is not value for name, value in vars(task).items()):
             self.engine.loaded_clients.clear()
         self.engine.loaded_clients.add(self.client_index)
-        is_random = self._encode_states() != initial_states
-        self.has_random_load |= is_random
-        return dataset, is_random
+        return dataset, self._encode_states() != initial_states
 
     def _get_seed_epoch(self, epoch: int) -> int:
         return 0 if self.is_split_random else epoch

@@ -2,7 +2,7 @@
 
 `random_split` does so whenever the data's length changes, and a split by position whenever samples shift. A
 client compares the samples' keys and the content of a few samples with those that it has stored in its state
-directory. Format 2 is `_Split` in MessagePack. Format 1 lacks its last four fields.
+directory. Format 2 is `_Split` in MessagePack. Format 1 lacks its last three fields.
 """
 
 import contextlib
@@ -61,7 +61,6 @@ class _Split(msgspec.Struct, frozen=True, array_like=True):
     validation_signature: Signature = Signature()
     is_random: bool = False
     """`DatasetSource.is_split_random`, which a process cannot determine while validation fails."""
-    has_random_load: bool = True
 
 
 class _PermutationRecorder(TorchFunctionMode):
@@ -89,8 +88,6 @@ class CheckedDatasets:
         """`previous_count`, the last epoch's committed length, replaces a split that was lost with a disk."""
         source, saved = self._source, self._file.read_value()
         source.is_split_random |= bool(saved and saved.is_random)
-        if epoch and saved and not (saved.has_random_load or saved.is_random):
-            self._skip_needless_load(saved.validation_signature)
         training = source.load_training_dataset(epoch)
         if not source.has_validation:
             return training
@@ -132,18 +129,6 @@ class CheckedDatasets:
         saved = self._file.read_value()
         return bool(saved and (saved.validation_keys or saved.validation_signature.row_count))
 
-    def _skip_needless_load(self, signature: Signature) -> None:
-        """After a restart, do not load epoch 0 if the Task returns its validation samples without that."""
-        loaded_clients, index = self._source.engine.loaded_clients, self._source.client_index
-        if index in loaded_clients or not signature.fingerprints:
-            return
-        loaded_clients.add(index)
-        with contextlib.suppress(Exception):  # The Task may lack what `load_dataset` stores.
-            validation = self._source.load_validation_dataset()
-            if validation is not None and compute_signature(self._open_reader(validation)) == signature:
-                return
-        loaded_clients.discard(index)
-
     def _load_validation_dataset(self) -> tuple[Dataset[Any] | None, list[int]]:
         self._source.restore_task_datasets()
         with _PermutationRecorder() as recorder:
@@ -157,7 +142,7 @@ class CheckedDatasets:
         `training` is recorded only if `is_trained`, since data that no epoch has loaded may be restored.
         """
         validation = Subset(training, []) if validation is None else validation
-        saved = self._file.read_value() or _Split(2, frozenset(), frozenset(), [], has_random_load=False)
+        saved = self._file.read_value() or _Split(2, frozenset(), frozenset(), [])
         all_training_keys, all_validation_keys = (
             _list_keys(self._source.engine, d).keys() for d in (training, validation)
         )
@@ -181,7 +166,6 @@ class CheckedDatasets:
             training_signature if is_trained else saved.training_signature,
             validation_signature,
             self._source.is_split_random or saved.is_random,
-            self._source.has_random_load or saved.has_random_load,
         )
         if split != saved and (is_trained or not shared_keys):
             self._file.write_value(split)

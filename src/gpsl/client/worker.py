@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import torch
+from torch.utils._pytree import tree_map_only
 
 from gpsl.client.boundary_samples import BorrowedSamples, find_tail_rows
 from gpsl.client.content_probes import is_other_content, probe_content
@@ -312,7 +313,8 @@ class ClientWorker:
                     contextlib.suppress(_UnreadableChunkError, _InputOutlierError),
                     _prefetch_chunks([chunk]),
                 ):
-                    batches[chunk.batch_key] = self._load_chunk(chunk)
+                    batch = self._load_chunk(chunk)  # `load_batch` may reuse its buffers.
+                    batches[chunk.batch_key] = tree_map_only(torch.Tensor, torch.clone, batch)
                 yield
 
     def run_backward(

@@ -113,6 +113,8 @@ class SimulationDirectory:
         manifest = self._read_manifest() if self.root.is_dir() else None
         if manifest is None or manifest.format_version >= 3:
             return []
+        if manifest.is_replaceable and not self._has_logged_step():
+            return []
         values = {key: getattr(manifest.workload.training, key) for key in ("window_steps", "pipeline_depth")}
         return [f"training.{key}={value}" for key, value in values.items() if value]
 
