@@ -39,6 +39,22 @@ class PlateauRateTask(CountingTask):
         return loss
 
 
+class RateUsingPlateauTask(PlateauRateTask):
+    def change_loss(self, loss):
+        return super().change_loss(loss) * self.plateau.optimizer.param_groups[0]["lr"]
+
+
+class SettingRateTask(CountingTask):
+    def build_optimizer(self, parameters):
+        def set_rate(optimizer, *_):
+            rate = self.options["lr"]
+            optimizer.param_groups[0]["lr"] = rate / 2
+
+        self.options, optimizer = {"lr": self.config["rate"]}, torch.optim.SGD(parameters, 1.0)
+        optimizer.register_step_pre_hook(set_rate)
+        return optimizer
+
+
 def build_scaled_run(task_class, **config):
     run = build_run(task_class, rate=0.1, **config)
     plan = messages.RunPlan(run.pipeline, STEP_COUNT, run.layout, 3.0, RateChange(0, STEP_COUNT, 1.0))
@@ -52,9 +68,10 @@ def test_code_that_uses_a_rate_reads_the_scaled_one(caller):
     assert_weights_close(build_scaled_run(RateReadingTask, caller=caller).train_windows(), expected)
 
 
-def test_scheduler_that_the_loss_steps_gets_the_factor_once():
-    expected = build_run(PlateauRateTask, rate=0.3).train_windows()
-    assert_weights_close(build_scaled_run(PlateauRateTask).train_windows(), expected)
+@pytest.mark.parametrize("task_class", [PlateauRateTask, RateUsingPlateauTask, SettingRateTask])
+def test_rate_from_a_scheduler_or_a_setting_gets_the_factor_once(task_class):
+    expected = build_run(task_class, rate=0.3).train_windows()
+    assert_weights_close(build_scaled_run(task_class).train_windows(), expected)
 
 
 def test_code_that_sets_and_uses_a_rate_is_refused_before_its_step_commits():

@@ -154,3 +154,42 @@ def test_list_of_the_task_stays_shared_and_is_refused_in_a_pipeline():
     assert_weights_close(build_run(HistoryTask).train_windows(before_window=fail_over), expected)
     with pytest.raises(TrainerFailedError, match="scheduler shares 'history'"):
         build_run(HistoryTask, PipelineSettings(1, 2)).train_windows()
+
+
+class MilestoneScheduler(HistoryScheduler):
+    def get_lr(self):
+        if self.history["milestones"] == [self.last_epoch]:
+            self.base_lrs = [rate / self.history["milestones"].pop() for rate in self.base_lrs]
+        return self.base_lrs
+
+
+class SharedOptionsTask(CountingTask):
+    def __init__(self):
+        super().__init__()
+        self.options = {"milestones": [CHANGE_STEP + 2], "losses": []}
+
+    def build_scheduler(self, optimizer, total_steps):
+        if self.config.get("is_reference"):
+            return LambdaLR(optimizer, lambda step: 1 / (CHANGE_STEP + 2) if step >= CHANGE_STEP + 2 else 1)
+        return MilestoneScheduler(optimizer, self.options)
+
+    def change_loss(self, loss):
+        self.options["losses"].append(loss.item())
+        if self.step == self.config.get("extension_step"):
+            self.options["milestones"].append(20)
+        return loss / len(self.options["losses"])
+
+
+@pytest.mark.parametrize("depth", [1, 2])
+def test_each_scheduler_consumes_its_own_milestones_while_the_loss_changes_another_key(depth):
+    pipeline = PipelineSettings(1, depth)
+    expected = build_run(SharedOptionsTask, pipeline, is_reference=True).train_windows()
+    assert_weights_close(build_run(SharedOptionsTask, pipeline).train_windows(), expected)
+    assert_weights_close(
+        build_run(SharedOptionsTask, pipeline).train_windows(before_window=fail_over), expected
+    )
+
+
+def test_value_that_the_task_and_the_schedulers_change_is_refused():
+    with pytest.raises(TrainerFailedError, match="each half change 'history'"):
+        build_run(SharedOptionsTask, extension_step=11).train_windows()

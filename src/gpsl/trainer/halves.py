@@ -205,7 +205,7 @@ class ModelHalf:
         if self.scheduler:
             for _ in range(step_count):
                 self._scale_rates(1 / self._rate_factor)  # A scheduler may derive a rate from the last one.
-                self.scheduler.step()
+                self._scheduler_aliases.step_scheduler()
                 self._scale_rates(self._rate_factor)
 
     def _scale_rates(self, factor: float) -> None:
@@ -250,13 +250,14 @@ class ModelHalf:
             for name, buffer in self.model.named_buffers()
         ):
             raise DivergenceError(f"the {self.name}-side weights, buffers or optimizer state are not finite")
+        scheduler_state = self._scheduler_codec.save_state() if self._scheduler_codec else None
         tree = {
             **save_model_state(self.model),
             "optimizer": optimizer_state,
             "omitted_state": save_omitted_state(self.optimizer, self.model, optimizer_state),
             "group_names": list_group_names(self.optimizer, self.model),
             "frozen_names": [name for name, p in self.model.named_parameters() if not p.requires_grad],
-            "scheduler": self._scheduler_codec.save_state() if self._scheduler_codec else None,
+            "scheduler": self._scheduler_aliases.replace_speculative_values(scheduler_state),
             "scheduler_aliases": self._scheduler_aliases.save_aliases(),
             "total_steps": self._total_steps,
             "scheduler_steps_left": self._scheduler_steps_left,

@@ -6,8 +6,10 @@ to code that sets rates and has no other use for them. If any other code changes
 """
 
 import contextlib
+import functools
 import types
 from collections.abc import Callable, Iterator
+from typing import Any
 
 from torch import nn
 from torch.optim import Optimizer
@@ -16,6 +18,7 @@ from torch.optim.lr_scheduler import LRScheduler
 from gpsl.errors import TaskError
 from gpsl.model.read_values import ReadValues, is_key_read, list_instructions
 from gpsl.model.task import Task
+from gpsl.trainer.scheduler_reads import list_loaded_objects
 
 
 class RateScopes:
@@ -24,6 +27,7 @@ class RateScopes:
     def __init__(self, optimizer: Optimizer | None, factor: float) -> None:
         self._optimizer, self._factor = optimizer, factor
         self._is_setter: dict[str, bool] = {}
+        self._schedulers: dict[str, list[LRScheduler]] = {}
 
     def wrap_loss(self, task: Task, server: nn.Module) -> contextlib.AbstractContextManager[None]:
         return self._wrap_code(
@@ -60,10 +64,11 @@ class RateScopes:
         if self._optimizer is None or self._factor == 1:
             return contextlib.nullcontext()
         if name not in self._is_setter:
-            self._is_setter[name] = _is_rate_setter(search_code())
+            self._is_setter[name] = _is_rate_setter(code := search_code())
+            self._schedulers[name] = [x for x in code.reached_objects.values() if isinstance(x, LRScheduler)]
         if self._is_setter[name]:
             return _unscale_rates(self._optimizer, self._factor)
-        return _refuse_rate_changes(self._optimizer, self._factor, name)
+        return _refuse_rate_changes(self._optimizer, self._factor, name, self._schedulers[name])
 
 
 def _is_rate_setter(code: ReadValues) -> bool:
@@ -83,7 +88,9 @@ def _is_rate_setter(code: ReadValues) -> bool:
             if instructions[index + 1].opname in ("STORE_SUBSCR", "COPY"):  # `*=` has the latter.
                 assignment_lines.add(line)
             elif is_key_read(instructions, index) and instructions[index - 1].argval != "config":
-                read_lines.add(line)
+                owners = list_loaded_objects(code, value, instructions[index - 1])
+                if not owners or any(x is None or (isinstance(x, dict) and "params" in x) for x in owners):
+                    read_lines.add(line)
         if read_lines - assignment_lines:
             return False
         sets_rate |= bool(assignment_lines)
@@ -91,9 +98,41 @@ def _is_rate_setter(code: ReadValues) -> bool:
 
 
 @contextlib.contextmanager
-def _refuse_rate_changes(optimizer: Optimizer, factor: float, code_name: str) -> Iterator[None]:
-    rates = [float(group.get("lr") or 0) for group in optimizer.param_groups]
-    yield
+def _refuse_rate_changes(
+    optimizer: Optimizer, factor: float, code_name: str, schedulers: list[LRScheduler]
+) -> Iterator[None]:
+    """Only the `step` of `schedulers` may change the rates, and sees unscaled ones."""
+    rates, is_stepping = _read_rates(optimizer), False
+
+    def run_step(step: Callable[..., Any], /, *arguments: Any, **keywords: Any) -> Any:
+        nonlocal rates, is_stepping
+        if is_stepping:
+            return step(*arguments, **keywords)
+        _check_rates(optimizer, rates, factor, code_name)
+        is_stepping = True
+        try:
+            with _unscale_rates(optimizer, factor):
+                return step(*arguments, **keywords)
+        finally:
+            rates, is_stepping = _read_rates(optimizer), False
+
+    with contextlib.ExitStack() as stack:
+        for scheduler in schedulers:
+            attributes = vars(scheduler)
+            if "step" in attributes:
+                stack.callback(attributes.update, step=attributes["step"])
+            else:
+                stack.callback(attributes.pop, "step")
+            attributes["step"] = functools.partial(run_step, scheduler.step)
+        yield
+    _check_rates(optimizer, rates, factor, code_name)
+
+
+def _read_rates(optimizer: Optimizer) -> list[float]:
+    return [float(group.get("lr") or 0) for group in optimizer.param_groups]
+
+
+def _check_rates(optimizer: Optimizer, rates: list[float], factor: float, code_name: str) -> None:
     for index, group in enumerate(optimizer.param_groups):
         # An added group may copy another's scaled rate.
         if float(group.get("lr") or 0) not in (rates[index : index + 1] or rates):

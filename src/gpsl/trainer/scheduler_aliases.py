@@ -1,40 +1,110 @@
 """Keeps the identity of the plain data that a scheduler shares with the Task, such as a list of losses.
 
-`load_state_dict` gives the scheduler a copy, which would miss the Task's later changes.
+`load_state_dict` gives the scheduler a copy, which would miss the Task's later changes. A scheduler that
+changes the data itself does need a copy, because the other half's scheduler makes the same change.
 """
 
+import copy
+import functools
+import inspect
 from collections.abc import Set
+from typing import Any
+
+import torch
+from torch.utils._pytree import tree_map
 
 from gpsl.errors import TaskError
 from gpsl.model.attributes import overwrite_value, try_encode
+from gpsl.model.change_guard import MAX_COPIED_BYTES
 from gpsl.model.namespaces import is_plain_data
+from gpsl.model.object_kinds import is_searched_module
+from gpsl.model.read_values import ReadValues
 
 
 class SchedulerAliases:
-    def __init__(self, scheduler: object, shared_ids: Set[int], is_pipelined_client: bool) -> None:
+    def __init__(self, scheduler: Any, shared_ids: Set[int], is_pipelined_client: bool) -> None:
         """`scheduler` is as its builder has left it."""
-        self._attributes = getattr(scheduler, "__dict__", {})
-        self._values = {k: v for k, v in self._attributes.items() if id(v) in shared_ids and is_plain_data(v)}
-        self._contents = {name: try_encode(value) for name, value in self._values.items()}
+        self._scheduler, self._attributes = scheduler, getattr(scheduler, "__dict__", {})
+        self._values = {
+            name: value
+            for name, value in self._attributes.items()
+            if id(value) in shared_ids and is_plain_data(value)
+            if 0 < len(try_encode(value) or b"") <= MAX_COPIED_BYTES
+        }
+        self._built_values = {name: _copy_value(value) for name, value in self._values.items()}
+        self._copied_names: set[str] = set()
+        """Those of the values that the scheduler itself has changed."""
         self._is_pipelined_client = is_pipelined_client
 
-    def save_aliases(self) -> dict[str, bool]:
-        """Return whether each attribute that is still shared has changed."""
-        changes = {
-            name: try_encode(value) != self._contents[name]
+    def step_scheduler(self) -> None:
+        """A shared value is copied on write."""
+        previous = {k: _copy_value(v) for k, v in self._values.items() if self._attributes.get(k) is v}
+        self._scheduler.step()
+        for name, previous_value in previous.items():
+            if try_encode(value := self._values[name]) != try_encode(previous_value):
+                if self._attributes.get(name) is value:
+                    self._attributes[name] = _copy_value(value)
+                    self._copied_names.add(name)
+                overwrite_value(value, previous_value)
+
+    def save_aliases(self) -> dict[str, bool | None]:
+        """Return whether each attribute that is still shared has changed, and None for each copied one."""
+        changes: dict[str, bool | None] = {
+            name: try_encode(value) != try_encode(self._built_values[name])
             for name, value in self._values.items()
             if self._attributes.get(name) is value
         }
-        if self._is_pipelined_client and (name := next(filter(changes.get, changes), None)):
+        if name := next(filter(self._has_read_change, sorted(self._copied_names)), None):
+            raise TaskError(
+                f"both the Task and the scheduler of each half change {name!r}; give each scheduler a value "
+                "of its own, or let it only read the Task's"
+            )
+        if self._is_pipelined_client and (name := next(filter(self._has_read_change, changes), None)):
             raise TaskError(
                 f"the client-side scheduler shares {name!r} with the server-side steps, and it has changed, "
                 "so the result would depend on timing; give it a copy, or set training.window_steps = 1"
             )
-        return changes
+        if self._is_pipelined_client:  # Its other keys are ahead of the committed step.
+            changes = dict.fromkeys(changes, False)
+        return changes | dict.fromkeys(sorted(self._copied_names))
 
-    def restore_aliases(self, changes: dict[str, bool]) -> None:
+    def replace_speculative_values(self, state: Any) -> Any:
+        """Return the saved `state` without the changes of server-side steps that have not committed."""
+        if not (self._is_pipelined_client and isinstance(state, dict)):
+            return state
+        names = (name for name, value in self._values.items() if self._attributes.get(name) is value)
+        return state | {name: self._built_values[name] for name in names if name in state}
+
+    def restore_aliases(self, changes: dict[str, bool | None]) -> None:
         """Call this after `load_state_dict`."""
-        for name in sorted(changes.keys() & self._values.keys()):
+        for name in sorted(changes.keys() & self._values.keys() - self._copied_names):
             value, loaded = self._values[name], self._attributes.get(name)
-            if value is loaded or not changes[name] or overwrite_value(value, loaded):
+            if value is loaded:
+                continue
+            if changes[name] is None:
+                self._copied_names.add(name)
+            elif not changes[name] or overwrite_value(value, loaded):
                 self._attributes[name] = value
+
+    def _has_read_change(self, name: str) -> bool:
+        """If the scheduler names some keys of a dict, the others may change."""
+        values = [self._values[name], self._built_values[name]]
+        if isinstance(values[0], dict):
+            strings = {value for value in self._attributes.values() if isinstance(value, str)}
+            if keys := [
+                key for value in values for key in value if key in strings or self._code.has_name(key)
+            ]:
+                values = [[value.get(key) for key in keys] for value in values]
+        return try_encode(values[0]) != try_encode(values[1])
+
+    @functools.cached_property
+    def _code(self) -> ReadValues:
+        methods = inspect.getmembers(type(self._scheduler), inspect.isfunction)
+        return ReadValues(
+            {}, [m for name, m in methods if name != "__init__" and is_searched_module(m.__module__)]
+        )
+
+
+def _copy_value(value: Any) -> Any:
+    """`deepcopy` refuses a tensor with a graph, such as a loss."""
+    return tree_map(lambda leaf: leaf.detach().clone() if torch.is_tensor(leaf) else copy.copy(leaf), value)

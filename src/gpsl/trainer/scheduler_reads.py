@@ -36,21 +36,11 @@ class SchedulerReads:
             if is_key_read(instructions, index):
                 self._keys.add(name)
             elif instruction.opname == "LOAD_ATTR" and (
-                owners := self._list_loaded_objects(function, instructions[index - 1])
+                owners := list_loaded_objects(self._values, function, instructions[index - 1])
             ):
                 self._owners[name] += owners
             elif instruction.opcode in (*dis.hasname, *dis.hasconst) and isinstance(name, str):
                 self._unresolved_names.add(name)
-
-    def _list_loaded_objects(self, function: types.FunctionType, instruction: dis.Instruction) -> list[Any]:
-        """Return each object that `instruction` may load, or none if that is unknown."""
-        name, objects = instruction.argval, []
-        if instruction.opname in ("LOAD_ATTR", "LOAD_GLOBAL"):
-            objects = self._values.list_named_values(name)
-        elif instruction.opname == "LOAD_DEREF":
-            cells = zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
-            objects = [cell.cell_contents for key, cell in cells if key == name and cell != types.CellType()]
-        return [] if any(hasattr(type(value), "__get__") for value in objects) else objects
 
     def _is_read(self, namespace: Mapping[str, Any], name: str) -> bool:
         if name in self._unresolved_names or isinstance(namespace, types.MappingProxyType):
@@ -62,3 +52,16 @@ class SchedulerReads:
             return True
         owners = self._owners.get(name, ())
         return any(namespace is owner or namespace is getattr(owner, "__dict__", None) for owner in owners)
+
+
+def list_loaded_objects(
+    code: ReadValues, function: types.FunctionType, instruction: dis.Instruction
+) -> list[Any]:
+    """Return each object that `instruction` may load, or none if that is unknown."""
+    name, objects = instruction.argval, []
+    if instruction.opname in ("LOAD_ATTR", "LOAD_GLOBAL"):
+        objects = code.list_named_values(name)
+    elif instruction.opname == "LOAD_DEREF":
+        cells = zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
+        objects = [cell.cell_contents for key, cell in cells if key == name and cell != types.CellType()]
+    return [] if any(hasattr(type(value), "__get__") for value in objects) else objects

@@ -1,0 +1,14 @@
+# A key that no scheduler reads paused a pipelined run
+
+Case `scheduler_alias_refuses_unread_key`, found by an independent check of the trainer's fixes.
+
+**Symptom.** "the client-side scheduler shares 'hyperparameters'".
+
+**Cause.** The [fix for shared lists](scheduler-copies-shared-list.md) compared the whole dict.
+
+**Fix.** If the scheduler's methods or string attributes name some of its keys, only those are compared. The client half
+saves the dict as it was built, so the state does not depend on timing.
+
+**Test.** tests/training/test_scheduler_objects.py.
+
+**Cost.** A change under a computed key is not detected if the scheduler also names another key.
