@@ -11,7 +11,7 @@ matches, and their samples are discarded on record: at once within the drop guar
 A rest of less than one batch is always discarded.
 
 **Limits.** A snapshot of 0.3.0 does not say why a window lacks its backward phase. If the entry is compacted and the schedule has also ended the client
-layers' training, the window is not recognized. Nor is one of a run that had finished before the upgrade. Neither was reproduced.
+layers' training, the window is not recognized. Nor is one of a run that had finished before the upgrade. Both are [reproduced and open](leads-core.md).
 
 **Tests.** tests/coordinator/test_inherited_seals.py and tests/compatibility/test_skipped_backward.py.
 

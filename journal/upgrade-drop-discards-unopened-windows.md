@@ -1,6 +1,7 @@
 # A drop after an upgrade discarded windows without a sum
 
 Case `upgrade_drop_discards_unopened_windows`, found by an independent check of [the inherited seals](upgrade-gives-second-sum.md), which caused it.
+Its variant `upgrade_revocation_discards_planned_windows` has a revocation, after a pause that was set while all windows were planned.
 
 **Symptom.** After a clean upgrade, dropping a client with 32 samples cost the others 45% of the epoch.
 
