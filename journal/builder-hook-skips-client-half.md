@@ -11,4 +11,4 @@ it would stop a stored run.
 
 **Test.** tests/training/test_builder_state.py.
 
-**Cost.** Such an optimizer is not plain, so it gets no integrated update.
+**Cost.** A copy of the gradients in each window.

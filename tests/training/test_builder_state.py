@@ -5,7 +5,7 @@ import torch
 from msgspec.structs import replace
 
 from gpsl.protocol import trainer_messages as messages
-from gpsl.settings import RateChange
+from gpsl.settings import PipelineSettings, RateChange
 from tests.training.reference import assert_weights_close
 from tests.training.test_late_changes import CHANGE_STEP, CountingTask, assert_same_weights, build_run
 from tests.training.test_trainer import DIGEST, STEP_COUNT, SplitRun, TrainerFailedError
@@ -192,6 +192,13 @@ class ClampedGradientTask(CountingTask):
 def test_gradient_hook_of_the_builder_applies_to_both_halves(hook):
     expected = build_run(ClampedGradientTask, hook="step").train_windows()
     assert_weights_close(assert_same_weights(ClampedGradientTask, hook=hook), expected)
+
+
+def test_gradient_hook_of_the_builder_keeps_the_integrated_update():
+    pipeline = PipelineSettings(client_update="integrated")
+    run = build_run(ClampedGradientTask, pipeline, hook="gradient")
+    assert_weights_close(run.train_windows(), build_run(ClampedGradientTask, hook="step").train_windows())
+    assert run.trainer._engine.client_updater.save_state()["integrator"]
 
 
 class RestoredHookTask(AnchorTask):

@@ -199,6 +199,8 @@ class ClientUpdater:
             controller.get_update_scale(completed_steps + step_count / 2),
             needs_reports=trial is not None,
         )
+        if self._half.has_builder_hooks:
+            gradients = self._half.apply_builder_hooks(gradients)
         reports = integrator.apply_gradients(gradients, step)
         if trial:
             self._meter.add_window(reports, window.mean_loss, step_count)
@@ -224,10 +226,7 @@ class ClientUpdater:
         """`rates` replace the parameter groups' own for this step."""
         optimizer = self._half.optimizer
         assert optimizer
-        for parameter in self._half.parameters:
-            # An optimizer or its hooks may modify a gradient in place, so it gets a copy.
-            gradient = gradients.get(parameter)
-            parameter.grad = None if gradient is None else torch.empty_like(parameter).copy_(gradient)
+        self._half.assign_gradients(gradients)
         self._half.clip_gradients()
         if rates is None:
             with self._half.wrap_optimizer_step():

@@ -45,6 +45,7 @@ from gpsl.trainer.optimizers import (
     run_custom_zero_grad,
     save_omitted_state,
 )
+from gpsl.trainer.parameter_blocks import Gradients
 from gpsl.trainer.parameter_groups import (
     GroupIndices,
     add_unfrozen_parameters,
@@ -156,8 +157,22 @@ class ModelHalf:
             self.has_plain_optimizer = is_plain_optimizer(self.optimizer)  # `build_scheduler` may add hooks.
         register_saved_objects(self.optimizer, self.scheduler)
         self._parameter_hooks.record_hooks()
-        if self.name == "client" and self._parameter_hooks.has_later_hooks:
-            self.has_plain_optimizer = False
+
+    @property
+    def has_builder_hooks(self) -> bool:
+        """Whether the builder of the optimizer or scheduler has registered gradient hooks."""
+        return self._parameter_hooks.has_later_hooks
+
+    def apply_builder_hooks(self, gradients: Gradients) -> Gradients:
+        self.assign_gradients(gradients)
+        self._parameter_hooks.run_later_hooks()
+        return {p: p.grad.to(gradient) for p, gradient in gradients.items() if p.grad is not None}
+
+    def assign_gradients(self, gradients: Gradients) -> None:
+        for parameter in self.parameters:
+            # An optimizer or its hooks may modify a gradient in place, so it gets a copy.
+            gradient = gradients.get(parameter)
+            parameter.grad = None if gradient is None else torch.empty_like(parameter).copy_(gradient)
 
     def watch_scheduler(self, other_stores: Iterable[AttributeStore]) -> None:
         """Call this for a new scheduler. Its `state_dict` omits the state of its functions."""
@@ -390,7 +405,9 @@ class SplitModel:
     def isolate_client_update(self, window: int) -> Iterator[None]:
         """The block runs between any two server-side steps, so it has random numbers of its own."""
         client = self.client
-        is_plain = not client.optimizer or (client.has_plain_optimizer and not client.scheduler_attributes)
+        is_plain = not client.optimizer or (
+            client.has_plain_optimizer and not (client.scheduler_attributes or client.has_builder_hooks)
+        )
         tracking = contextlib.nullcontext() if is_plain else self.task_state.track_client_changes()
         with tracking, preserve_generators(), self._generators.preserve_states():
             seed_generators(self.device, self._seed, "client update", window)
