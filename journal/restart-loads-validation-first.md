@@ -12,4 +12,4 @@ tokens as they appear.
 
 **Test.** `test_restarted_client_loads_the_training_data_first` in tests/client/test_reused_dataset.py.
 
-**Cost.** A restarted client loads twice again, which is a known issue.
+**Cost.** A restarted client loads twice again. [Completed loads now extend its timeout](boundary-restart-times-out-slow-load.md).

@@ -225,3 +225,19 @@ def test_outage_during_the_label_probes_hides_no_outlier(tmp_path, monkeypatch):
         patch.setattr(SampleList, "save", lambda *_: patch.setattr(dataset, "error_number", errno.ENOENT))
         allocation = msgspec.structs.replace(open_epoch(worker, 0), max_label_magnitude=100.0)
     assert isinstance(request_rows(worker, allocation, [0]), wire.InputOutlier)
+
+
+@pytest.mark.parametrize(
+    "row_count",
+    [200, pytest.param(4100, marks=pytest.mark.xfail(strict=True, raises=DataError, reason="4% searched"))],
+)
+def test_search_timeout_does_not_refuse_new_inputs_and_labels(tmp_path, monkeypatch, row_count):
+    monkeypatch.setattr(sample_search, "time", Mock(monotonic=lambda: SlowSamples.elapsed_s))
+    dataset = SlowBinarySamples(range(row_count))
+
+    def load_dataset(client):
+        dataset.offset, dataset.label_offset = row_count * client.epoch, client.epoch
+        return dataset
+
+    worker = start_worker(tmp_path, epochs=2, load_dataset=load_dataset)
+    assert open_epoch(worker, 1, open_epoch(worker, 0), [0]).sample_count == row_count

@@ -148,11 +148,15 @@ def list_calls_after_restart(directory):
         calls.append("validation")
         return NumberedSamples(range(80, 100))
 
+    def report_load(_):
+        calls.append("report")
+
     for epoch in range(2):
         calls = []
         worker = start_worker(
             directory, 2, load_dataset=load_dataset, load_validation_dataset=load_validation_dataset
         )
+        worker._source.on_load = report_load
         open_epoch(worker, epoch)
     return calls
 
@@ -161,6 +165,6 @@ def test_restarted_client_loads_the_training_data_first(tmp_path):
     assert list_calls_after_restart(tmp_path)[0] != "validation"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="epoch 0 may determine a stored split")
-def test_restarted_client_loads_one_epoch(tmp_path):
-    assert [call for call in list_calls_after_restart(tmp_path) if call != "validation"] == [1]
+def test_restarted_client_reports_each_load(tmp_path):
+    calls = [call for call in list_calls_after_restart(tmp_path) if call != "validation"]
+    assert calls == [0, "report", 1, "report"]

@@ -2,6 +2,8 @@
 
 import contextlib
 import dataclasses
+import time
+from collections.abc import Callable
 from typing import Any
 
 from torch.utils.data import Dataset
@@ -20,6 +22,8 @@ class DatasetSource:
     client_index: int
     is_split_random: bool = False
     """Whether the validation set depends on the random state, which every epoch must then repeat."""
+    on_load: Callable[[float], None] | None = None
+    """Receives the duration in seconds of each `load_dataset` call that returns."""
     _deterministic_epoch: int | None = None
     """The epoch that was loaded last, if loading it drew no random numbers."""
     _last_call: tuple[int, int] | None = None
@@ -85,7 +89,10 @@ class DatasetSource:
         task, initial_states = self.engine.task, self._seed_construction(seed_epoch)
         attributes = dict(vars(task))
         self._last_call, self.engine.last_loaded_epoch = None, epoch
+        started_at = time.monotonic()
         dataset = task.load_dataset(dataclasses.replace(self.context, epoch=epoch))
+        if self.on_load:
+            self.on_load(time.monotonic() - started_at)
         self._last_call = epoch, seed_epoch
         if any(attributes.get(name, value) is not value for name, value in vars(task).items()):
             self.engine.loaded_clients.clear()

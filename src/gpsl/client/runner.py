@@ -233,6 +233,7 @@ class ClientRunner:
             config.records_directory,
             derive_salt(config.credentials.key_path.read_bytes()),
             config.syncs_records,
+            self.protocol.report_load,
         )
         if self._worker:
             worker.adopt_datasets(self._worker)

@@ -92,7 +92,8 @@ def has_moved_rows(
 ) -> bool:
     """Distinguish a reordering from a new transform: a replaced sample is at another row of `reader`.
 
-    If the search times out, a row that has another row's former label counts as moved, unless `has_same_ids`.
+    If the search times out before it can rule a reordering out, a row that has another row's former label
+    counts as moved, unless `has_same_ids`.
     """
     replaced = {former[row] for row in current if former[row][:_HASH_BYTES] != current[row][:_HASH_BYTES]}
     if not replaced or has_same_labels(former, current):
@@ -101,9 +102,13 @@ def has_moved_rows(
         return False  # Among equal rows, a match is no evidence.
     rows = draw_rows(range(reader.row_count), MAX_SEARCHED_ROWS)
     deadline = time.monotonic() + reader.search_timeout_s
-    fingerprints = _iterate_fingerprints(reader, rows, reader.search_timeout_s)
-    if any(fingerprint in replaced for _, fingerprint in fingerprints):
-        return True
+    searched_count = 0
+    for _, fingerprint in _iterate_fingerprints(reader, rows, reader.search_timeout_s):
+        if fingerprint in replaced:
+            return True
+        searched_count += 1
+    if (1 - searched_count / reader.row_count) ** len(replaced) < MAX_COINCIDENCE_PROBABILITY:
+        return False
     labels = {fingerprint[_HASH_BYTES:] for fingerprint in former.values()}
     with_former_label = {row: value for row, value in current.items() if value[_HASH_BYTES:] in labels}
     return time.monotonic() > deadline and not has_same_ids and _has_changed_label(former, with_former_label)

@@ -7,7 +7,7 @@ import itertools
 import logging
 import math
 from collections import deque
-from collections.abc import Generator, Iterable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -146,6 +146,7 @@ class ClientWorker:
         records_directory: Path,
         salt: bytes,
         syncs_records: bool = True,
+        on_load: Callable[[float], None] | None = None,
     ) -> None:
         self._run_directory = run_directory = records_directory / announcement.run_id.hex()
         run_directory.mkdir(parents=True, exist_ok=True)
@@ -156,7 +157,7 @@ class ClientWorker:
         self.gradient_window_count = read_gradient_window_count(run_directory)
         self._engine = engine
         self._client_index = announcement.client_index
-        self._source = DatasetSource(engine, context, announcement.client_index)
+        self._source = DatasetSource(engine, context, announcement.client_index, on_load=on_load)
         self._datasets = CheckedDatasets(self._source, state_directory, announcement.run_id, syncs_records)
         self._borrowed_samples = BorrowedSamples(state_directory, announcement.run_id, syncs_records)
         self._salt = salt

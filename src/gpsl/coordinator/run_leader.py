@@ -452,6 +452,9 @@ class RunLeader:
                 if event.reason == "announced" and self.pipeline and self.changes.repeats_sealed_windows:
                     self.pipeline.requests.repeat_requests(client)  # It has discarded them.
                 self.membership.handle_leave(client, event)
+            case wire.DatasetLoaded() if client not in self.membership.problems:
+                timeout_s = self._run.settings.cluster.departure_timeout_s
+                self.membership.timers.record_load(client, event.duration_s, timeout_s)
             case wire.ReturnRequest():
                 self.membership.request_return(client)
             case wire.Problem() if event.detail == SAMPLE_LIST_CHANGED and client in self._run.deferrals:

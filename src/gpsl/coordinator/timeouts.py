@@ -2,6 +2,7 @@
 
 Rules:
 - A client has a timer for its silence, and one for the time that a request has waited for it.
+- Completed `load_dataset` calls do not count as waiting, up to `MAX_LOAD_TIMEOUTS`.
 - A failover restarts a timer that the client has reset during the ending term.
 - The next leader inherits any other timer, so failovers cannot postpone a departure for ever. The client
   keeps half of the time that it had left when the ending term began, to reconnect and to start again.
@@ -23,6 +24,8 @@ MIN_RESTART_PAUSE_S = 1.0
 MIN_RECORD_INTERVAL_S = 1.0
 RECORD_INTERVAL_FRACTION = 0.25
 """Of the term's duration so far. A failover loses at most this share of a term."""
+MAX_LOAD_TIMEOUTS = 5
+"""The load time that is excluded between two replies of a client, in multiples of `departure_timeout_s`."""
 
 
 class Timeout(NamedTuple):
@@ -68,6 +71,7 @@ class _TimerSet:
 class ClientTimers:
     def __init__(self, now: float, inherited: RecordTimers | None = None) -> None:
         self._last_tick = now
+        self._excluded_load_s: dict[int, float] = {}
         self._begin_term(inherited or RecordTimers())
 
     def record_contact(self, client: int) -> None:
@@ -77,6 +81,15 @@ class ClientTimers:
     def record_progress(self, client: int) -> None:
         self.record_contact(client)
         self._waits.reset_timer(client)
+        self._excluded_load_s.pop(client, None)
+
+    def record_load(self, client: int, duration_s: float, timeout_s: float) -> None:
+        self.record_contact(client)
+        excluded_s = self._excluded_load_s.get(client, 0.0)
+        duration_s = min(MAX_LOAD_TIMEOUTS * timeout_s - excluded_s, duration_s)
+        if duration_s > 0 and client in self._waits.start_times:
+            self._excluded_load_s[client] = excluded_s + duration_s
+            self.exclude_wait(client, duration_s)
 
     def exclude_wait(self, client: int, duration_s: float) -> None:
         """The leader has held the client's transfers back for `duration_s`."""

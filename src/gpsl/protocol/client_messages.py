@@ -212,6 +212,12 @@ class ReturnRequest(Message):
     """The answer to `ReturnOffer`: the client has the sample list and can serve again."""
 
 
+class DatasetLoaded(Message):
+    """A `load_dataset` call has returned. One request can need several, and each blocks the heartbeats."""
+
+    duration_s: Annotated[float, Meta(ge=0)]
+
+
 class Problem(Message):
     """Why the client cannot serve."""
 
@@ -378,7 +384,9 @@ class Departed(Message):
     detail: str
 
 
-ClientEvent = SumKey | Inventory | InputOutlier | ValidationReply | Leave | ReturnRequest | Problem
+ClientEvent = (
+    SumKey | Inventory | InputOutlier | ValidationReply | Leave | ReturnRequest | DatasetLoaded | Problem
+)
 WindowReply = ActivationRows | ForwardReply | BackwardReply | UnreadableSamples
 PacedReply = ActivationRows | ForwardReply | BackwardReply | ValidationReply
 ClientMessage = Hello | Heartbeat | Join | Pong | UploadOffer | CancelUploads | WindowReply | ClientEvent
