@@ -7,8 +7,8 @@ Case `schedulers_share_consumed_milestones`, found by an independent check of th
 **Cause.** The [fix for shared lists](scheduler-copies-shared-list.md) also kept the identity of a list that the
 schedulers change.
 
-**Fix.** A scheduler's step copies a shared value on write. If the Task changes it too, the step is refused.
+**Fix.** Such a step is refused by name. [Copying the value on write](scheduler-write-is-reverted.md) failed.
 
 **Test.** tests/training/test_scheduler_objects.py.
 
-**Cost.** A copy and a comparison of each shared value in every step. One that starts above 64 KiB counts as a constant.
+**Cost.** A comparison of each shared value of up to 64 KiB in every step. Release 0.3.0 trained this Task.

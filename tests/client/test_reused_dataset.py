@@ -158,7 +158,9 @@ def list_calls_after_restart(directory):
         )
         worker._source.on_load = report_load
         open_epoch(worker, epoch)
-    return calls
+        calls_at_opening = list(calls)
+        assert run_validation(worker).total_rows == 20
+    return calls_at_opening
 
 
 def test_restarted_client_loads_the_training_data_first(tmp_path):

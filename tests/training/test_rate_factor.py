@@ -1,5 +1,7 @@
 """The rates that a Task's code reads under `--lr-factor`."""
 
+import io
+
 import pytest
 import torch
 
@@ -79,3 +81,14 @@ def test_code_that_sets_and_uses_a_rate_is_refused_before_its_step_commits():
     with pytest.raises(TrainerFailedError, match="pre-hook changed the 'lr' of parameter group 0"):
         run.train_windows()
     assert run.completed_steps == CHANGE_STEP - 1
+
+
+class SavingPlateauTask(RateUsingPlateauTask):
+    def change_loss(self, loss):
+        torch.save(self.plateau.state_dict(), io.BytesIO())
+        return super().change_loss(loss)
+
+
+@pytest.mark.xfail(strict=True, raises=TrainerFailedError, reason="the state has the wrapper of `step`")
+def test_loss_can_save_its_scheduler():
+    build_scaled_run(SavingPlateauTask).train_windows()

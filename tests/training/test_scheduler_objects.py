@@ -6,10 +6,12 @@ from collections import OrderedDict, defaultdict, deque, namedtuple
 from types import SimpleNamespace
 
 import pytest
+import torch
 from torch.optim.lr_scheduler import ExponentialLR, LambdaLR, LRScheduler
 
 from gpsl.model.state_codec import decode_tree, encode_tree
 from gpsl.settings import PipelineSettings
+from gpsl.trainer.scheduler_aliases import SchedulerAliases
 from gpsl.trainer.scheduler_codec import load_scheduler
 from tests.training.reference import assert_weights_close
 from tests.training.test_late_changes import CHANGE_STEP, CountingTask, build_run
@@ -159,7 +161,9 @@ def test_list_of_the_task_stays_shared_and_is_refused_in_a_pipeline():
 class MilestoneScheduler(HistoryScheduler):
     def get_lr(self):
         if self.history["milestones"] == [self.last_epoch]:
-            self.base_lrs = [rate / self.history["milestones"].pop() for rate in self.base_lrs]
+            self.base_lrs = [rate / self.last_epoch for rate in self.base_lrs]
+            if self.history["is_consumed"]:
+                self.history["milestones"].pop()
         return self.base_lrs
 
 
@@ -171,17 +175,16 @@ class SharedOptionsTask(CountingTask):
     def build_scheduler(self, optimizer, total_steps):
         if self.config.get("is_reference"):
             return LambdaLR(optimizer, lambda step: 1 / (CHANGE_STEP + 2) if step >= CHANGE_STEP + 2 else 1)
+        self.options["is_consumed"] = bool(self.config.get("is_consumed"))
         return MilestoneScheduler(optimizer, self.options)
 
     def change_loss(self, loss):
         self.options["losses"].append(loss.item())
-        if self.step == self.config.get("extension_step"):
-            self.options["milestones"].append(20)
         return loss / len(self.options["losses"])
 
 
 @pytest.mark.parametrize("depth", [1, 2])
-def test_each_scheduler_consumes_its_own_milestones_while_the_loss_changes_another_key(depth):
+def test_each_scheduler_reads_the_milestones_while_the_loss_changes_another_key(depth):
     pipeline = PipelineSettings(1, depth)
     expected = build_run(SharedOptionsTask, pipeline, is_reference=True).train_windows()
     assert_weights_close(build_run(SharedOptionsTask, pipeline).train_windows(), expected)
@@ -190,6 +193,16 @@ def test_each_scheduler_consumes_its_own_milestones_while_the_loss_changes_anoth
     )
 
 
-def test_value_that_the_task_and_the_schedulers_change_is_refused():
+def test_shared_value_that_the_schedulers_change_is_refused():
     with pytest.raises(TrainerFailedError, match="each half change 'history'"):
-        build_run(SharedOptionsTask, extension_step=11).train_windows()
+        build_run(SharedOptionsTask, is_consumed=True).train_windows()
+
+
+def test_large_shared_value_keeps_its_identity_in_a_restore():
+    values = torch.zeros(100_000)
+    scheduler = SimpleNamespace(values=values)
+    aliases = SchedulerAliases(scheduler, {id(values)}, False)
+    changes = aliases.save_aliases()
+    scheduler.values = values.clone()
+    aliases.restore_aliases(changes)
+    assert scheduler.values is values

@@ -1,7 +1,7 @@
 """Keeps the identity of the plain data that a scheduler shares with the Task, such as a list of losses.
 
 `load_state_dict` gives the scheduler a copy, which would miss the Task's later changes. A scheduler that
-changes the data itself does need a copy, because the other half's scheduler makes the same change.
+changes the data itself is refused, because the other half's scheduler makes the same change.
 """
 
 import copy
@@ -29,36 +29,32 @@ class SchedulerAliases:
             name: value
             for name, value in self._attributes.items()
             if id(value) in shared_ids and is_plain_data(value)
-            if 0 < len(try_encode(value) or b"") <= MAX_COPIED_BYTES
+            if try_encode(value)
         }
         self._built_values = {name: _copy_value(value) for name, value in self._values.items()}
-        self._copied_names: set[str] = set()
-        """Those of the values that the scheduler itself has changed."""
+        self._small_names = [
+            k for k, v in self._values.items() if len(try_encode(v) or b"") <= MAX_COPIED_BYTES
+        ]
         self._is_pipelined_client = is_pipelined_client
 
     def step_scheduler(self) -> None:
-        """A shared value is copied on write."""
-        previous = {k: _copy_value(v) for k, v in self._values.items() if self._attributes.get(k) is v}
+        """Raise `TaskError` if the step changes a shared value of up to `MAX_COPIED_BYTES`."""
+        contents = {name: try_encode(self._values[name]) for name in self._small_names}
         self._scheduler.step()
-        for name, previous_value in previous.items():
-            if try_encode(value := self._values[name]) != try_encode(previous_value):
-                if self._attributes.get(name) is value:
-                    self._attributes[name] = _copy_value(value)
-                    self._copied_names.add(name)
-                overwrite_value(value, previous_value)
+        for name, content in contents.items():
+            if try_encode(self._values[name]) != content:
+                raise TaskError(
+                    f"the schedulers of each half change {name!r}, which they share with the Task; give each "
+                    "scheduler a copy, or let it only read the Task's"
+                )
 
-    def save_aliases(self) -> dict[str, bool | None]:
-        """Return whether each attribute that is still shared has changed, and None for each copied one."""
-        changes: dict[str, bool | None] = {
+    def save_aliases(self) -> dict[str, bool]:
+        """Return whether each attribute that is still shared has changed."""
+        changes = {
             name: try_encode(value) != try_encode(self._built_values[name])
             for name, value in self._values.items()
             if self._attributes.get(name) is value
         }
-        if name := next(filter(self._has_read_change, sorted(self._copied_names)), None):
-            raise TaskError(
-                f"both the Task and the scheduler of each half change {name!r}; give each scheduler a value "
-                "of its own, or let it only read the Task's"
-            )
         if self._is_pipelined_client and (name := next(filter(self._has_read_change, changes), None)):
             raise TaskError(
                 f"the client-side scheduler shares {name!r} with the server-side steps, and it has changed, "
@@ -66,7 +62,7 @@ class SchedulerAliases:
             )
         if self._is_pipelined_client:  # Its other keys are ahead of the committed step.
             changes = dict.fromkeys(changes, False)
-        return changes | dict.fromkeys(sorted(self._copied_names))
+        return changes
 
     def replace_speculative_values(self, state: Any) -> Any:
         """Return the saved `state` without the changes of server-side steps that have not committed."""
@@ -75,15 +71,11 @@ class SchedulerAliases:
         names = (name for name, value in self._values.items() if self._attributes.get(name) is value)
         return state | {name: self._built_values[name] for name in names if name in state}
 
-    def restore_aliases(self, changes: dict[str, bool | None]) -> None:
+    def restore_aliases(self, changes: dict[str, bool]) -> None:
         """Call this after `load_state_dict`."""
-        for name in sorted(changes.keys() & self._values.keys() - self._copied_names):
+        for name in sorted(changes.keys() & self._values.keys()):
             value, loaded = self._values[name], self._attributes.get(name)
-            if value is loaded:
-                continue
-            if changes[name] is None:
-                self._copied_names.add(name)
-            elif not changes[name] or overwrite_value(value, loaded):
+            if value is loaded or not changes[name] or overwrite_value(value, loaded):
                 self._attributes[name] = value
 
     def _has_read_change(self, name: str) -> bool:
