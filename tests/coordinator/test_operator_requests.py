@@ -162,9 +162,15 @@ def test_retried_request_does_not_undo_a_later_one(first_request, later_request)
     assert ClusterState.decode_snapshot(snapshot).request_ids == [b"id"]
 
 
-def test_retried_acceptance_does_not_drop_a_returned_client():
+UNSTORED_ID = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an entry stores the id")
+
+
+@pytest.mark.parametrize("is_already_accepted", [False, pytest.param(True, marks=UNSTORED_ID)])
+def test_retried_acceptance_does_not_drop_a_returned_client(is_already_accepted):
     replica, request = Replica(), api.AcceptLoss(api.GuardedLoss(["South"]), request_id=b"id")
     replica.start_run(is_initialized=False)
+    if is_already_accepted:
+        replica.send_request(api.AcceptLoss(request.loss, request_id=b"other"))
     assert replica.send_request(request) == api.Done()
     for state in (replica.state, replica.coordinator._proposer.proposed):
         del state.run.departures[1]

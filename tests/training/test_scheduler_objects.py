@@ -9,6 +9,7 @@ import pytest
 import torch
 from torch.optim.lr_scheduler import ExponentialLR, LambdaLR, LRScheduler
 
+from gpsl.errors import TaskError
 from gpsl.model.state_codec import decode_tree, encode_tree
 from gpsl.settings import PipelineSettings
 from gpsl.trainer.scheduler_aliases import SchedulerAliases
@@ -206,3 +207,11 @@ def test_large_shared_value_keeps_its_identity_in_a_restore():
     scheduler.values = values.clone()
     aliases.restore_aliases(changes)
     assert scheduler.values is values
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a step compares only small values")
+def test_large_shared_value_that_the_scheduler_changes_is_refused():
+    values = torch.zeros(100_000)
+    scheduler = SimpleNamespace(values=values, step=lambda: values.add_(1))
+    with pytest.raises(TaskError, match="each half change 'values'"):
+        SchedulerAliases(scheduler, {id(values)}, False).step_scheduler()
