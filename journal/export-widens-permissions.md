@@ -6,9 +6,9 @@ Case `export_widens_permissions`, found by an independent test of the operator's
 
 **Cause.** The temporary file had the default mode.
 
-**Fix.** It is created with the mode of the file that it replaces. If its group differs, that group gets only the
-access of others.
+**Fix.** It is created with the mode of the file that it replaces. If its group differs, the group and the others get only
+the access that both had. A first version gave the group the access of others, which turned 0604 into 0644.
 
-**Test.** `test_an_atomic_write_keeps_a_file_private` in tests/storage/test_files.py.
+**Test.** `test_an_atomic_write_keeps_a_file_private` and the test after it, in tests/storage/test_files.py.
 
 **Cost.** None.

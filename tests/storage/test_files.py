@@ -1,4 +1,5 @@
 import hashlib
+import os
 from random import Random
 
 import pytest
@@ -30,6 +31,21 @@ def test_an_atomic_write_keeps_a_file_private(tmp_path):
     (tmp_path / "file").touch(0o600)
     write_file_atomically(tmp_path / "file", b"weights")
     assert (tmp_path / "file").stat().st_mode & 0o777 == 0o600
+
+
+@pytest.mark.parametrize(("mode", "expected_mode"), [(0o640, 0o600), (0o604, 0o600), (0o664, 0o644)])
+def test_an_atomic_write_by_another_group_adds_no_permission(tmp_path, monkeypatch, mode, expected_mode):
+    path = tmp_path / "file"
+    path.touch()
+    path.chmod(mode)
+    tmp_path.chmod(0o700)  # Clears an inherited set-group-ID bit.
+    monkeypatch.setattr(os, "getegid", lambda: path.stat().st_gid + 1)
+    previous_umask = os.umask(0)
+    try:
+        write_file_atomically(path, b"weights")
+    finally:
+        os.umask(previous_umask)
+    assert path.stat().st_mode & 0o777 == expected_mode
 
 
 @pytest.mark.parametrize("operation_count", range(5))

@@ -181,7 +181,8 @@ def _choose_replacement_mode(path: Path) -> int:
     previous, directory = path.stat(), path.parent.stat()
     if previous.st_gid == (directory.st_gid if directory.st_mode & stat.S_ISGID else os.getegid()):
         return previous.st_mode & 0o666
-    return previous.st_mode & 0o606 | (previous.st_mode & 0o006) << 3  # The new group's members were others.
+    common_bits = previous.st_mode >> 3 & previous.st_mode & 0o006  # Users move between group and others.
+    return previous.st_mode & 0o600 | common_bits << 3 | common_bits
 
 
 def create_directory(path: Path, mode: int = 0o777) -> None:
