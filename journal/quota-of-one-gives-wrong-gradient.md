@@ -8,7 +8,7 @@ Case `quota_of_one_gives_wrong_gradient`, found by an independent test of the cl
 
 **Fix.** For one row, each such node of the graph gets a
 [strided copy](one-row-fix-breaks-token-batch-norm.md) of its gradient. A node inside a reentrant
-checkpoint is not in that graph, and is not corrected.
+checkpoint is not in that graph, and [is corrected later](reentrant-checkpoint-single-row.md).
 
 **Test.** tests/training/test_single_row.py.
 

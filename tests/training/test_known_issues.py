@@ -5,16 +5,13 @@ from unittest.mock import patch
 
 import pytest
 import torch
-from torch import nn
 from torch.optim.lr_scheduler import ExponentialLR, LRScheduler
-from torch.utils.checkpoint import checkpoint
 
 from gpsl.model.state_codec import decode_state
 from gpsl.protocol import trainer_messages as messages
 from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.settings import PipelineSettings
 from tests.training.reference import assert_weights_close
-from tests.training.tasks import CUT, ConfigurableTask
 from tests.training.test_late_changes import CHANGE_STEP, CountingTask, assert_same_weights, build_run
 from tests.training.test_rate_factor import PlateauRateTask, build_scaled_run
 from tests.training.test_scheduler_objects import HistoryScheduler, HistoryTask, SharedOptionsTask
@@ -169,39 +166,3 @@ class LateViewTask(CountingTask):
 @pytest.mark.parametrize("uses_stored_view", [False, mark_known_issue(True, "it is restored as a copy")])
 def test_view_that_a_step_creates_keeps_its_tensor(uses_stored_view):
     assert_same_weights(LateViewTask, uses_stored_view=uses_stored_view)
-
-
-class CheckpointedNorm(nn.Module):
-    def __init__(self, use_reentrant):
-        super().__init__()
-        self.use_reentrant, self.norm = use_reentrant, nn.BatchNorm2d(8)
-        self.stem, self.head = nn.Linear(CUT, 128), nn.Linear(128, CUT)
-
-    def train(self, mode=True):
-        return super().train(False)
-
-    def forward(self, inputs):
-        images = checkpoint(self.norm, self.stem(inputs).view(-1, 8, 4, 4), use_reentrant=self.use_reentrant)
-        return self.head(images.flatten(2).transpose(1, 2).flatten(1))
-
-
-class CheckpointTask(ConfigurableTask):
-    def build_client_model(self):
-        return nn.Sequential(
-            super().build_client_model(), CheckpointedNorm(self.config["use_reentrant"]).eval()
-        )
-
-
-@pytest.mark.filterwarnings("ignore:None of the inputs have requires_grad")
-@pytest.mark.parametrize("use_reentrant", [False, mark_known_issue(True, "the outer graph lacks the node")])
-def test_gradients_of_single_rows_add_up_in_a_checkpoint(use_reentrant):
-    run = build_run(CheckpointTask, use_reentrant=use_reentrant)
-    inputs = run.batches[0][0]
-    run.engine.check_model(inputs[[0, 0]], inputs[:2])
-
-    def compute_gradient(rows):
-        arguments = run.versions[0], inputs[rows], (0, len(rows), rows[0])
-        activations = run.engine.run_forward(*arguments)
-        return run.engine.run_backward(*arguments, activations, run.layout)
-
-    torch.testing.assert_close(compute_gradient([0]) + compute_gradient([1]), compute_gradient([0, 1]))

@@ -5,9 +5,12 @@ So a parameter that a pass did not use has negative zeros, and no other has any.
 floating-point addition: a sum keeps them only if no pass used the parameter, and is otherwise unchanged.
 """
 
-from collections.abc import Iterator, Sequence
+import functools
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any
 
 import torch
+from torch.utils._pytree import tree_leaves
 
 from gpsl.model.torch_version import IS_TESTED_VERSION
 from gpsl.protocol.fixed_point import UNUSED_MARKER, is_unused_marker
@@ -52,17 +55,27 @@ def _pair_values(
     return zip(parameters, gradient.split([parameter.numel() for parameter in parameters]), strict=True)
 
 
-def _normalize_gradient_strides(outputs: torch.Tensor) -> None:
+def _normalize_gradient_strides(outputs: Any) -> None:
     """The backward pass of `batch_norm` on a CPU is wrong for some strides of a batch with one row."""
-    nodes = [outputs.grad_fn] if outputs.grad_fn else []
-    visited = set(nodes)
+    tensors = (leaf for leaf in tree_leaves(outputs) if isinstance(leaf, torch.Tensor))
+    visited: set[Any] = {tensor.grad_fn for tensor in tensors if tensor.grad_fn}
+    nodes = list(visited)
     for node in nodes:
         if "BatchNorm" in node.name():
             node.register_prehook(lambda gradients: tuple(map(_copy_with_stride, gradients)))
+        elif function := getattr(node, "run_function", None):
+            node.run_function = functools.partial(_recompute_checkpoint, function)
         for child, _ in node.next_functions:
             if child is not None and child not in visited:
                 visited.add(child)
                 nodes.append(child)
+
+
+def _recompute_checkpoint(function: Callable[..., Any], *arguments: Any, **keywords: Any) -> Any:
+    """A reentrant checkpoint builds its part of the graph only in the backward pass."""
+    outputs = function(*arguments, **keywords)
+    _normalize_gradient_strides(outputs)
+    return outputs
 
 
 def _copy_with_stride(gradient: torch.Tensor | None) -> torch.Tensor | None:
