@@ -1,16 +1,17 @@
-# A continuation without new limits keeps the run's code
+# A continuation without new limits kept the old code
 
 Case `continue_keeps_old_code`, found by an independent test of the operator's tools.
 
-**Symptom.** After the Task's file was updated without a restart, `gpsl run continue --lr-factor 0.5` trained the old
-code, and `accept-build` exited with 0.
+**Symptom.** After the Task's file was updated without a restart, `gpsl run continue --lr-factor 0.5` and `resume`
+trained the old code, and `accept-build` accepted it. All exited with 0.
 
-**Cause.** Only new limits load the Task again, but docs/deployment.md said that every continuation does.
+**Cause.** Only a new run or new limits import the Task again, and nothing compared the imported code with the files.
 
-**Fix.** Partial: the behaviour is unchanged, so the case still fails. The run keeps its recorded code on every host, as
-after `resume`; loading it again would reload every client's dataset within the epoch. The page now says so, and
-`accept-build` reports an unchanged build and asks for the restart.
+**Fix.** The leader refuses these commands if a file of its build now has other code, and names the file and both
+remedies. Comments do not count, and neither does an unreadable file. Importing again was rejected: a client keeps the
+epoch's dataset, so the run would mix both versions. A first attempt changed only the documents.
 
-**Test.** `tests/cli/test_accept_build.py`.
+**Test.** tests/coordinator/test_task_changes.py.
 
-**Cost.** None.
+**Cost.** A file that was edited for the next run must be restored before the current one resumes. Only the leader's
+files are compared, so a client that is not restarted still keeps its code.

@@ -25,14 +25,14 @@
 | Groups with equal options are no longer refused | A hole if the scheduler gave them different rates, and neither a member nor the index identified the group. Unfreezing then pauses the run by name. Test: tests/training/test_late_changes.py. |
 | torch 2.6 never ran | A reading found no public name newer than 2.6, but cannot vouch for the private ones. The requirement stays, since a higher one would change the arithmetic of runs in progress. It is a known issue. |
 | `hf:` weights fail with "timeout is too large" | Not gpsl. With `HF_HUB_ETAG_TIMEOUT=1500000000`, a second plain `hf_hub_download` after 7 s fails alike: httpcore2 passes that timeout to `epoll` when it connects. |
-| `continue_keeps_old_code`: `run continue` with unchanged limits does not import edited files | Reproduced by an independent test, and unchanged. Every host keeps the code of the run's recorded build. docs/deployment.md promised a reload, unlike docs/runs.md, and now agrees with it. A reload would make every client load its dataset again within the epoch. |
+| `continue_keeps_old_code`: `run continue` with unchanged limits does not import edited files | [Refused](continue-keeps-old-code.md) |
 | Attributes on parameters; `scale_grad_by_freq`; Lookahead | [Fixed](parameter-hook-lost-in-failover.md); [refused](padded-pooling-mixes-samples.md); [fixed](lookahead-loses-slow-weights.md) |
 | A client-side `SparseAdam` is refused | Unchanged. The masked sum is dense, and cannot tell an unused row from a gradient of 0, so the result would differ silently. |
 | `get_last_lr()`, or a setter's computed key, under `--lr-factor` | Reproduced: with a factor of 3, a bias differs by up to 0.012 from a run at 3 times the rate. Open. |
 | A list that the Task shares with an inner scheduler or a helper | Reproduced, also without a failover, because every run begins with a restore. Open. |
 | A stateful closure in a scheduler's helper | Refused if it affects the first steps. Reproduced across a failover if its effect begins at step 7. Open. |
 | A shared dict's computed key at a depth above 1 | Reproduced: the client-side rate is 0.005 if the server half is one window ahead, and otherwise 0.0067. Open. |
-| One-row BatchNorm inside a reentrant checkpoint | Reproduced: 55% of the gradient's elements are wrong. A non-reentrant checkpoint is correct. Open. |
+| One-row BatchNorm inside a reentrant checkpoint | [Fixed](reentrant-checkpoint-single-row.md) |
 | A view that a step creates | Reproduced across a failover, with a view from step 7. Open. |
 
 The last six leads came from reading the code, and were reproduced in one process. No fix was attempted. Each is a known

@@ -7,8 +7,9 @@ from msgspec.structs import replace
 
 from gpsl.client.engine import ClientEngine
 from gpsl.ledger.commands import Build
-from gpsl.model.task_modules import TASK_MODULES, remove_comments
+from gpsl.model.task_modules import TASK_MODULES
 from gpsl.settings import RunSettings, TrainingSettings
+from gpsl.source_code import remove_comments
 from gpsl.trainer.fresh_engine import build_fresh_engine
 from gpsl.trainer.model_description import describe_model
 from tests.training.test_trainer import CPU, SplitRun, fail_over
@@ -70,10 +71,19 @@ def test_next_run_has_the_changed_code_and_another_build(engine, tmp_path):
     assert build.has_same_arithmetic(replace(build, task_digest=""))
 
 
+def test_description_has_the_imported_sources(engine, tmp_path):
+    (tmp_path / "edited_constants.py").write_text("RATE = 0.25")
+    assert describe_model(engine.model).task_sources == {
+        str(tmp_path / "edited_task.py"): SOURCE.encode(),
+        str(tmp_path / "edited_constants.py"): b"RATE = 0.1",
+    }
+
+
 def test_comments_and_blank_lines_change_no_digest(engine, tmp_path):
     expected = describe_model(engine.model)
     (tmp_path / "edited_task.py").write_text(SOURCE.replace("\n", "  # \u00e4\n\n"), encoding="utf-8")
-    assert describe_model(build_fresh_engine(SETTINGS, CPU, None).model) == expected
+    actual = describe_model(build_fresh_engine(SETTINGS, CPU, None).model)
+    assert replace(actual, task_sources=expected.task_sources) == expected
     assert remove_comments(string := 'x = """\u00e4 # a\n\n"""'.encode()) == string
 
 

@@ -33,6 +33,7 @@ from gpsl.coordinator.reachability import ReachabilityMonitor
 from gpsl.coordinator.read_barrier import ReadBarrier
 from gpsl.coordinator.run_leader import RunLeader
 from gpsl.coordinator.spans import Spans
+from gpsl.coordinator.task_changes import check_task_files
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
 from gpsl.ledger.run_state import RunState
@@ -518,6 +519,8 @@ class Coordinator:
                         f"a new run would cancel the final evaluation of run {run.run_id.hex()}; "
                         "`gpsl run wait` awaits it"
                     )
+                if run and self._prepared and self._prepared.run_id == run.run_id:
+                    check_task_files(request, run, self._prepared, self._environment)
                 self._awaiting_commit.add(requester)
                 self._queued_changes[requester] = functools.partial(
                     self._handle_operator_request, requester, operator, request

@@ -10,7 +10,7 @@ from gpsl.model.loading import compute_fingerprint
 from gpsl.model.model_part import list_model_parts
 from gpsl.model.object_kinds import is_user_module
 from gpsl.model.task import Task
-from gpsl.model.task_modules import remove_comments
+from gpsl.source_code import remove_comments
 
 _LAYER_ARGUMENTS = (
     *(

@@ -1,18 +1,16 @@
 """Tracks a Task's modules, so that a process that serves many runs has its new code."""
 
-import functools
 import hashlib
 import importlib
-import io
 import linecache
 import sys
 import time
-import tokenize
 from pathlib import Path
 from types import ModuleType
 
 from gpsl.model.hidden_state import clear_source_cache
 from gpsl.model.object_kinds import is_installed_module
+from gpsl.source_code import remove_comments
 
 
 class TaskModules:
@@ -44,6 +42,11 @@ class TaskModules:
             return ""
         codes = [(name, remove_comments(source)) for name, source in sorted(self._sources.items())]
         return hashlib.sha256(repr(codes).encode()).hexdigest()[:12]
+
+    def get_sources(self, module_name: str) -> dict[str, bytes]:
+        """Return the imported content of each file that the digest covers, by absolute path."""
+        paths = self._find_paths() if module_name == self._module_name else {}
+        return {str(paths[name].absolute()): self._sources[name] for name in self._sources if name in paths}
 
     def contains_text(self, text: bytes) -> bool:
         return any(text in source and text in remove_comments(source) for source in self._sources.values())
@@ -80,22 +83,6 @@ class TaskModules:
             if package != "gpsl" and origin.endswith(".py") and (is_own or _is_local_module(name)):
                 paths[name] = Path(origin)
         return paths
-
-
-@functools.lru_cache(1024)
-def remove_comments(source: bytes) -> bytes:
-    """Also remove the blank lines outside strings."""
-    lines = source.decode("latin-1").split("\n")
-    # Other characters occur only within tokens, so a replacement of equal length keeps the positions.
-    text = source.decode("ascii", "replace").replace("\ufffd", "_")
-    try:
-        for token in tokenize.generate_tokens(io.StringIO(text).readline):
-            if token.type in (tokenize.COMMENT, tokenize.NL, tokenize.NEWLINE):
-                row, column = token.start
-                lines[row - 1] = lines[row - 1][:column].rstrip(" \t") or "\0"
-    except (tokenize.TokenError, SyntaxError):
-        return source
-    return "\n".join(line for line in lines if line != "\0").encode("latin-1")
 
 
 def _is_local_module(name: str) -> bool:

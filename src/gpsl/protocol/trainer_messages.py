@@ -128,6 +128,8 @@ class Prepared(Message):
     """The `fingerprint` with `RunSettings.has_first_read_order`."""
     has_first_read_order: bool = False
     has_scheduler: bool = False
+    task_sources: dict[str, bytes] = msgspec.field(default_factory=dict)
+    """The imported content of each file that `task_digest` covers, by path."""
 
     def get_tensor_sizes(self, layout: Layout) -> TensorSizes:
         return msgspec.structs.replace(

@@ -151,6 +151,9 @@ class _ReplicaProcess:
     def read_blob(self, digest: bytes) -> bytes:
         return read_blob(self._files.consensus_directory, digest)
 
+    def read_task_file(self, path: str) -> bytes:
+        return Path(path).read_bytes()
+
     def read_entries(self, first_index: int, last_index: int) -> Iterator[Entry]:
         return read_entries(self._files.consensus_directory, first_index, last_index)
 

@@ -6,9 +6,11 @@ from gpsl.model.client_definition import compute_definition_digest
 from gpsl.model.loading import compute_fingerprint
 from gpsl.model.stored_order import apply_stored_order, list_first_read_paths
 from gpsl.model.task import Task
+from gpsl.model.task_modules import TASK_MODULES
 from gpsl.model.tensors import get_state_tensors
 from gpsl.protocol.trainer_messages import Prepared
 from gpsl.schedule.memory import TensorSizes
+from gpsl.settings import split_task_name
 from gpsl.trainer.build import describe_task_code
 from gpsl.trainer.evaluator import has_validation
 from gpsl.trainer.gradient_covariance import count_factor_elements
@@ -55,4 +57,5 @@ def describe_model(model: SplitModel, run_id: bytes = b"") -> Prepared:
         first_read_fingerprint=first_read_fingerprint,
         has_first_read_order=model.task._run_settings.has_first_read_order,
         has_scheduler=getattr(model.task.build_scheduler, "__func__", None) is not Task.build_scheduler,
+        task_sources=TASK_MODULES.get_sources(split_task_name(training.task)[0]),
     )

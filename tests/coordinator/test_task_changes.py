@@ -1,0 +1,68 @@
+"""No command trains the imported Task once its files have other code."""
+
+from unittest.mock import Mock
+
+import pytest
+from msgspec.structs import replace
+
+from gpsl.ledger import commands
+from gpsl.protocol import operator_messages as api
+from gpsl.protocol import trainer_messages as trainer
+from tests.coordinator.test_operator_requests import Replica
+
+SOURCE = b"RATE = 0.1\n"
+EDITED_SOURCE = b"RATE = 0.2\n"
+BUILD = commands.Build("", "", "", True, "cpu", task_digest="old")
+REQUESTS = [
+    api.ResumeRun(),
+    api.PauseRun(5),
+    api.ContinueRun(b"id", learning_rate_factor=0.5),
+    api.ContinueRun(b"id", epochs=1),
+    api.AcceptBuild(0, BUILD),
+]
+
+
+def build_paused_replica(content):
+    """Reading the Task's file returns or raises `content`."""
+    replica = Replica()
+    replica.start_run()
+    replica.send_request(api.PauseRun())
+    prepared = replace(replica.coordinator._prepared, task_digest="old", task_sources={"/task.py": SOURCE})
+    replica.send_trainer_reply(prepared)
+    replica.send_trainer_reply(trainer.TrainerStarted(BUILD))
+    replica.coordinator._environment.read_task_file = Mock(side_effect=[content])
+    return replica
+
+
+@pytest.mark.parametrize("operator_request", REQUESTS)
+def test_changed_code_is_refused_by_name(operator_request):
+    replica = build_paused_replica(EDITED_SOURCE)
+    index = replica.state.applied_index
+    assert "/task.py has changed" in replica.send_request(operator_request).detail
+    assert replica.state.applied_index == index
+
+
+@pytest.mark.parametrize("operator_request", REQUESTS)
+@pytest.mark.parametrize("content", [SOURCE, b"# Tuned.\r\nRATE = 0.1\r\n", FileNotFoundError()])
+def test_file_without_other_code_is_accepted(operator_request, content):
+    assert build_paused_replica(content).send_request(operator_request) == api.Done()
+
+
+@pytest.mark.parametrize("operator_request", [api.PauseRun(), api.PauseRun(0), api.StopRun()])
+def test_changed_code_does_not_prevent_a_pause_or_a_stop(operator_request):
+    assert build_paused_replica(EDITED_SOURCE).send_request(operator_request) == api.Done()
+
+
+def test_other_limits_import_the_changed_code():
+    replica = build_paused_replica(EDITED_SOURCE)
+    for state in (replica.state, replica.coordinator._proposer.proposed):
+        state.run.schedule = None
+    assert replica.send_request(api.ContinueRun(b"id", epochs=2)) == api.Done()
+    assert replica.coordinator.get_status().is_loading_task
+
+
+def test_leader_with_old_code_accepts_the_build_of_a_restarted_replica():
+    replica = build_paused_replica(EDITED_SOURCE)
+    assert replica.send_request(api.AcceptBuild(1, replace(BUILD, task_digest="new"))) == api.Done()
+    assert replica.send_request(api.ResumeRun()) == api.Done()
+    assert "does not train" in replica.coordinator.get_status().problem
