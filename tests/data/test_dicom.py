@@ -251,3 +251,12 @@ def test_undeclared_overlay_of_signed_pixels_is_cleared(density, overlay_value):
 def test_values_that_carry_into_any_excess_bit_do_not_wrap(center):
     pixels = PIXELS_12 + np.uint16(center - 2048)
     assert_dicom_decodes(build_dicom(pixels, bits=16, BitsStored=12, HighBit=11))
+
+
+@pytest.mark.parametrize("density", [0.001, 0.05, 0.5])
+@pytest.mark.parametrize("stored_bits", [10, 11, 12])
+@pytest.mark.parametrize("overlay_bit", [13, 15])
+def test_undeclared_overlay_above_signed_excess_bits_is_cleared(density, stored_bits, overlay_bit):
+    overlay = np.random.default_rng(0).random(SIGNED_12.shape) < density
+    pixels = SIGNED_12 ^ (overlay.astype(np.int16) << overlay_bit)
+    assert_dicom_decodes(build_dicom(pixels, bits=16, BitsStored=stored_bits, HighBit=stored_bits - 1))
