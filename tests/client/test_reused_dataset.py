@@ -156,7 +156,7 @@ def list_calls_after_restart(directory):
         worker = start_worker(
             directory, 2, load_dataset=load_dataset, load_validation_dataset=load_validation_dataset
         )
-        worker._source.on_load = report_load
+        worker._source.on_load, worker._engine.has_independent_seeds = report_load, True
         open_epoch(worker, epoch)
         calls_at_opening = list(calls)
         assert run_validation(worker).total_rows == 20

@@ -1,5 +1,6 @@
 """Calls the Task's dataset methods from a reproducible random state, for training and for `--check`."""
 
+import asyncio
 import contextlib
 import dataclasses
 import time
@@ -9,7 +10,7 @@ from typing import Any
 from torch.utils.data import Dataset
 
 from gpsl.client.engine import ClientEngine
-from gpsl.client.row_reader import RowReader
+from gpsl.client.row_reader import RowReader, convert_base_exception
 from gpsl.client.sample_search import compute_signature
 from gpsl.model.randomness import encode_generator_states, seed_generators
 from gpsl.model.task import ClientContext, Task
@@ -28,6 +29,7 @@ class DatasetSource:
     """The epoch that was loaded last, if loading it drew no random numbers."""
     _last_call: tuple[int, int] | None = None
     """The arguments of `call_load_dataset`."""
+    _is_first_call: bool = True
 
     @property
     def has_validation(self) -> bool:
@@ -80,17 +82,19 @@ class DatasetSource:
         self.restore_task_datasets()
         initial_states = self._seed_construction(epoch=0)
         try:
-            return self.engine.task.load_validation_dataset(self.context)
+            return self._call_load_validation_dataset()
         finally:
             self.is_split_random |= self._encode_states() != initial_states
 
     def call_load_dataset(self, epoch: int, seed_epoch: int) -> tuple[Dataset[Any], bool]:
         """Return the dataset, and whether loading it drew random numbers."""
+        self._repeat_former_call_order()
         task, initial_states = self.engine.task, self._seed_construction(seed_epoch)
         attributes = dict(vars(task))
         self._last_call, self.engine.last_loaded_epoch = None, epoch
         started_at = time.monotonic()
-        dataset = task.load_dataset(dataclasses.replace(self.context, epoch=epoch))
+        with self.engine.forbid_weight_changes("load_dataset"):
+            dataset = task.load_dataset(dataclasses.replace(self.context, epoch=epoch))
         if self.on_load:
             self.on_load(time.monotonic() - started_at)
         self._last_call = epoch, seed_epoch
@@ -98,6 +102,20 @@ class DatasetSource:
             self.engine.loaded_clients.clear()
         self.engine.loaded_clients.add(self.client_index)
         return dataset, self._encode_states() != initial_states
+
+    def _repeat_former_call_order(self) -> None:
+        """0.3.0 loaded the validation set first. A vocabulary that both calls extend depends on that."""
+        is_first_call, self._is_first_call = self._is_first_call, False
+        if is_first_call and self.has_validation and not self.engine.has_independent_seeds:
+            self._seed_construction(epoch=0)
+            with contextlib.suppress(Exception):
+                self._call_load_validation_dataset()
+
+    def _call_load_validation_dataset(self) -> Dataset[Any] | None:
+        try:
+            return self.engine.task.load_validation_dataset(self.context)
+        except (SystemExit, asyncio.CancelledError) as error:
+            raise convert_base_exception(error) from error
 
     def _get_seed_epoch(self, epoch: int) -> int:
         return 0 if self.is_split_random else epoch

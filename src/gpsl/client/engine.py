@@ -8,7 +8,7 @@ same weights, inputs and random state, and verifies by a checksum that it reprod
 import contextlib
 import functools
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import torch
@@ -117,6 +117,7 @@ class ClientEngine:
         self._checksums = _PassChecksums()
         self._committed_window_count = 0
         self._model = build_client_model(self.task, self.training.seed, device)
+        self.unseeded_generator_paths += self.task_generators.add_new_generators(self.task)
         self._parameters = get_trainable_parameters(self._model)
         self._codec = WeightsCodec(self._model)
         self._initial_weights = memoryview(self._codec.encode_weights())
@@ -125,6 +126,27 @@ class ClientEngine:
         self._duplicates_single_row = False
         """Set for a model that needs two rows, as one that calls `squeeze()` does."""
         self.fingerprint = compute_definition_digest(self.task, self._model)
+
+    @contextlib.contextmanager
+    def forbid_weight_changes(self, method_name: str) -> Iterator[None]:
+        """Each pass loads the committed weights, which would silently undo such a change."""
+        self._codec.load_weights(self._initial_weights)
+        yield
+        if name := self._codec.find_changed_tensor(self._initial_weights):
+            raise TaskError(
+                f"{method_name} changed the client model's {name!r}, which all clients share; set it in "
+                "build_client_model, or keep a client's own values in its dataset"
+            )
+
+    @contextlib.contextmanager
+    def shift_parameters(self) -> Iterator[None]:
+        """Change every trainable parameter, as a step of training would."""
+        for parameter in self._parameters:
+            parameter.data.add_(torch.rand_like(parameter))
+        try:
+            yield
+        finally:
+            self._codec.load_weights(self._initial_weights)
 
     def measure_layout(self, inputs: Any, labels: torch.Tensor) -> Layout:
         outputs = self._run_probe(inputs)

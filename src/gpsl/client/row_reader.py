@@ -1,6 +1,8 @@
 """Loads rows of a Task's dataset from a keyed random state."""
 
+import asyncio
 import contextlib
+import signal
 from collections.abc import Callable, Iterable, Iterator, Sized
 from typing import Any
 
@@ -10,7 +12,7 @@ from torch.utils.data import Dataset, Subset, default_collate
 
 from gpsl.client.engine import ClientEngine
 from gpsl.errors import DataError, TaskError
-from gpsl.model.loading import convert_task_errors
+from gpsl.model.loading import convert_task_errors, describe_exception
 from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import seed_generators
 from gpsl.sampling.draws import Array
@@ -82,15 +84,27 @@ class RowReader:
         keys = (self.engine.training.seed, "dataset", *keys)
         seed_generators(self.engine.device, *keys, shares_seed=shares_seed)
         self._generators.seed_all(*keys)
-        if self._has_load_batch:
-            dataset = self.dataset
-            if not hasattr(dataset, "load_batch"):  # A `Subset` restores the order.
-                dataset, rows = dataset.dataset, np.array([dataset.indices[row] for row in rows], rows.dtype)
-            batch = dataset.load_batch(rows)
-        else:
-            batch = default_collate([self.dataset[row] for row in rows.tolist()])
+        try:
+            batch = self._load_batch(rows)
+        except (SystemExit, asyncio.CancelledError) as error:
+            raise convert_base_exception(error) from error
         if not isinstance(batch, list | tuple) or len(batch) != 2 or not isinstance(batch[1], torch.Tensor):
             raise TaskError(
                 "a dataset item must be a pair (input, label) whose label is a number or a tensor"
             )
         return batch[0], batch[1]
+
+    def _load_batch(self, rows: Array) -> Any:
+        dataset = self.dataset
+        if not self._has_load_batch:
+            return default_collate([dataset[row] for row in rows.tolist()])
+        if not hasattr(dataset, "load_batch"):  # A `Subset` restores the order.
+            dataset, rows = dataset.dataset, np.array([dataset.indices[row] for row in rows], rows.dtype)
+        return dataset.load_batch(rows)
+
+
+def convert_base_exception(error: SystemExit | asyncio.CancelledError) -> Exception:
+    """Return an ordinary error for one that the Task has raised. The command's exit on SIGTERM continues."""
+    if isinstance(error, SystemExit) and error.code == 128 + signal.SIGTERM:
+        raise error
+    return RuntimeError(describe_exception(error))

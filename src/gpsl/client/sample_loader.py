@@ -59,6 +59,7 @@ class SampleLoader(RowReader):
                 self._sample_shapes = _list_shapes((inputs, labels))
                 self.layout = engine.measure_layout(inputs, labels)
                 if not engine.is_model_checked:
+                    self._check_weight_independence(np.array([row, row]))
                     self._check_model(row, inputs)
             row_bytes = max(sum(map(len, _encode_tensors(inputs))) // 2, self.layout.activation.row_bytes)
             self._check_repeatability(np.full(min(max(CHUNK_BYTES // row_bytes, 2), PROBE_ROW_COUNT), row))
@@ -158,9 +159,7 @@ class SampleLoader(RowReader):
         """Load many rows twice, because an augmentation may apply with a low probability."""
         with convert_task_errors("loading a batch"):
             try:
-                first, second = (
-                    list(map(bytes, _encode_tensors(self.load_rows(rows, "probe")))) for _ in range(2)
-                )
+                first, second = (self._encode_rows(rows) for _ in range(2))
             except Exception:  # The augmentation of this sample may fail for some draws.
                 if len(rows) < 4:
                     raise
@@ -171,6 +170,22 @@ class SampleLoader(RowReader):
                 "not repeat its forward pass; build its transforms and generators once, not for each sample, "
                 "and keep no other state between samples"
             )
+
+    def _check_weight_independence(self, rows: Array) -> None:
+        try:
+            first, repeated = self._encode_rows(rows), self._encode_rows(rows)
+            with self.engine.shift_parameters():
+                second = self._encode_rows(rows)
+        except Exception:  # Training reports the sample.
+            return
+        if first == repeated != second:
+            raise TaskError(
+                "the dataset's samples depend on the client model's trainable parameters, which would get no "
+                "gradient from that use; move that computation into the client model, or use a copy of them"
+            )
+
+    def _encode_rows(self, rows: Array) -> list[bytes]:
+        return list(map(bytes, _encode_tensors(self.load_rows(rows, "probe"))))
 
     def _probe_rows(self) -> tuple[int | None, Exception | None]:
         """Return the first readable one of a few evenly spaced rows, or else the last with its error."""

@@ -47,6 +47,17 @@ class PrivateGenerators:
         self._generators = dict(_find_generators(owner))
         self._initial_states = list(map(_get_state, self._generators.values()))
 
+    def add_new_generators(self, owner: object) -> list[str]:
+        """Add those that `owner` has acquired. Return the paths of the ones that the system has seeded."""
+        known_ids, unseeded_paths = set(map(id, self._generators.values())), []
+        for path, generator in _find_generators(owner):
+            if id(generator) not in known_ids and path not in self._generators:
+                self._generators[path] = generator
+                self._initial_states.append(_get_state(generator))
+                if _has_system_entropy(generator):
+                    unseeded_paths.append(path)
+        return unseeded_paths
+
     def seed_all(self, *keys: int | str) -> None:
         self.seed_paths(self._generators, *keys)
 
