@@ -7,7 +7,7 @@ Case `entry_resets_plateau_rate`, found by an independent check of [the longer h
 **Cause.** A new horizon replaced each rate by that of a new scheduler, here a warm-up that ignores the horizon.
 
 **Fix.** If the schedulers reach the same state and values under both horizons, the saved ones stay.
-A scheduler that does use the horizon still replaces the rate, as after `gpsl run continue`.
+A scheduler that does use the horizon gets [the Task's changes again](longer-horizon-resets-lowered-rate.md).
 
 **Test.** `tests/training/test_longer_horizon.py`.
 

@@ -1,13 +1,18 @@
-"""A client's entry keeps a rate that the Task has lowered beside a scheduler that ignores the horizon."""
+"""A client's entry and a continuation keep a rate that the Task has lowered beside a scheduler."""
 
 import pytest
 import torch
+from msgspec.structs import replace
+from torch.optim import lr_scheduler
 
-from gpsl.model.state_codec import decode_state
+from gpsl.model.state_codec import Snapshot, decode_state
 from gpsl.protocol import trainer_messages as messages
 from gpsl.settings import RateChange
+from gpsl.trainer import own_rate_changes
 from tests.training.tasks import ConfigurableTask
-from tests.training.test_trainer import DIGEST, STEP_COUNT, SplitRun
+from tests.training.test_trainer import DIGEST, STEP_COUNT, SplitRun, fail_over
+
+pytestmark = pytest.mark.filterwarnings("ignore:Detected call of")
 
 
 def halve_rate(optimizer, *_):
@@ -41,7 +46,6 @@ def train_across_entry(task_type):
     return decode_state(run.state)["server"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the new scheduler advances without the steps")
 def test_scheduler_that_uses_the_horizon_keeps_the_lowered_rate():
     assert train_across_entry(HalvingCosineTask)["optimizer"]["param_groups"][0]["lr"] <= 0.1 / 2**5
 
@@ -50,3 +54,95 @@ def test_longer_horizon_keeps_the_lowered_rate():
     tree = train_across_entry(HalvingTask)
     assert tree["optimizer"]["param_groups"][0]["lr"] == pytest.approx(0.1 / 2**5)
     assert tree["scheduler_steps_left"] == 2 * STEP_COUNT - 6
+
+
+SCHEDULERS = {
+    "cosine": lambda optimizer, total: lr_scheduler.CosineAnnealingLR(optimizer, total, 0.001),
+    "linear": lambda optimizer, total: lr_scheduler.LinearLR(optimizer, 1.0, 0.0, total - 1),
+    "step": lambda optimizer, _: lr_scheduler.StepLR(optimizer, 5, 0.5),
+    "lambda": lambda optimizer, total: lr_scheduler.LambdaLR(optimizer, lambda step: 1 - step / total),
+    "one cycle": lambda optimizer, total: lr_scheduler.OneCycleLR(optimizer, 0.1, total),
+    "sequential": lambda optimizer, total: lr_scheduler.SequentialLR(
+        optimizer,
+        [lr_scheduler.LinearLR(optimizer, 0.1, 1.0, 5), lr_scheduler.CosineAnnealingLR(optimizer, total)],
+        [5],
+    ),
+}
+
+
+def build_scheduler(optimizer, total_steps, name, change):
+    """Return it, after adding a hook that changes the rate."""
+    scheduler = SCHEDULERS[name](optimizer, total_steps)
+
+    def change_rate(*_):
+        group, is_lowered = optimizer.param_groups[0], scheduler.last_epoch in (2, 8)
+        if change == "minimum":
+            group["lr"] = max(group["lr"], 0.02)
+        elif change == "base rate" and is_lowered:
+            scheduler.base_lrs[0] /= 4
+        elif change == "each step" or is_lowered:
+            group["lr"] /= 2
+
+    optimizer.register_step_pre_hook(change_rate)
+    return scheduler
+
+
+class ChangedRateTask(ConfigurableTask):
+    def build_optimizer(self, parameters):
+        return torch.optim.SGD(parameters, 0.1)
+
+    def build_scheduler(self, optimizer, total_steps):
+        return build_scheduler(optimizer, total_steps, self.config["name"], self.config["change"])
+
+
+def assert_rates_of_a_longer_run(name, change, edit_state=lambda state: state):
+    run = SplitRun({"name": name, "change": change}, task_name=f"{__name__}:ChangedRateTask")
+    run.train_windows(before_window=fail_over)
+    run.state, previous_total, previous_factor = edit_state(run.state), STEP_COUNT, 1.0
+    for total_steps, factor in ((2 * STEP_COUNT, 3.0), (3 * STEP_COUNT, 0.5)):
+        rate_change = RateChange(run.completed_steps, previous_total, previous_factor, run.settings.training)
+        run.settings = replace(run.settings, training=replace(run.settings.training, max_steps=total_steps))
+        run.replace_trainer()
+        plan = messages.RunPlan(run.pipeline, total_steps, run.layout, factor, rate_change)
+        run.send_request(messages.Restore(run.attempt, plan, DIGEST))
+        optimizer = torch.optim.SGD([torch.zeros(1)], 0.1)
+        scheduler = build_scheduler(optimizer, total_steps, name, change)
+        for _ in range(run.completed_steps):
+            optimizer.step()
+            scheduler.step()
+        for half in (run.trainer._engine.model.client, run.trainer._engine.model.server):
+            assert half.optimizer.param_groups[0]["lr"] == pytest.approx(
+                factor * optimizer.param_groups[0]["lr"]
+            )
+        if change == "minimum":  # Its hook both sets and reads the rate, which a factor does not allow.
+            return
+        run.train_window(run.batches[:1])
+        previous_total, previous_factor = total_steps, factor
+
+
+@pytest.mark.parametrize(
+    ("name", "change"),
+    [*((name, "twice") for name in SCHEDULERS), ("lambda", "base rate"), ("cosine", "minimum")],
+)
+def test_continuations_reach_the_rate_of_a_run_that_began_with_their_horizon(name, change):
+    assert_rates_of_a_longer_run(name, change)
+
+
+@pytest.mark.parametrize("name", ["step", "lambda"])
+def test_merged_changes_give_the_same_rate(monkeypatch, name):
+    monkeypatch.setattr(own_rate_changes, "MAX_CHANGES_PER_RATE", 3)
+    assert_rates_of_a_longer_run(name, "each step")
+
+
+def remove_recorded_changes(state):
+    snapshot = Snapshot()
+    for name, tree in decode_state(state).items():
+        if name in ("client", "server"):
+            del tree["own_rate_changes"]
+        snapshot.add_tree(name, tree)
+    return memoryview(snapshot.encode_state())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="release 0.3.0 has not recorded the reduction")
+def test_continuation_keeps_a_rate_that_the_task_lowered_before_the_upgrade():
+    assert_rates_of_a_longer_run("cosine", "twice", remove_recorded_changes)

@@ -9,7 +9,6 @@ import pytest
 import torch
 from torch.optim.lr_scheduler import ExponentialLR, LambdaLR, LRScheduler
 
-from gpsl.errors import TaskError
 from gpsl.model.state_codec import decode_tree, encode_tree
 from gpsl.settings import PipelineSettings
 from gpsl.trainer.scheduler_aliases import SchedulerAliases
@@ -209,9 +208,28 @@ def test_large_shared_value_keeps_its_identity_in_a_restore():
     assert scheduler.values is values
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a step compares only small values")
+class ConsumingScheduler(HistoryScheduler):
+    def get_lr(self):
+        return [self.history.pop()] if self.last_epoch >= CHANGE_STEP else self.base_lrs
+
+
+class LargeListTask(CountingTask):
+    def __init__(self):
+        super().__init__()
+        self.rates = [0.01] * 10_000
+
+    def build_scheduler(self, optimizer, total_steps):
+        return ConsumingScheduler(optimizer, self.rates)
+
+    def state_dict(self):
+        return {"rates": self.rates}
+
+    def load_state_dict(self, state):
+        self.rates[:] = state["rates"]
+
+
 def test_large_shared_value_that_the_scheduler_changes_is_refused():
-    values = torch.zeros(100_000)
-    scheduler = SimpleNamespace(values=values, step=lambda: values.add_(1))
-    with pytest.raises(TaskError, match="each half change 'values'"):
-        SchedulerAliases(scheduler, {id(values)}, False).step_scheduler()
+    run = build_run(LargeListTask)
+    with pytest.raises(TrainerFailedError, match="each half change 'history'"):
+        run.train_windows()
+    assert run.completed_steps == CHANGE_STEP - 1

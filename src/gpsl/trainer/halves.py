@@ -45,6 +45,7 @@ from gpsl.trainer.optimizers import (
     run_custom_zero_grad,
     save_omitted_state,
 )
+from gpsl.trainer.own_rate_changes import OwnRateChanges
 from gpsl.trainer.parameter_blocks import Gradients
 from gpsl.trainer.parameter_groups import (
     GroupIndices,
@@ -114,6 +115,7 @@ class ModelHalf:
         self._scheduler_codec: SchedulerCodec | None = None
         self._scheduler_aliases = SchedulerAliases(None, set(), False)
         self._rate_scopes = RateScopes(None, 1.0)
+        self._own_changes = OwnRateChanges(None, None)
         tensors = _list_tensors(halves)
         self.model_attributes = AttributeStore(
             "attributes", lambda: list_model_namespaces(model, task), task, tensors, device, queries
@@ -181,6 +183,7 @@ class ModelHalf:
         self._scheduler_codec = (
             SchedulerCodec(self.scheduler, self._task, shared_ids) if self.scheduler else None
         )
+        self._own_changes = OwnRateChanges(self.optimizer, self.scheduler)
         is_pipelined_client = self.name == "client" and self._task.pipeline.pipeline_depth > 1
         self._scheduler_aliases = SchedulerAliases(self.scheduler, shared_ids, is_pipelined_client)
         if functions := list_scheduler_functions(self.scheduler):
@@ -215,13 +218,20 @@ class ModelHalf:
 
     def advance_scheduler(self, step_count: int) -> None:
         """Stop at the last planned step's rate. Clients or samples that enter later lengthen a run."""
+        self._own_changes.record_changes(self._scheduled_steps)
         step_count = min(step_count, self._scheduler_steps_left)
         self._scheduler_steps_left -= step_count
-        if self.scheduler:
-            for _ in range(step_count):
-                self._scale_rates(1 / self._rate_factor)  # A scheduler may derive a rate from the last one.
-                self._scheduler_aliases.step_scheduler()
-                self._scale_rates(self._rate_factor)
+        if self.scheduler and step_count:
+            with self._scheduler_aliases.refuse_changes():
+                for _ in range(step_count):
+                    self._scale_rates(1 / self._rate_factor)  # It may derive a rate from the last one.
+                    self.scheduler.step()
+                    self._scale_rates(self._rate_factor)
+        self._own_changes.record_rates()
+
+    @property
+    def _scheduled_steps(self) -> int:
+        return self._total_steps - 1 - self._scheduler_steps_left
 
     def _scale_rates(self, factor: float) -> None:
         for group in self.optimizer.param_groups if self.optimizer and factor != 1 else ():
@@ -274,6 +284,7 @@ class ModelHalf:
             "frozen_names": [name for name, p in self.model.named_parameters() if not p.requires_grad],
             "scheduler": self._scheduler_aliases.replace_speculative_values(scheduler_state),
             "scheduler_aliases": self._scheduler_aliases.save_aliases(),
+            "own_rate_changes": self._own_changes.changes,
             "total_steps": self._total_steps,
             "scheduler_steps_left": self._scheduler_steps_left,
             "average": self.read_average(),
@@ -287,6 +298,7 @@ class ModelHalf:
     def load_state(self, tree: dict[str, Any], rate_factor: float = 1.0) -> None:
         self._rate_factor = rate_factor
         self._rate_scopes = RateScopes(self.optimizer, rate_factor)
+        self._own_changes = self._load_own_changes(tree)
         self.load_weights(tree)
         if "frozen_names" in tree:
             self._set_frozen_parameters(set(tree["frozen_names"]))
@@ -313,6 +325,10 @@ class ModelHalf:
         if tree.get("lost_steps"):  # In state format 2, a scheduler may lag.
             self.advance_scheduler(tree["lost_steps"] * self._scheduler_steps_left // self._total_steps)
         self.other_attributes.load_attributes(tree)
+        self._own_changes.record_rates()
+
+    def _load_own_changes(self, tree: dict[str, Any]) -> OwnRateChanges:
+        return OwnRateChanges(self.optimizer, self.scheduler, self._rate_factor, tree.get("own_rate_changes"))
 
     def load_weights(self, tree: dict[str, Any]) -> None:
         load_model_state(self.model, tree, self._task, self._device)
@@ -333,7 +349,11 @@ class ModelHalf:
         has_same_groups = len(tree["optimizer"].get("param_groups", ())) == len(self.optimizer.param_groups)
         deferred_steps = int(bool(completed_steps and self.scheduler_attributes and has_same_groups))
         attributes = [store.encode_values() for store in self._other_stores]
-        self.advance_scheduler(completed_steps - deferred_steps)
+        own_changes, last_step = self._load_own_changes(tree), completed_steps - deferred_steps
+        for step in own_changes.list_steps():
+            self.advance_scheduler(min(step, last_step) - self._scheduled_steps)
+            own_changes.repeat_changes(step)
+        self.advance_scheduler(last_step - self._scheduled_steps)
         # The last step follows the restore of the attributes that it reads, unless it would change them.
         if attributes != [store.encode_values() for store in self._other_stores]:
             self.advance_scheduler(deferred_steps)

@@ -4,10 +4,11 @@
 changes the data itself is refused, because the other half's scheduler makes the same change.
 """
 
+import contextlib
 import copy
 import functools
 import inspect
-from collections.abc import Set
+from collections.abc import Iterator, Set
 from typing import Any
 
 import torch
@@ -15,7 +16,6 @@ from torch.utils._pytree import tree_map
 
 from gpsl.errors import TaskError
 from gpsl.model.attributes import overwrite_value, try_encode
-from gpsl.model.change_guard import MAX_COPIED_BYTES
 from gpsl.model.namespaces import is_plain_data
 from gpsl.model.object_kinds import is_searched_module
 from gpsl.model.read_values import ReadValues
@@ -32,15 +32,13 @@ class SchedulerAliases:
             if try_encode(value)
         }
         self._built_values = {name: _copy_value(value) for name, value in self._values.items()}
-        self._small_names = [
-            k for k, v in self._values.items() if len(try_encode(v) or b"") <= MAX_COPIED_BYTES
-        ]
         self._is_pipelined_client = is_pipelined_client
 
-    def step_scheduler(self) -> None:
-        """Raise `TaskError` if the step changes a shared value of up to `MAX_COPIED_BYTES`."""
-        contents = {name: try_encode(self._values[name]) for name in self._small_names}
-        self._scheduler.step()
+    @contextlib.contextmanager
+    def refuse_changes(self) -> Iterator[None]:
+        """Raise `TaskError` if the scheduler's steps in the block change a shared value."""
+        contents = {name: try_encode(value) for name, value in self._values.items()}
+        yield
         for name, content in contents.items():
             if try_encode(self._values[name]) != content:
                 raise TaskError(
