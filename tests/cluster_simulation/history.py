@@ -170,6 +170,8 @@ class History:
             case api.StopRun():
                 is_committed = any(run.is_finished for run in self.runs.values())
         require(is_committed, f"{request} is confirmed before its commit")
+        if isinstance(request, api.IdentifiedRequest):
+            require(request.request_id in self._request_ids, f"a repetition of {request} could act again")
 
     def _check_record(self, record, entry):
         command = record.command
@@ -180,6 +182,8 @@ class History:
         if self._cluster.is_tracing:
             self._cluster.write_trace(f"entry {entry.index}, term {entry.term}:", _describe_command(command))
         match command:
+            case commands.RecordRequest():
+                pass
             case commands.RegisterClients():
                 for name, _ in command.certificates:
                     self.roster[int(name)] = True

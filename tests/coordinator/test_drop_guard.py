@@ -104,3 +104,14 @@ def test_missed_samples_count_after_a_return_until_a_loss_is_accepted(reason, is
     assert bool(check_unreadable_samples(run.state, 0, {0: 400})) == is_held
     run.append(commands.AcceptLoss({}, {}))
     assert not check_unreadable_samples(run.state, 0, {0: 400})
+
+
+def test_departure_is_held_for_the_missed_samples_of_a_returned_client():
+    run = RecordedRun([9200, 500, 300], batch_size=8).commit_windows(1)
+    run.depart_client(1, "no_contact")
+    assert run.commit_windows(150).readmit_client(1)
+    run.append(commands.ChangeSettings({"max_drop_fraction": 0.03}))
+    loss = check_departures(run.state, [2])
+    assert "missed by returned clients" in loss.reason and loss.absent_clients == [2]
+    run.append(commands.AcceptLoss({}, {}))
+    assert check_departures(run.state, [2]) is None

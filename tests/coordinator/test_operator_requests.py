@@ -4,6 +4,7 @@ from collections import deque
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from gpsl.consensus import interface as consensus
 from gpsl.coordinator.core import Coordinator
@@ -162,10 +163,37 @@ def test_retried_request_does_not_undo_a_later_one(first_request, later_request)
     assert ClusterState.decode_snapshot(snapshot).request_ids == [b"id"]
 
 
-UNSTORED_ID = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an entry stores the id")
+@pytest.mark.parametrize(
+    ("redundant_request", "later_request"),
+    [
+        (api.DropClients(["North"]), api.RegisterClients([("North", 2)])),
+        (api.ChangeSettings({"max_drop_fraction": 1.0}), api.ChangeSettings({"max_drop_fraction": 0.0})),
+        (api.PauseRun(), api.ResumeRun()),
+        (api.ResumeRun(), api.PauseRun()),
+        (api.RevokeClient("North"), api.RegisterClients([("North", 2)])),
+    ],
+)
+def test_retried_redundant_request_does_not_undo_a_later_one(redundant_request, later_request):
+    replica, identified_request = Replica(), replace(redundant_request, request_id=b"id")
+    replica.start_run(is_initialized=False)
+    for request in (redundant_request, identified_request, later_request):
+        assert replica.send_request(request) == api.Done()
+    snapshot = replica.state.encode_snapshot()
+    assert replica.send_request(identified_request) == api.Done()
+    assert replica.state.encode_snapshot() == snapshot
 
 
-@pytest.mark.parametrize("is_already_accepted", [False, pytest.param(True, marks=UNSTORED_ID)])
+def test_accepted_absence_exempts_the_missed_samples_of_returned_clients():
+    replica = Replica()
+    replica.start_run()
+    for state in (replica.state, replica.coordinator._proposer.proposed):
+        state.run.epoch.guarded_missed_counts[0] = 5
+    assert replica.send_request(api.AcceptLoss(api.GuardedLoss(["South"]), request_id=b"id")) == api.Done()
+    assert replica.state.run.departures[1].reason == "accepted" and replica.state.request_ids == [b"id"]
+    assert not replica.state.run.epoch.guarded_missed_counts
+
+
+@pytest.mark.parametrize("is_already_accepted", [False, True])
 def test_retried_acceptance_does_not_drop_a_returned_client(is_already_accepted):
     replica, request = Replica(), api.AcceptLoss(api.GuardedLoss(["South"]), request_id=b"id")
     replica.start_run(is_initialized=False)

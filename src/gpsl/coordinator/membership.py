@@ -109,17 +109,10 @@ class Membership:
     def accept_absences(
         self, clients: list[int], sample_counts: Mapping[int, int], operator: str, request_id: bytes
     ) -> None:
-        """Depart `clients` on an operator's order, except those that the drop guard does not count."""
-        run = self._run
-        reasons: dict[int, commands.DepartureReason] = {
-            client: "accepted"
-            for client in clients
-            if run.is_present(client) or run.departures[client].reason in commands.GUARDED_REASONS
-        }
-        if reasons:
-            self.guarded_loss, self.guarded_clients = None, []
-            self.timers.restart_timers()
-            self.depart_clients(reasons, sample_counts, operator, request_id)
+        """Depart `clients` on an operator's order."""
+        self.guarded_loss, self.guarded_clients = None, []
+        self.timers.restart_timers()
+        self.depart_clients(dict.fromkeys(clients, "accepted"), sample_counts, operator, request_id)
 
     def handle_leave(self, client: int, leave: wire.Leave) -> None:
         def needs_departure() -> bool:

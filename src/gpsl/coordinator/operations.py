@@ -36,7 +36,7 @@ def propose_change(
     def propose_commands() -> None:
         try:
             with run_leader.track_operator_commands() if run_leader else contextlib.nullcontext():
-                _propose_commands(request, operator, proposer, run_leader)
+                _propose_once(request, operator, proposer, run_leader)
         except GpslError as error:
             on_proposed(error)
         else:
@@ -123,14 +123,27 @@ def _propose_row_change(
         proposer.propose(command, operator=operator)
 
 
-def _propose_commands(
+def _propose_once(
     request: api.ChangeRequest, operator: str, proposer: Proposer, run_leader: RunLeader | None
+) -> None:
+    """The id is stored even if `request` changes nothing now, because its repetition could."""
+    request_id = request.request_id if isinstance(request, api.IdentifiedRequest) else b""
+    if request_id in proposer.proposed.request_ids:
+        return
+    _propose_commands(request, request_id, operator, proposer, run_leader)
+    if request_id and request_id not in proposer.proposed.request_ids:
+        proposer.propose(commands.RecordRequest(request_id=request_id), operator=operator)
+
+
+def _propose_commands(
+    request: api.ChangeRequest,
+    request_id: bytes,
+    operator: str,
+    proposer: Proposer,
+    run_leader: RunLeader | None,
 ) -> None:
     state = proposer.proposed
     run = state.run if state.run and not state.run.is_finished else None
-    request_id = request.request_id if isinstance(request, api.IdentifiedRequest) else b""
-    if request_id in state.request_ids:
-        return
     match request:
         case api.RunRequest() if not _is_for_run(request, state.run):
             is_ended = any(past.run_id.hex() == request.run_id for past in state.past_runs)
@@ -269,11 +282,18 @@ def _accept_loss(request: api.AcceptLoss, operator: str, proposer: Proposer, run
     shortfalls = {_find_clients(proposer, [name])[0]: count for name, count in loss.shortfalls.items()}
     # How many more samples the held clients cannot read is known only at the end of the epoch.
     held_counts = {c: run.holdings.get(c, 0) for c in _find_clients(proposer, loss.unreadable_clients)}
-    if shortfalls or held_counts:
+    departing_clients = [
+        c for c in absent_clients if run.is_present(c) or run.departures[c].reason in commands.GUARDED_REASONS
+    ]
+    if shortfalls or held_counts or departing_clients:
         counts = Counter(run.accepted_unreadable_counts) | Counter(run.get_unreadable_counts())
-        proposer.propose(commands.AcceptLoss(shortfalls, dict(counts) | held_counts), operator=operator)
-    sample_counts = inventory.get_sample_counts() if inventory else {}
-    run_leader.membership.accept_absences(absent_clients, sample_counts, operator, request.request_id)
+        unreadable_counts = dict(counts) | held_counts if shortfalls or held_counts else {}
+        request_id = b"" if departing_clients else request.request_id  # Only the last entry may carry it.
+        acceptance = commands.AcceptLoss(shortfalls, unreadable_counts, request_id=request_id)
+        proposer.propose(acceptance, operator=operator)
+    if departing_clients:
+        sample_counts = inventory.get_sample_counts() if inventory else {}
+        run_leader.membership.accept_absences(departing_clients, sample_counts, operator, request.request_id)
 
 
 def _vary_sample_order(settings: RunSettings, initial_weights_digest: bytes) -> RunSettings:

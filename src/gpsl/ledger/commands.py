@@ -71,6 +71,10 @@ class RequestedCommand(_Command, frozen=True, kw_only=True):
     request_id: bytes = b""
 
 
+class RecordRequest(RequestedCommand, frozen=True, tag="RecordRequest"):
+    """Stores the id of a request that no other entry carries, such as one that has changed nothing."""
+
+
 class RegisterClients(RequestedCommand, frozen=True, tag="RegisterClients"):
     """Adds clients to the roster, or certificates to known clients."""
 
@@ -373,7 +377,7 @@ class DiscardSealedWindows(_Command, frozen=True, tag="DiscardSealedWindows"):
         return sum(map(len, self.positions.values()))
 
 
-class AcceptLoss(_Command, frozen=True, tag="AcceptLoss"):
+class AcceptLoss(RequestedCommand, frozen=True, tag="AcceptLoss"):
     """Exempts samples from the drop guard for the rest of the run. Both fields are indexed by client."""
 
     shortfalls: dict[int, int]
@@ -516,7 +520,8 @@ class RecordTimers(_Command, frozen=True, tag="RecordTimers"):
 
 
 Command = (
-    RegisterClients
+    RecordRequest
+    | RegisterClients
     | RevokeCertificates
     | RevokeClient
     | StartRun

@@ -46,6 +46,8 @@ class ClusterState(msgspec.Struct):
         if isinstance(command, commands.RequestedCommand) and command.request_id:
             self.request_ids = [*self.request_ids, command.request_id][-MAX_REQUEST_IDS:]
         match command:
+            case commands.RecordRequest():
+                pass
             case commands.RegisterClients():
                 self._register_clients(command)
             case commands.RevokeCertificates():
