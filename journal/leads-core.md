@@ -27,10 +27,7 @@
 | A sealed window postpones a departure | Necessary: that departure would give a second sum or a partial step. The status names the client after its timeout. |
 | A test lets packs with a referenced blob stay | [Intended](paused-backup-lacks-blobs.md). It now allows one pack, and none after the blob's release. |
 | The test of a restart's reads has 3 replicas | [Intended](single-replica-ignores-damage.md). A second test limits a single replica to one read of each old segment. |
-| A second sum after an upgrade, if a Task without a scheduler derives its rate from `training_settings` | Reproduced: a continuation changes the second inherited window's activation gradients, and its seal still matches. Open. |
-| A second sum after an upgrade, if a client from a stale backup reports alone | Reproduced: its count unseals the summed windows, and a revocation then applies without a discard. Open. |
-| A compacted `SkipBackward`, once the schedule has ended the client half's training | Reproduced: the window stays without a backward phase. Open. |
-| A `SkipBackward` in a run that finished before the upgrade | Reproduced: the continuation's first window stays without a backward phase. Open. |
-
-The last four leads came from reading the code. They were reproduced in one process on generated ledgers, not on data that
-0.3.0 wrote. No fix was attempted. Each is a known issue, with an `xfail` test in tests/coordinator/test_upgrade_known_issues.py.
+| A second sum after an upgrade, if a Task without a scheduler derives its rate from `training_settings` | Reproduced: a continuation changes the second inherited window's activation gradients, and its seal still matches. [Fixed](upgrade-gives-second-sum.md). |
+| A second sum after an upgrade, if a client from a stale backup reports alone | Reproduced: its count unseals the summed windows, and a revocation then applies without a discard. [Fixed](upgrade-gives-second-sum.md). |
+| A compacted `SkipBackward`, once the schedule has ended the client half's training | [Not reachable](upgrade-commits-partial-steps.md): the log is never compacted. |
+| A `SkipBackward` in a run that finished before the upgrade | Reproduced: the continuation's first window stays without a backward phase. [Fixed](upgrade-commits-partial-steps.md). |

@@ -7,9 +7,11 @@ Case `retried_noop_accept_loss_drops_client`, found by an independent check of t
 **Cause.** A request that changes nothing commits no entry, so [its id](retried-request-undoes-later-one.md) is not
 stored.
 
-**Fix.** None has been tried. Such a request should commit its id alone.
+**Fix.** After any identified request whose entries do not carry its id, the leader commits the id alone, as
+`RecordRequest`. That also covers a redundant `drop` or `set`, whose retries undid later commands too. An entry that a
+repetition must not apply again still carries the id itself, so a failover cannot separate the two.
 
-**Test.** `test_retried_acceptance_does_not_drop_a_returned_client` in tests/coordinator/test_operator_requests.py, as
-an expected failure.
+**Tests.** `test_retried_*` in tests/coordinator/test_operator_requests.py. The cluster simulation requires the id of
+every confirmed request in the ledger.
 
-**Cost.** None.
+**Cost.** A new command in the ledger, and one entry for each such request.

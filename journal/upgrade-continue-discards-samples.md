@@ -11,3 +11,5 @@ A Task without one that derives its loss or its rate from `training_settings.epo
 such a window gives a second sum of the same rows.
 
 **Test.** tests/coordinator/test_inherited_seals.py. **Cost.** A field in `ContinueRun`.
+
+**Superseded.** That rule still allowed a second sum. [A refusal has replaced it](upgrade-gives-second-sum.md), and its tests.

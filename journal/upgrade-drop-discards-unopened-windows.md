@@ -15,3 +15,5 @@ discard one is refused until another of its clients has joined. A revocation end
 **Tests.** tests/coordinator/test_inherited_seals.py.
 
 **Cost.** Such a drop may have to be repeated. Such a revocation prints 0 dropped samples; the status has the count after the departure.
+
+**Superseded.** That rule still allowed a second sum. [A refusal has replaced it](upgrade-gives-second-sum.md), and its tests.

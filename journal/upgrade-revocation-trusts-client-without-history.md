@@ -13,3 +13,5 @@ yet.
 tests/coordinator/test_inherited_seals.py.
 
 **Cost.** None.
+
+**Superseded.** That rule still allowed a second sum. [A refusal has replaced it](upgrade-gives-second-sum.md), and its tests.

@@ -10,3 +10,5 @@ Case `upgrade_trusts_empty_gradient_history`, found by an independent check of [
 the answer, so later reports count too. A directory from a stale backup still misleads if no intact client has joined by then.
 
 **Tests.** tests/coordinator/test_inherited_seals.py. **Cost.** A window with only some clients' gradients counts as summed.
+
+**Superseded.** That rule still allowed a second sum. [A refusal has replaced it](upgrade-gives-second-sum.md), and its tests.

@@ -2,15 +2,50 @@
 
 import json
 import shutil
+from types import SimpleNamespace
 
+import numpy as np
+import safetensors.torch
+
+from gpsl.audit.ledger_file import read_ledger
 from gpsl.audit.run import audit_run
+from gpsl.consensus.log_segments import read_entries
 from gpsl.deployment.bundle import read_bundle_file
 from gpsl.deployment.provision import reissue_cluster
 from gpsl.ledger.chain import MAGIC, decode_links
+from gpsl.ledger.commands import CommitWindow, decode_record
+from gpsl.ledger.replica_files import ReplicaFiles
+from gpsl.storage.records import encode_record
 from tests.compatibility.test_released_data import DIRECTORY
+from tests.end_to_end.cluster import read_run
 from tests.end_to_end.command import Simulation
+from tests.training.reference import assert_weights_close, load_batches, split_into_windows, train_pipelined
+from tests.training.tasks import build_task
 
 RELEASE = DIRECTORY / "72dc0bd-skipped-backward-unfinished"
+
+
+def train_reference(result):
+    """Train the batches in the clients' records in plain PyTorch, with the settings of workload.toml."""
+    task = build_task({"optimizer": "adamw", "sample_counts": [205, 150, 90]})
+    rows = (SimpleNamespace(clients=step[:, 1], indices=step[:, 2]) for step in np.array(result.steps))
+    lengths = [commit.step_count for commit in result.list_commands(CommitWindow)]
+    windows = split_into_windows(load_batches(task, rows), lengths)
+    return train_pipelined(task, windows, depth=4, client_lr_power=0.65, skipped_windows=(6, 7))
+
+
+def test_state_of_a_released_snapshot_has_its_skipped_windows(tmp_path):
+    """A snapshot of format 5 has no `skipped_window_limit`, even if it covers the `SkipBackward` entry."""
+    shutil.copytree(RELEASE / "output" / "replicas" / "0", tmp_path, dirs_exist_ok=True)
+    files = ReplicaFiles(tmp_path)
+    state = files.load_state()
+    for entry in read_entries(files.consensus_directory, state.applied_index + 1):
+        state.applied_index, state.applied_term = entry.index, entry.term
+        if entry.payload:
+            state.apply_command(decode_record(entry.payload).command, entry.payload)
+    state.run.skipped_window_limit = 0
+    (tmp_path / "snapshot").write_bytes(encode_record(bytes([5]) + state.encode_snapshot()))
+    assert files.load_state().run.skipped_window_limit == 10
 
 
 def test_stored_skip_backward_entry_applies_only_to_committed_windows(tmp_path):
@@ -38,5 +73,9 @@ def test_stored_skip_backward_entry_applies_only_to_committed_windows(tmp_path):
     digests = [link.weights_digest for link in decode_links(chain.removeprefix(MAGIC))]
     assert len(digests) > 10
     assert [window for window, digest in enumerate(digests[1:]) if digest == digests[window]] == [6, 7]
+    weights = safetensors.torch.load_file(output / "model.safetensors")
+    run_id = bytes.fromhex(summary["run_id"])
+    result = read_run(read_ledger(output / "ledger"), output / "records", run_id, weights)
+    assert_weights_close(weights, train_reference(result))
     verdicts = audit_run(output / "ledger", output / "records").verdicts
     assert [verdict.status for verdict in verdicts] == ["failed", *["passed"] * 4]

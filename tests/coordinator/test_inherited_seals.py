@@ -3,9 +3,10 @@
 from unittest.mock import MagicMock, Mock
 
 import pytest
+from msgspec.structs import replace
 
 from gpsl.coordinator.inherited_seals import seal_inherited_windows
-from gpsl.coordinator.operations import complete_revocations, propose_change
+from gpsl.coordinator.operations import propose_change
 from gpsl.coordinator.row_changes import RowChanges
 from gpsl.coordinator.seals import Seals, may_discard_changed_rows, plan_discard
 from gpsl.ledger.commands import Build, ContinueRun, PauseRun, SealWindow, SkipBackward
@@ -28,54 +29,62 @@ def upgrade_recorded_run(run):
     return proposer
 
 
-@pytest.mark.parametrize(
-    ("release", "gradient_window_counts", "sealed_count"),
-    [
-        ("0.3.0", {0: 1}, 1),
-        ("0.3.0", {2: 1}, 2),
-        ("0.3.0", {0: 4}, 4),
-        ("0.3.0", {0: 0}, 4),
-        ("0.3.0", {0: 1, 1: 3}, 3),
-        ("0.3.0", {1: 3, 0: 1}, 3),
-        ("0.4.0", {0: 4}, 0),
-    ],
-)
-def test_windows_stay_sealed_unless_they_lack_a_gradient(release, gradient_window_counts, sealed_count):
-    run = Leader(depth=4, slots=[0, 1, 0, 1, 0, 2, *[0, 1] * 20]).run
+def send_request(proposer, request, run_leader=None):
+    """Return the refusal, if any."""
+    errors = []
+    propose_change(request, "operator", proposer, run_leader, errors.append)
+    return errors[0]
+
+
+@pytest.mark.parametrize(("release", "sealed_count"), [("0.3.0", 4), ("0.4.0", 0)])
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_opened_windows_stay_sealed(release, sealed_count, is_paused):
+    run = Leader(depth=4).run
+    run.apply_command(PauseRun(0 if is_paused else None), b"")
     seals = upgrade_run(run, release)
-    for client, count in gradient_window_counts.items():
-        seals.add_gradient_history(client, count)
+    assert not seals.has_stale_seal(None)
     assert seals.unseal_windows() and len(run.sealed_windows) == sealed_count
     assert run.matches_seal(SealWindow(0, 7, 1, b"inputs", b"gradients"))
 
 
 @pytest.mark.parametrize(
-    ("total_steps", "factor", "has_scheduler", "step_count", "is_match"),
+    ("added_epochs", "added_steps", "factor", "step_count", "is_match"),
     [
-        (80, 1.0, False, 1, True),
-        (40, 1.0, True, 1, True),
-        (80, 1.0, True, 1, False),
-        (40, 0.1, False, 1, False),
-        (80, 1.0, False, 2, False),
+        (0, 0, 1.0, 1, True),
+        (1, 0, 1.0, 1, False),
+        (0, 40, 1.0, 1, False),
+        (0, 0, 0.1, 1, False),
+        (0, 0, 1.0, 2, False),
     ],
 )
-def test_continuation_keeps_a_window_with_the_same_rates_and_length(
-    total_steps, factor, has_scheduler, step_count, is_match
+def test_continuation_keeps_a_window_only_with_the_same_settings_and_length(
+    added_epochs, added_steps, factor, step_count, is_match
 ):
+    """A Task without a scheduler can derive its rate from `training_settings.epochs`."""
     run = Leader(depth=4).run
     upgrade_run(run)
-    run.apply_command(ContinueRun(b"id", 2, None, total_steps, factor, False, has_scheduler), b"")
+    epochs, total_steps = run.settings.training.epochs + added_epochs, run.total_steps + added_steps
+    run.apply_command(ContinueRun(b"id", epochs, None, total_steps, factor, False), b"")
     assert run.matches_seal(SealWindow(0, 7, step_count, b"inputs", b"gradients")) == is_match
 
 
-def test_paused_run_keeps_its_seals_for_later_reports():
-    run = Leader(depth=4).run
-    run.apply_command(PauseRun(0), b"")
-    seals = upgrade_run(run)
-    seals.add_gradient_history(0, 1)
-    assert len(run.sealed_windows) == 4 and not seals.has_stale_seal(None)
-    run.apply_command(PauseRun(None), b"")
-    assert seals.has_stale_seal(None)
+@pytest.mark.parametrize("change", [api.ContinueRun(b"id", 2), api.DropClients(["clinic-1"])])
+def test_change_is_refused_until_the_inherited_windows_have_committed(change):
+    run = RecordedRun([400, 400], batch_size=8).commit_windows(2)
+    run.append(PauseRun(8))
+    proposer = upgrade_recorded_run(run)
+    entry_count = len(run.entries)
+    assert "resume --pause-at 16" in str(send_request(proposer, change)) and len(run.entries) == entry_count
+    send_request(proposer, api.PauseRun(16))
+    run.commit_windows(2)
+    assert send_request(proposer, change) is None and not run.state.discarded_sample_count
+
+
+def test_continuation_with_another_factor_is_not_refused():
+    run = RecordedRun([400, 400], batch_size=8).commit_windows(2)
+    run.append(PauseRun(8, "diverged"))
+    assert send_request(upgrade_recorded_run(run), api.ContinueRun(b"id", 2, None, 0.1)) is None
+    assert not run.state.matches_seal(SealWindow(2, 7, 4, b"inputs", b"gradients"))
 
 
 def test_windows_after_a_scheduled_pause_are_not_sealed():
@@ -85,42 +94,48 @@ def test_windows_after_a_scheduled_pause_are_not_sealed():
     assert run.state.is_paused and not run.state.sealed_windows
 
 
-def test_exclusion_awaits_the_gradient_history_of_another_client():
-    run = RecordedRun([400, 400], batch_size=8).commit_windows(2)
-    proposer, errors = upgrade_recorded_run(run), []
-    for request in (api.DropClients([run.names[1]]), api.RevokeClient(run.names[1])):
-        propose_change(request, "operator", proposer, None, errors.append)
-    assert "start the other clients" in str(errors[0]) and errors[1] is None
-    assert not run.cluster.clients[1].serials and not run.state.departures
-    leader = Mock(pipeline=None, sessions={0})
-    leader.changes = RowChanges(run.state, proposer, leader, lambda: 0.0)
-    leader.changes.seals.add_gradient_history(0, 2)
-    complete_revocations(proposer, leader)
-    assert run.state.departures[1].reason == "revoked" and not run.state.discarded_sample_count
-
-
-@pytest.mark.parametrize(("sessions", "has_departed"), [({0}, False), ({0, 2}, True)])
-def test_client_without_a_history_ends_the_wait_only_as_the_last_one(sessions, has_departed):
+@pytest.mark.parametrize("change", [api.RevokeClient("clinic-1"), api.DropClients(["clinic-1"])])
+def test_exclusion_of_an_absent_client_discards_the_inherited_windows(change):
     run = RecordedRun([400] * 3, batch_size=8).commit_windows(2)
-    proposer = upgrade_recorded_run(run)
-    propose_change(api.RevokeClient(run.names[1]), "operator", proposer, None, Mock())
-    leader = Mock(pipeline=None, sessions=MagicMock(__contains__=lambda _, client: client in sessions))
+    proposer, leader = upgrade_recorded_run(run), MagicMock(pipeline=None)
     leader.changes = RowChanges(run.state, proposer, leader, lambda: 0.0)
-    leader.changes.seals.add_gradient_history(0, 0)
-    complete_revocations(proposer, leader)
-    assert bool(run.state.departures) == bool(run.state.discarded_sample_count) == has_departed
+    if isinstance(change, api.DropClients):
+        leader.changes.seals.guarded_loss = leader.changes.seals.build_loss("it is absent")
+    assert send_request(proposer, change, leader) is None
+    assert run.state.departures[1].dropped_samples and run.state.discarded_sample_count == 64
 
 
-@pytest.mark.parametrize("is_from_snapshot", [False, True])
+def test_skip_is_reverted_before_the_end_of_client_training():
+    run = RecordedRun([400, 400], batch_size=8)
+    run.schedules[1] = replace(run.state.schedule, trains_client=False)
+    run.commit_windows(2).append(SkipBackward([2]))
+    run.depart_client(1)
+    upgrade_recorded_run(run)
+    assert [window.trains_client for window in run.state.planned_windows] == [True, False]
+
+
+def test_window_that_the_schedule_planned_without_a_backward_phase_keeps_its_samples():
+    run = RecordedRun([400, 400], batch_size=8)
+    run.schedules = {0: replace(run.state.schedule, trains_client=False), 1: run.state.schedule}
+    upgrade_recorded_run(run.commit_windows(2))
+    assert not any(seal.has_changed_rows for seal in run.state.sealed_windows)
+
+
+def test_skip_of_a_finished_run_is_reverted_before_its_continuation(tmp_path):
+    run = RecordedRun([32, 32], batch_size=8)
+    run.append(SkipBackward([0, 1]))
+    run.depart_client(1)
+    proposer = upgrade_recorded_run(run.commit_windows())
+    assert send_request(proposer, api.ContinueRun(b"id", 2)) is None
+    assert run.state.planned_windows[0].trains_client and not run.state.sealed_windows
+    assert list(run.commit_windows().audit(tmp_path).skipped_backward_windows) == [0]
+
+
 @pytest.mark.parametrize(("sample_count", "is_automatic"), [(4000, True), (400, False)])
-def test_skipped_windows_get_their_backward_phase_and_other_samples(
-    tmp_path, is_from_snapshot, sample_count, is_automatic
-):
+def test_skipped_windows_get_their_backward_phase_and_other_samples(tmp_path, sample_count, is_automatic):
     run = RecordedRun([sample_count] * 2, batch_size=8).commit_windows(2)
     run.append(SkipBackward([2, 3]))
     run.depart_client(1)
-    if is_from_snapshot:
-        run.state.skipped_window_limit = 0
     upgrade_recorded_run(run)
     assert all(window.trains_client for window in run.state.planned_windows)
     assert not run.state.matches_seal(SealWindow(2, 7, 4, b"inputs", b"gradients"))

@@ -34,8 +34,11 @@ def train_unsplit(task, batches):
     return model.state_dict()
 
 
-def train_pipelined(task, windows, depth, client_lr_power):
-    """Apply the pipelined update rule to `windows`, a list of lists of batches."""
+def train_pipelined(task, windows, depth, client_lr_power, skipped_windows=()):
+    """Apply the pipelined update rule to `windows`, a list of lists of batches.
+
+    The windows with an index in `skipped_windows` have no client-side update.
+    """
     model = torch.nn.ModuleDict({"client": task.build_client_model(), "server": task.build_server_model()})
     client_optimizer, server_optimizer = (task.build_optimizer(half.parameters()) for half in model.values())
     schedule_optimizer = task.build_optimizer(model.client.parameters())  # It holds the unscaled rates.
@@ -57,7 +60,8 @@ def train_pipelined(task, windows, depth, client_lr_power):
                     scheduler.step()
         for parameter, stale in zip(model.client.parameters(), stale_client.parameters(), strict=True):
             parameter.grad = stale.grad / len(window)
-        client_optimizer.step()
+        if index not in skipped_windows:
+            client_optimizer.step()
         versions.append(copy.deepcopy(model.client))
     if len(window) > 1 or min(depth, len(windows)) > 1:
         model.client = stale_client  # An export pairs the server half with the version that it trained on.

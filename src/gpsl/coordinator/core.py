@@ -22,7 +22,6 @@ from gpsl.coordinator.evaluation import find_unevaluated_checkpoint
 from gpsl.coordinator.health import HealthMonitor
 from gpsl.coordinator.inherited_seals import seal_inherited_windows
 from gpsl.coordinator.operations import (
-    complete_revocations,
     depart_leaving_clients,
     exclude_revoked_clients,
     propose_change,
@@ -152,8 +151,6 @@ class Coordinator:
                     revoke_replaced_certificates(self._proposer, event.client, event.serial)
             else:
                 self._call_run_leader(methodcaller("handle_session_event", gateway, event))
-                if isinstance(event, local.SessionOpened) and self._proposer:
-                    self._call_run_leader(functools.partial(complete_revocations, self._proposer))
 
     def handle_tick(self) -> None:
         self.spans.handle_tick()

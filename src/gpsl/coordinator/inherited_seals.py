@@ -1,17 +1,16 @@
 """Seals for the planned windows of release 0.3.0, which read gradient sums without a record in the ledger.
 
 Rules:
-- Each window that may have opened is sealed.
-- Each client of that release stored up to which window it had sent a gradient. That file can be new or stale,
-  so the largest reported count applies. A later window with a row of a reporting client has given no sum.
+- Each window that may have opened is sealed, and counts as exposed. No client's record can show that it gave
+  no sum, because any record may come from a stale backup.
 - Where 0.3.0 changed a summed window's rows, it removed the backward phase. That phase is restored, and the
   window gets a seal that no repetition matches, so its samples must be discarded.
 """
 
 import itertools
-from collections.abc import Mapping
 
 from gpsl.coordinator.proposer import Proposer
+from gpsl.errors import GpslError
 from gpsl.ledger.commands import UNKNOWN_ATTEMPT, DiscardSealedWindows, RestoreBackward, SealWindow
 from gpsl.ledger.run_state import RunState
 
@@ -21,13 +20,14 @@ UNSEALED_RELEASE = "0.3.0"
 def seal_inherited_windows(proposer: Proposer) -> None:
     """Call it before any other proposal of a term that changes rows."""
     run = proposer.proposed.run
-    if not (run and run.epoch and run.build and run.build.release == UNSEALED_RELEASE) or run.is_finished:
+    if not (run and run.epoch and run.build and run.build.release == UNSEALED_RELEASE) or run.is_stopped:
         return
     skipped_windows = _list_skipped_windows(run)
-    if not run.discarded_sample_count:
-        _seal_opened_windows(proposer, run, skipped_windows)
-    if run.window_count in skipped_windows and not run.sealed_windows:
-        _discard_tail(proposer, run)
+    if not run.is_finished:  # No window after the last step has trained, but a continuation keeps its plan.
+        if not run.discarded_sample_count:
+            _seal_opened_windows(proposer, run, skipped_windows)
+        if run.window_count in skipped_windows and not run.sealed_windows:
+            _discard_tail(proposer, run)
     if skipped_windows:
         proposer.propose(RestoreBackward(skipped_windows))
 
@@ -36,24 +36,21 @@ def has_inherited_seals(run: RunState) -> bool:
     return bool(run.sealed_windows) and run.sealed_windows[-1].attempt == UNKNOWN_ATTEMPT
 
 
-def find_unsummed_window(run: RunState, gradient_window_counts: Mapping[int, int]) -> int:
-    """Return the first window without a sum, according to the clients in `gradient_window_counts`."""
-    changed_limits = [seal.window_index + 1 for seal in run.sealed_windows if seal.has_changed_rows]
-    first_window = max([*gradient_window_counts.values(), *changed_limits])
-    for seal, selection in zip(run.sealed_windows, run.select_sealed_samples(), strict=False):
-        is_unanswered = seal.attempt == UNKNOWN_ATTEMPT and seal.window_index >= first_window
-        if is_unanswered and not gradient_window_counts.keys().isdisjoint(selection.clients.tolist()):
-            return seal.window_index
-    return run.first_unsealed_window
+def build_discard_error(run: RunState, change: str, alternative: str) -> GpslError:
+    """Return the refusal of a `change` that discards nothing once the inherited windows have committed."""
+    last_step = run.step_count + sum(seal.step_count for seal in run.sealed_windows)
+    return GpslError(
+        f"gpsl 0.3.0 may have read the gradient sums of steps {run.step_count + 1} to {last_step}, so "
+        f"{change} would discard their samples; train them with `gpsl run resume --pause-at {last_step}`, "
+        f"and then repeat this command. {alternative}"
+    )
 
 
 def _list_skipped_windows(run: RunState) -> list[int]:
-    """A snapshot of 0.3.0 lacks `skipped_window_limit`, so the schedule is compared too."""
-    assert run.schedule
     return [
         index
         for index, plan in enumerate(run.planned_windows, run.window_count)
-        if not plan.trains_client and (run.schedule.trains_client or index < run.skipped_window_limit)
+        if not plan.trains_client and index < run.skipped_window_limit
     ]
 
 

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from gpsl.coordinator.continuation import plan_continuation
-from gpsl.coordinator.inherited_seals import has_inherited_seals
+from gpsl.coordinator.inherited_seals import build_discard_error, has_inherited_seals
 from gpsl.coordinator.membership import build_departure, is_excluded_by_operator
 from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.registration import check_registration
@@ -62,17 +62,6 @@ def _count_kept_windows(run: RunState, clients: list[int]) -> int:
     return count_unchanged_windows(run, commands.DepartClients(departures, build_withdrawal(run)))
 
 
-def _awaits_gradient_history(run: RunState, clients: list[int], run_leader: RunLeader | None) -> bool:
-    """Return whether excluding `clients` discards a window of 0.3.0 that an absent client could unseal."""
-    if not has_inherited_seals(run):
-        return False
-    selections = run.select_sealed_samples()[_count_kept_windows(run, clients) :]
-    other_clients = set(selections[0].clients.tolist()).difference(clients) if selections else set()
-    if run_leader and any(map(run_leader.changes.seals.has_gradient_history, other_clients)):
-        return False
-    return any(run_leader is None or client not in run_leader.sessions for client in other_clients)
-
-
 def _discard_sealed_windows(
     clients: list[int], operator: str, proposer: Proposer, run_leader: RunLeader | None
 ) -> None:
@@ -98,13 +87,14 @@ def _exclude_clients(
     run = proposer.proposed.run
     assert run
     clients = [client for client in clients if not is_excluded_by_operator(run.departures.get(client))]
-    if _awaits_gradient_history(run, clients, run_leader):
-        if reason == "revoked":
-            return  # Its access has ended. `complete_revocations` proposes the departure.
-        raise GpslError(
-            "only the other clients know which planned steps gpsl 0.3.0 has summed, so this drop would "
-            "discard all their samples; upgrade and start the other clients, and repeat this command"
-        )
+    if (
+        reason == "operator"
+        and has_inherited_seals(run)
+        and not (run_leader and run_leader.changes.seals.guarded_loss)
+        and _count_kept_windows(run, clients) < len(run.sealed_windows)
+    ):
+        alternative = "If a client stays absent, training waits, and `gpsl run accept-loss` discards them"
+        raise build_discard_error(run, "this drop", alternative)
     _discard_sealed_windows(clients, operator, proposer, run_leader)
     if run_leader:
         run_leader.membership.record_holdings()
@@ -166,12 +156,9 @@ def _propose_commands(
         case api.ContinueRun():
             revoked_clients = [client for client, entry in enumerate(state.clients) if not entry.serials]
             continuation = plan_continuation(state.run, request, revoked_clients)
-            if run_leader:
-                continuation = replace(continuation, has_scheduler=run_leader.has_scheduler)
-            elif run and has_inherited_seals(run):
-                raise GpslError(
-                    "the leader has not loaded the Task; see `gpsl status`, and repeat this command"
-                )
+            if run and has_inherited_seals(run) and _changes_only_length(run, continuation):
+                alternative = "With another --lr-factor, it applies at once and discards them"
+                raise build_discard_error(run, "another --epochs or --max-steps", alternative)
             _propose_row_change(continuation, operator, proposer, run_leader)
             exclude_revoked_clients(proposer, run_leader)
             depart_leaving_clients(proposer, run_leader)
@@ -235,26 +222,20 @@ def _is_for_run(request: api.RunRequest, run: RunState | None) -> bool:
     return request.run_id in (run.run_id.hex(), run.predecessor and run.predecessor.run_id)
 
 
+def _changes_only_length(run: RunState, continuation: commands.ContinueRun) -> bool:
+    """Another factor is not refused, because the sealed windows may diverge at the current one."""
+    has_same_factor = continuation.learning_rate_factor == run.learning_rate_factor
+    return has_same_factor and continuation.update_settings(run.settings) != run.settings
+
+
 def exclude_revoked_clients(proposer: Proposer, run_leader: RunLeader | None) -> None:
     """A revocation has no departure yet if the run had finished, or if a failover lost that entry."""
-    if clients := _list_pending_revocations(proposer):
-        _exclude_clients(clients, "revoked", "", proposer, run_leader)
-
-
-def complete_revocations(proposer: Proposer, run_leader: RunLeader) -> None:
-    """Call it when a session has opened, for the departures that await a gradient history of 0.3.0."""
-    if (run := proposer.proposed.run) and has_inherited_seals(run) and _list_pending_revocations(proposer):
-        run_leader.changes.submit_change(
-            lambda: exclude_revoked_clients(proposer, run_leader), is_from_operator=True
-        )
-
-
-def _list_pending_revocations(proposer: Proposer) -> list[int]:
     state = proposer.proposed
     if (run := state.run) is None or run.is_finished:
-        return []
+        return
     clients = [c for c in sorted({*run.holdings, *run.departures}) if not state.clients[c].serials]
-    return [client for client in clients if not is_excluded_by_operator(run.departures.get(client))]
+    if clients := [c for c in clients if not is_excluded_by_operator(run.departures.get(c))]:
+        _exclude_clients(clients, "revoked", "", proposer, run_leader)
 
 
 def depart_leaving_clients(proposer: Proposer, run_leader: RunLeader | None) -> None:

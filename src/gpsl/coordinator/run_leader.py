@@ -72,7 +72,6 @@ class RunLeader:
         self.sessions = Sessions(environment, spans)
         self.pipeline: Pipeline | None = None
         self.evaluation: Evaluation | None = None
-        self.has_scheduler = prepared.has_scheduler
         self._proposer = proposer
         self._prepared = prepared
         self._spans = spans
@@ -394,8 +393,6 @@ class RunLeader:
         is_new_process = self.arbiter.is_new_process(client, event.process_id)
         if not self.arbiter.admit_session(client, gateway, event.process_id, event.refusal_age_s):
             return
-        if event.gradient_window_count is not None:
-            self.changes.seals.add_gradient_history(client, event.gradient_window_count)
         has_new_key = self.sessions.record_masking_key(client, event.masking_key)
         if has_new_key and self._has_masks_in_flight(client):
             self.discard_speculation()

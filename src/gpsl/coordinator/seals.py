@@ -17,7 +17,6 @@ import logging
 from collections import Counter
 
 from gpsl.coordinator.drop_guard import GuardedLoss, check_unreadable_samples
-from gpsl.coordinator.inherited_seals import find_unsummed_window, has_inherited_seals
 from gpsl.coordinator.pipeline import Pipeline
 from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.sessions import Sessions
@@ -44,22 +43,12 @@ class Seals:
         self._key_requests: dict[tuple[int, int], int] = {}
         """The key holder of each unanswered request, by training pass and window."""
         self._closing_clients: set[int] = set()
-        self._gradient_window_counts: dict[int, int] = {}
         self._is_unsealing = False
         self._changed_window: int | None = None
         """A window whose last repetition had other inputs than its seal."""
 
     def is_exposed(self, window_index: int) -> bool:
         return window_index < self._first_unexposed_window
-
-    def add_gradient_history(self, client: int, gradient_window_count: int) -> None:
-        """See `gpsl.coordinator.inherited_seals`."""
-        if gradient_window_count and has_inherited_seals(self._run):  # A new state directory reports 0.
-            self._gradient_window_counts[client] = gradient_window_count
-            self._first_unexposed_window = find_unsummed_window(self._run, self._gradient_window_counts)
-
-    def has_gradient_history(self, client: int) -> bool:
-        return client in self._gradient_window_counts
 
     def list_repeated_windows(self, pipeline: Pipeline | None) -> list[int]:
         """Return the exposed windows that still need their clients."""
@@ -69,8 +58,6 @@ class Seals:
 
     def has_stale_seal(self, pipeline: Pipeline | None) -> bool:
         """Return whether a window could be unsealed, and its key is not about to arrive."""
-        if self._run.is_paused and has_inherited_seals(self._run):
-            return False  # A client that joins later may still report a gradient.
         return any(
             pipeline is None
             or (window := pipeline.get_window(seal.attempt, seal.window_index)) is None

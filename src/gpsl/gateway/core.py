@@ -328,11 +328,7 @@ class Gateway:
             peer.weights_digest, peer.neighbor_keys = b"", {}
             peer.link_count = max(join.link_count - 1, 0)  # The client compares its last link too.
             peer.channel.send(*self._chain.take_updates(peer))
-            self._emit(
-                local.SessionOpened(
-                    client, masking_key, join.process_id, join.refusal_age_s, join.gradient_window_count
-                )
-            )
+            self._emit(local.SessionOpened(client, masking_key, join.process_id, join.refusal_age_s))
 
     def _find_responsive_session(self, client: int) -> Peer | None:
         """Abort a silent session. The coordinator repeats its requests in the next one."""

@@ -412,8 +412,6 @@ class ContinueRun(RequestedCommand, frozen=True, tag="ContinueRun"):
     """Multiplies the schedulers' rates."""
     replans_windows: bool
     """Discards all planned windows but the first, so that finished client layers train again at once."""
-    has_scheduler: bool = True
-    """False if the Task is known to have none, so that `total_steps` changes no learning rate."""
 
     def update_settings(self, settings: RunSettings) -> RunSettings:
         training = msgspec.structs.replace(settings.training, epochs=self.epochs, max_steps=self.max_steps)

@@ -1,7 +1,7 @@
 """A replica's state directory. Everything outside `consensus/` can be rebuilt from the log.
 
 `snapshot` is one checksummed record: a version byte and the `ClusterState` in MessagePack.
-Formats 1 to 4 lack fields that follow from earlier entries, so their state is replayed from the log.
+Formats 1 to 5 lack fields that follow from earlier entries, so their state is replayed from the log.
 """
 
 import errno

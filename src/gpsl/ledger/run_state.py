@@ -103,7 +103,7 @@ class RunState(msgspec.Struct):
     continued_window_limit: int = 0
     """The windows below this index were sealed before the last `ContinueRun`."""
     has_changed_rates: bool = False
-    """Whether a `ContinueRun` may have changed the learning rates of a sealed window."""
+    """Whether a `ContinueRun` may have changed the learning rates or the loss of a sealed window."""
     discarded_sample_count: int = 0
     """The samples of discarded sealed windows, in all epochs."""
     leaving_clients: set[int] = set()
@@ -402,10 +402,10 @@ class RunState(msgspec.Struct):
         if self.is_finished and self.latest_checkpoint not in self.checkpoints:
             self.checkpoints.append(self.latest_checkpoint)
         self._begin_rate_change()
-        if self.sealed_windows:
-            self.has_changed_rates |= command.learning_rate_factor != self.learning_rate_factor
-            self.has_changed_rates |= command.has_scheduler and command.total_steps != self.total_steps
         settings = command.update_settings(self.settings)
+        if self.sealed_windows:  # A Task can derive its rates or its loss from any setting.
+            self.has_changed_rates |= command.learning_rate_factor != self.learning_rate_factor
+            self.has_changed_rates |= (settings, command.total_steps) != (self.settings, self.total_steps)
         if self.opening and self.opening.extended_total_steps and settings != self.settings:
             self.opening = msgspec.structs.replace(self.opening, extended_total_steps=command.total_steps)
         self.settings = settings

@@ -153,7 +153,6 @@ class SessionOpened(Message):
     masking_key: MaskingKey
     process_id: int = 0
     refusal_age_s: float | None = None
-    gradient_window_count: int | None = None
 
 
 class SessionRefused(Message):

@@ -127,7 +127,6 @@ class Prepared(Message):
     first_read_fingerprint: bytes | None = None
     """The `fingerprint` with `RunSettings.has_first_read_order`."""
     has_first_read_order: bool = False
-    has_scheduler: bool = False
     task_sources: dict[str, bytes] = msgspec.field(default_factory=dict)
     """The imported content of each file that `task_digest` covers, by path."""
 

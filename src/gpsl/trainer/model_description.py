@@ -5,7 +5,6 @@ import torch
 from gpsl.model.client_definition import compute_definition_digest
 from gpsl.model.loading import compute_fingerprint
 from gpsl.model.stored_order import apply_stored_order, list_first_read_paths
-from gpsl.model.task import Task
 from gpsl.model.task_modules import TASK_MODULES
 from gpsl.model.tensors import get_state_tensors
 from gpsl.protocol.trainer_messages import Prepared
@@ -56,6 +55,5 @@ def describe_model(model: SplitModel, run_id: bytes = b"") -> Prepared:
         task_digest=describe_task_code(training, model.device),
         first_read_fingerprint=first_read_fingerprint,
         has_first_read_order=model.task._run_settings.has_first_read_order,
-        has_scheduler=getattr(model.task.build_scheduler, "__func__", None) is not Task.build_scheduler,
         task_sources=TASK_MODULES.get_sources(split_task_name(training.task)[0]),
     )
