@@ -4,10 +4,10 @@ Case `lr_factor_wrapper_enters_scheduler_state`, found by an independent check o
 
 **Symptom.** Under `--lr-factor`, a loss that reads the rate and pickles `plateau.state_dict()` pauses the run.
 
-**Cause.** The [wrapper of the scheduler's step](lr-factor-refuses-logged-rate.md) is an attribute during the pass.
+**Cause.** The [wrapper of the scheduler's step](lr-factor-refuses-logged-rate.md) was an attribute during the pass.
 
-**Fix.** None has been tried. No wrong step commits.
+**Fix.** It replaces the method of the scheduler's class instead.
 
-**Test.** `test_loss_can_save_its_scheduler` in tests/training/test_rate_factor.py, as an expected failure.
+**Test.** `test_loss_can_save_its_scheduler` in tests/training/test_rate_factor.py.
 
 **Cost.** None.

@@ -5,7 +5,7 @@ from unittest.mock import patch
 
 import pytest
 import torch
-from torch.optim.lr_scheduler import ExponentialLR, LRScheduler
+from torch.optim.lr_scheduler import LRScheduler
 
 from gpsl.model.state_codec import decode_state
 from gpsl.protocol import trainer_messages as messages
@@ -13,7 +13,7 @@ from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.settings import PipelineSettings
 from tests.training.reference import assert_weights_close
 from tests.training.test_late_changes import CHANGE_STEP, CountingTask, assert_same_weights, build_run
-from tests.training.test_rate_factor import PlateauRateTask, build_scaled_run
+from tests.training.test_rate_factor import ComputedRateKeyTask, build_scaled_run
 from tests.training.test_scheduler_objects import HistoryScheduler, HistoryTask, SharedOptionsTask
 from tests.training.test_trainer import fail_over
 
@@ -24,47 +24,16 @@ def mark_known_issue(value, reason):
     return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
 
 
-class GroupRateTask(CountingTask):
-    def build_optimizer(self, parameters):
-        return torch.optim.SGD(parameters, self.config["rate"])
-
-    def build_scheduler(self, optimizer, total_steps):
-        self.scheduler = ExponentialLR(optimizer, 0.9)
-        return self.scheduler
-
-    def change_loss(self, loss):
-        return loss * self.scheduler.optimizer.param_groups[0]["lr"]
-
-
-class LastRateTask(GroupRateTask):
-    def change_loss(self, loss):
-        return loss * self.scheduler.get_last_lr()[0]
-
-
-class LastPlateauRateTask(PlateauRateTask):
-    def change_loss(self, loss):
-        return super().change_loss(loss) * self.plateau.get_last_lr()[0]
-
-
-class ComputedRateKeyTask(CountingTask):
-    def build_optimizer(self, parameters):
-        self.optimizer, self.key = torch.optim.SGD(parameters, self.config["rate"]), "lr"
-        return self.optimizer
-
+class AssignedRateKeyTask(ComputedRateKeyTask):
     def change_loss(self, loss):
         (group,) = self.optimizer.param_groups
-        group["lr"] *= 0.9
+        group["lr"] = group["lr"] * 0.9
         return loss * group[self.key]
 
 
 @pytest.mark.parametrize(
     "task_class",
-    [
-        GroupRateTask,
-        mark_known_issue(LastRateTask, "a scheduler stores unscaled rates"),
-        mark_known_issue(LastPlateauRateTask, "a scheduler stores unscaled rates"),
-        mark_known_issue(ComputedRateKeyTask, "the bytecode shows only the assignment of 'lr'"),
-    ],
+    [ComputedRateKeyTask, mark_known_issue(AssignedRateKeyTask, "the bytecode shows only the assignment")],
 )
 def test_loss_reads_the_scaled_rate(task_class):
     expected = build_run(task_class, rate=0.3).train_windows()

@@ -4,12 +4,16 @@ import io
 
 import pytest
 import torch
+from msgspec.structs import replace
+from torch.optim.lr_scheduler import ExponentialLR
 
 from gpsl.protocol import trainer_messages as messages
 from gpsl.settings import RateChange
 from tests.training.reference import assert_weights_close
 from tests.training.test_late_changes import CHANGE_STEP, CountingTask, build_run
 from tests.training.test_trainer import DIGEST, STEP_COUNT, TrainerFailedError
+
+pytestmark = pytest.mark.filterwarnings("ignore:Detected call of")
 
 
 class RateReadingTask(CountingTask):
@@ -89,6 +93,81 @@ class SavingPlateauTask(RateUsingPlateauTask):
         return super().change_loss(loss)
 
 
-@pytest.mark.xfail(strict=True, raises=TrainerFailedError, reason="the state has the wrapper of `step`")
 def test_loss_can_save_its_scheduler():
-    build_scaled_run(SavingPlateauTask).train_windows()
+    expected = build_run(SavingPlateauTask, rate=0.3).train_windows()
+    assert_weights_close(build_scaled_run(SavingPlateauTask).train_windows(), expected)
+
+
+class GroupRateTask(CountingTask):
+    def build_optimizer(self, parameters):
+        return torch.optim.SGD(parameters, self.config["rate"])
+
+    def build_scheduler(self, optimizer, total_steps):
+        self.scheduler = ExponentialLR(optimizer, 0.9)
+        return self.scheduler
+
+    def change_loss(self, loss):
+        return loss * self.scheduler.optimizer.param_groups[0]["lr"]
+
+
+class LastRateTask(GroupRateTask):
+    def change_loss(self, loss):
+        return loss * self.scheduler.get_last_lr()[0]
+
+
+class LastPlateauRateTask(PlateauRateTask):
+    def change_loss(self, loss):
+        return super().change_loss(loss) * self.plateau.get_last_lr()[0]
+
+
+class ComputedRateKeyTask(CountingTask):
+    def build_optimizer(self, parameters):
+        self.optimizer, self.key = torch.optim.SGD(parameters, self.config["rate"]), "lr"
+        return self.optimizer
+
+    def change_loss(self, loss):
+        (group,) = self.optimizer.param_groups
+        group["lr"] *= 0.9
+        return loss * group[self.key]
+
+
+class LoweredLastRateTask(LastRateTask):
+    def change_loss(self, loss):
+        self.scheduler.optimizer.param_groups[0]["lr"] /= 2
+        return super().change_loss(loss) * self.scheduler.optimizer.param_groups[0]["lr"]
+
+
+class LoweredOptionTask(ComputedRateKeyTask):
+    def build_optimizer(self, parameters):
+        self.options = {"lr": self.config["rate"]}
+        return super().build_optimizer(parameters)
+
+    def change_loss(self, loss):
+        self.options["lr"] *= 0.5
+        self.optimizer.param_groups[0].update(lr=self.options["lr"])
+        return loss
+
+
+@pytest.mark.parametrize(
+    "task_class", [GroupRateTask, LastRateTask, LastPlateauRateTask, LoweredLastRateTask, LoweredOptionTask]
+)
+def test_loss_reads_the_scaled_rate_across_restores(task_class):
+    def restore_state(run):
+        if run.completed_steps:
+            run.replace_trainer()
+            run.send_request(messages.Restore(run.attempt, replace(plan, rate_change=None), DIGEST))
+
+    expected, run = build_run(task_class, rate=0.3).train_windows(), build_scaled_run(task_class)
+    plan = run.trainer._engine.plan
+    assert_weights_close(run.train_windows(before_window=restore_state), expected)
+
+
+class AssignedLastRateTask(LastRateTask):
+    def change_loss(self, loss):
+        self.scheduler.optimizer.param_groups[0]["lr"] = 0.01
+        return super().change_loss(loss)
+
+
+def test_code_that_assigns_a_rate_and_uses_the_last_one_is_refused():
+    with pytest.raises(TrainerFailedError, match="changed the 'lr' of parameter group 0"):
+        build_scaled_run(AssignedLastRateTask).train_windows()
