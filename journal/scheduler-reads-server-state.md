@@ -10,7 +10,7 @@ mattered only after step 4.
 
 **Fix.** Each update compares the numbers, flags and strings that the scheduler's functions name, and pauses the run if
 a server-side step has changed one. The same rule for the optimizer's hooks was rejected, because it refuses a hook that
-logs the step. That case is a known issue.
+logs the step. [It sees its own window](hook-reads-server-step.md).
 
 **Test.** tests/training/test_late_changes.py.
 

@@ -251,22 +251,6 @@ def test_new_leader_validates_before_its_task_has_a_state_dict():
     assert isinstance(*run.send_request(request), messages.EvaluationBegun)
 
 
-class SharedCounterHookTask(CountingTask):
-    def build_client_optimizer(self, parameters):
-        def set_rate(optimizer, *_):
-            optimizer.param_groups[0]["lr"] = 0.001 if self.step > CHANGE_STEP else 0.02
-
-        optimizer = self.build_optimizer(parameters)
-        optimizer.register_step_pre_hook(set_rate)
-        return optimizer
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a hook may only log what it reads")
-def test_hook_that_depends_on_the_server_side_step_count_is_refused_in_a_pipeline():
-    with pytest.raises(TrainerFailedError, match="depend on timing"):
-        build_run(SharedCounterHookTask, PipelineSettings(1, 2)).train_windows()
-
-
 class LayerScheduleTask(CountingTask):
     def build_server_model(self):
         self.server = super().build_server_model()

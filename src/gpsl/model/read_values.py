@@ -57,6 +57,18 @@ class ReadValues:
     def list_named_values(self, name: str) -> list[Any]:
         return [namespace[name] for _, namespace in self._namespaces.values() if name in namespace]
 
+    def list_variable_dicts(self) -> list[dict[str, Any]]:
+        """Return the namespaces of objects and modules. A plain dict may be assigned by a computed key."""
+        return [
+            namespace
+            for key, (_, namespace) in self._namespaces.items()
+            if isinstance(namespace, dict) and key not in self.reached_objects
+        ]
+
+    def list_names(self, namespace: Mapping[str, Any]) -> set[str]:
+        """Return the names in `namespace` that the code may read, and does not assign."""
+        return namespace.keys() & self._names
+
     def describe_scalars(self, is_read: Callable[[Mapping[str, Any], str], bool]) -> dict[str, str]:
         """Omit the containers, to which the code may only append."""
         return {
@@ -152,6 +164,10 @@ class ReadValues:
 
     def _add_namespace(self, path: str, namespace: Mapping[str, Any]) -> None:
         self._namespaces.setdefault(id(namespace), (path, namespace))
+
+
+def is_scalar(value: object) -> bool:
+    return isinstance(value, _SCALAR_TYPES)
 
 
 def describe_value(value: Any) -> str:

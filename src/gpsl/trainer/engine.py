@@ -21,6 +21,7 @@ from gpsl.trainer.client_guard import ClientGradientGuard, ClientHalfGuard
 from gpsl.trainer.client_update import ClientUpdater, TrainedWindow, WindowPosition
 from gpsl.trainer.cpu.threads import set_trainer_threads
 from gpsl.trainer.halves import SplitModel
+from gpsl.trainer.hook_values import HookValues
 from gpsl.trainer.longer_horizon import extend_saved_schedulers
 from gpsl.trainer.server_step import ServerTrainer, WindowBatches
 
@@ -50,6 +51,7 @@ class TrainingEngine:
         self._built_values: BuiltValues
         self._client_guard: ClientHalfGuard
         self._gradient_guard: ClientGradientGuard
+        self._hook_values: HookValues
         self._paired_window: Window | None = None
         """The last window of the server half, unless it had no staleness."""
 
@@ -99,6 +101,7 @@ class TrainingEngine:
             model.client.scheduler,
         )
         self._gradient_guard = ClientGradientGuard(model.client.model, model.server.model)
+        self._hook_values = HookValues(model.client.optimizer, plan.pipeline.pipeline_depth)
         self.server_trainer = ServerTrainer(model, self._training, plan.layout, self._device)
         self._reset_client_updater(plan.total_steps)
         if tree := trees.get("client_update"):
@@ -114,9 +117,10 @@ class TrainingEngine:
         if self.client_updater.restart_state and not delay_windows:
             self._restart_model(window.completed_steps)
         self.model.seed_private_generators(window.number)
-        losses, loss_curvature = yield from self.server_trainer.run_steps(
+        steps = self.server_trainer.run_steps(
             window.number, window.completed_steps, batches, self.client_updater.needs_loss_curvature
         )
+        losses, loss_curvature = yield from self._hook_values.track_steps(window.number, steps)
         self._gradient_guard.check_gradients()
         self.model.server.update_average(len(losses))
         position = WindowPosition(window.completed_steps, len(losses), delay_windows)
@@ -132,7 +136,10 @@ class TrainingEngine:
         """
         self._client_guard.check_server_steps()
         self._gradient_guard.check_gradients()
-        with self.model.isolate_client_update(window.number):
+        with (
+            self._hook_values.undo_later_steps(window.number),
+            self.model.isolate_client_update(window.number),
+        ):
             schedule = self.client_updater.apply_window(window, gradients)
         self._gradient_guard.clear_gradients()
         self._client_guard.record_update()

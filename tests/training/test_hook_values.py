@@ -1,0 +1,91 @@
+"""A client-side hook sees the values of its own window, however far the server half has run ahead."""
+
+import pytest
+import torch
+
+from gpsl.settings import PipelineSettings
+from gpsl.trainer.engine import Window
+from tests.training.reference import assert_weights_close
+from tests.training.test_known_issues import mark_known_issue
+from tests.training.test_late_changes import CHANGE_STEP, CountingTask, build_run
+
+WINDOW_COUNT, WINDOW_STEPS = 6, 2
+
+
+class SharedValueTask(CountingTask):
+    is_late = False
+
+    def __init__(self):
+        super().__init__()
+        self.call_count, self.scale, self.rates = 0, torch.ones(()), {"client": 0.02}
+
+    def change_loss(self, loss):
+        self.is_late, self.scale = True, self.scale / 2
+        self.call_count += 1
+        self.rates["client"] /= 2
+        return loss
+
+    def set_rate(self, optimizer, *_):
+        optimizer.param_groups[0]["lr"] = 0.001 if self.step > CHANGE_STEP else 0.02
+
+    def read_flag(self, optimizer, *_):
+        optimizer.param_groups[0]["lr"] = 0.001 if self.is_late else 0.02
+
+    def read_dict(self, optimizer, *_):
+        optimizer.param_groups[0]["lr"] = self.rates["client"]
+
+    def count_call(self, *_):
+        self.call_count += 1
+
+    def scale_gradient(self, gradient):
+        return gradient * self.scale
+
+    def build_client_optimizer(self, parameters):
+        optimizer, hook = torch.optim.SGD(parameters, 0.02), getattr(self, self.config["hook"])
+        if hook == self.scale_gradient:
+            parameters[0].register_hook(hook)
+        else:
+            optimizer.register_step_pre_hook(hook)
+        return optimizer
+
+
+def train_windows(hook, lead_steps):
+    """Run the server half up to `lead_steps` beyond each window before its update."""
+    run = build_run(SharedValueTask, PipelineSettings(WINDOW_STEPS, 3), hook=hook)
+    engine, trained_windows = run.trainer._engine, []
+    row_count = WINDOW_STEPS * run.settings.training.batch_size
+    activations, labels = (
+        memoryview(bytearray(row_count * row.row_bytes)) for row in (run.layout.activation, run.layout.label)
+    )
+
+    def run_server_steps():
+        for number in range(WINDOW_COUNT):
+            batches = engine.server_trainer.decode_batches(activations, labels, None, None)
+            window = Window(number, number * WINDOW_STEPS, max(0, number - 2), None)
+            trained_windows.append((yield from engine.train_server_half(window, batches)))
+            yield
+
+    steps, client = run_server_steps(), engine.model.client
+    for number in range(WINDOW_COUNT):
+        for _ in range(WINDOW_STEPS + (0 if number else lead_steps)):
+            next(steps, None)
+        engine.update_client_half(trained_windows[number], list(map(torch.ones_like, client.parameters)))
+    task = engine.model.task
+    return client.model.state_dict(), (task.step, task.is_late, task.call_count)
+
+
+@pytest.mark.parametrize("lead_steps", [1, 2, 4])
+@pytest.mark.parametrize(
+    "hook",
+    [
+        "set_rate",
+        "read_flag",
+        "scale_gradient",
+        "count_call",
+        mark_known_issue("read_dict", "dicts are not undone"),
+    ],
+)
+def test_hook_is_independent_of_timing(hook, lead_steps):
+    (weights, values), (expected_weights, expected_values) = (train_windows(hook, n) for n in (lead_steps, 0))
+    assert_weights_close(weights, expected_weights, 0)
+    assert values == expected_values
