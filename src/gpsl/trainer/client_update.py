@@ -229,13 +229,24 @@ class ClientUpdater:
         self._half.assign_gradients(gradients)
         self._half.clip_gradients()
         if rates is None:
-            with self._half.wrap_optimizer_step():
-                optimizer.step()
+            self._run_step(optimizer)
             return
         own_rates = [group["lr"] for group in optimizer.param_groups]
         for group, rate in zip(optimizer.param_groups, rates, strict=True):
             group["lr"] = rate
-        with self._half.wrap_optimizer_step():
-            optimizer.step()
+        self._run_step(optimizer)
         for group, rate in zip(optimizer.param_groups, own_rates, strict=True):
             group["lr"] = rate
+
+    def _run_step(self, optimizer: torch.optim.Optimizer) -> None:
+        try:
+            with self._half.wrap_optimizer_step():
+                optimizer.step()
+        except RuntimeError as error:
+            if "SparseAdam does not support dense gradients" not in str(error):
+                raise
+            raise TaskError(
+                "SparseAdam cannot train the client half: the sum of the clients' gradients is dense, also "
+                "with sparse=True, and does not show which rows a batch used; return Adam or Adagrad from "
+                "build_client_optimizer"
+            ) from error
