@@ -1,9 +1,11 @@
 """Tasks whose split training would drop a term, or round by a process's history, are refused or corrected."""
 
+import random
 import subprocess
 import sys
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 import torch
 from torch import nn
@@ -24,6 +26,14 @@ HOOKS = {
     "read tensor": lambda task, outputs: task.features.append(outputs),
     "unread tensor": lambda task, outputs: task.unread_values.append(outputs * outputs[0, 0].exp()),
     "rare mixing": lambda _, outputs: outputs[torch.randperm(2)] if torch.rand(()) < 0.2 else outputs,
+    "torch gate": lambda _, outputs: outputs[torch.randperm(2)] if torch.rand(1) < 0.001 else outputs,
+    "python gate": lambda _, outputs: outputs if random.random() < 0.999 else outputs.flip(0),
+    "numpy gate": lambda _, outputs: outputs.roll(1, 0) if np.random.rand() < 0.001 else outputs,
+    "uniform gate": lambda _, outputs: outputs.roll(1, 0) if np.random.uniform(0, 1) > 0.999 else outputs,
+    "integer gate": lambda _, outputs: outputs.flip(0) if random.randrange(1000) == 500 else outputs,
+    "rare noise": lambda _, outputs: outputs - torch.rand_like(outputs).log() * (random.random() < 0.001),
+    "stochastic depth": lambda _, outputs: outputs * (0.9 + torch.rand(len(outputs), 1)).floor(),
+    "rejection sampling": lambda _, outputs: outputs * next(x for x in iter(random.random, 1) if x > 0.5),
     "dropout": lambda _, outputs: nn.functional.dropout(outputs),
 }
 COMPILED_PROGRAM = """
@@ -137,6 +147,38 @@ def test_client_side_hook_that_split_training_would_change_is_refused(hook, mess
 
 
 @pytest.mark.parametrize(
+    "hook",
+    [
+        "torch gate",
+        "python gate",
+        "numpy gate",
+        "uniform gate",
+        pytest.param(
+            "integer gate",
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="integers are only sampled"
+            ),
+        ),
+    ],
+)
+def test_layer_that_mixes_once_in_a_thousand_passes_is_refused(hook):
+    functions = torch.rand, random.random, np.random.rand
+    with pytest.raises(TaskError, match="other samples"):
+        build_engine(hook).check_model(INPUTS[[0, 1]], INPUTS[[0, 2]])
+    assert functions == (torch.rand, random.random, np.random.rand)
+
+
+class SparseAdamTask(ConfigurableTask):
+    def build_client_optimizer(self, parameters):
+        return torch.optim.SparseAdam(parameters)
+
+
+def test_client_side_sparse_adam_is_refused_with_the_cause():
+    with pytest.raises(TrainerFailedError, match="also with sparse=True"):
+        SplitRun({}, task_name=f"{__name__}:SparseAdamTask").train_windows()
+
+
+@pytest.mark.parametrize(
     "task_class",
     [
         HelperTask,
@@ -150,7 +192,9 @@ def test_client_side_tensor_that_the_loss_reads_indirectly_is_refused(task_class
         build_engine("read tensor", task_class).check_model(INPUTS[[0, 1]], INPUTS[[0, 2]])
 
 
-@pytest.mark.parametrize("hook", ["unread tensor", "dropout"])
+@pytest.mark.parametrize(
+    "hook", ["unread tensor", "dropout", "rare noise", "stochastic depth", "rejection sampling"]
+)
 def test_harmless_client_side_hook_is_accepted(hook):
     engine = build_engine(hook)
     engine.check_model(INPUTS[[0, 1]], INPUTS[[0, 2]])

@@ -15,6 +15,7 @@ import torch
 from torch.utils._pytree import tree_map_only
 
 from gpsl.client.backward_check import check_backward_independence
+from gpsl.client.extreme_draws import ExtremeDraws
 from gpsl.client.graph_retention import is_graph_reusable, measure_graph_bytes
 from gpsl.client.model_check import (
     build_mutation_error,
@@ -49,6 +50,7 @@ MIN_RETAINED_PASS_S = 0.005
 """A forward pass of less CPU time is not worth the memory of its graph."""
 RANDOM_STATE_COUNT = 48
 """A random layer may mix samples only in some passes, and half the permutations of two rows move neither."""
+RARE_BRANCH_STATE_COUNT = 12
 
 
 class PassMismatchError(TaskError, DataError):
@@ -168,10 +170,13 @@ class ClientEngine:
     def check_model(self, inputs: Any, other_inputs: Any, further_pairs: Iterable[Any] = ()) -> None:
         """Refuse a model that split training would change. The batches share the first of two samples."""
         check_repeatability(self._model, self._run_probe, inputs)
-        for index in range(RANDOM_STATE_COUNT if self._draws_random_numbers(inputs) else 1):
+        is_random = self._draws_random_numbers(inputs)
+        for index in range(RANDOM_STATE_COUNT if is_random else 1):
             check_sample_independence(
                 functools.partial(self._run_probe, key=(0, 0, index)), inputs, other_inputs
             )
+        if is_random:
+            self._check_rare_branches(inputs, other_inputs)
         for pair in (other_inputs, *further_pairs):
             self._check_sample_pair(pair)
         self._duplicates_single_row |= has_row_count(inputs, 2) and not self._accepts_single_row(inputs)
@@ -184,6 +189,22 @@ class ClientEngine:
         self.is_model_checked = True
         if self.device.type == "cpu" and self._parameters:  # An accelerator has less memory and more speed.
             self._probe_graph(inputs, other_inputs)
+
+    def _check_rare_branches(self, inputs: Any, other_inputs: Any) -> None:
+        """Refuse a model that mixes samples if a uniform random number is very low or very high."""
+        for draws in map(ExtremeDraws, (False, True)):
+            for index in range(RARE_BRANCH_STATE_COUNT):
+                run_probe = functools.partial(self._run_probe, key=(0, 0, index))
+                try:
+                    check_sample_independence(
+                        functools.partial(draws.run_pass, run_probe), inputs, other_inputs
+                    )
+                except TaskError:
+                    raise
+                except Exception:  # The step that takes such a branch reports it.
+                    break
+                if not draws.draw_count:
+                    return
 
     def _check_sample_pair(self, inputs: Any) -> None:
         """Refuse a model in which either of the two samples affects the other, as the longer sequence may."""
