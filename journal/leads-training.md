@@ -3,8 +3,8 @@
 | Lead | Outcome |
 | --- | --- |
 | A value that a client-side scheduler shares changes after step 4 | [Refused](scheduler-reads-server-state.md) |
-| The same with a client-side optimizer's hook | Open, and a known issue. It needs an explicit `pipeline_depth` above 1. |
-| An object read under another name, a flag read only in evaluation, an extension's statics, after step 4 | No new attempt: the trainer has no name or value to compare. docs/tasks.md states the limit. |
+| The same with a client-side optimizer's hook | [Fixed for assigned attributes and globals](hook-reads-server-step.md) |
+| An object read under another name, a flag read only in evaluation, an extension's statics, after step 4 | The first two are reproduced in one process (tests/training/test_unwatched_state.py), and are a known issue. No fix was attempted: observing unnamed objects would refuse log writers, and an extra pass in evaluation mode would advance the model's counters. An extension's statics have no value to compare. |
 | A penalty that begins after step 4 | [Refused](late-penalty-dropped.md) |
 | An upgrade between 0.2.0's verdict and its restart | [Fixed](upgrade-interrupts-restart.md) |
 | The plain loop fails twice | [Refused](failed-check-is-skipped.md) |
@@ -12,7 +12,7 @@
 | Validation rolls back a large global | [Fixed](validation-rolls-back-global.md) |
 | A generator in a scheduler's closure | [Fixed](scheduler-generator-unseeded.md) |
 | The build omits bfloat16 | [Fixed](build-omits-bfloat16.md) |
-| Rare mixing of samples is accepted | Unchanged. At the usual probability of 0.5 it [escapes once in a million seeds](random-mixing-accepted.md), and no number of probes excludes every probability. |
+| Rare mixing of samples is accepted | [Refused if a uniform number decides](random-mixing-accepted.md) |
 | A continuation is refused before a trial's verdict | Unchanged. It needs `automatic_schedule`, and works after the verdict. |
 | A continuation refuses data without ids that was replaced as a whole | Unchanged. The client cannot tell it from changed data that still has the borrowed samples. |
 | Master weights are refused | [Fixed](master-weights-refused.md) |
@@ -27,7 +27,7 @@
 | `hf:` weights fail with "timeout is too large" | Not gpsl. With `HF_HUB_ETAG_TIMEOUT=1500000000`, a second plain `hf_hub_download` after 7 s fails alike: httpcore2 passes that timeout to `epoll` when it connects. |
 | `continue_keeps_old_code`: `run continue` with unchanged limits does not import edited files | [Refused](continue-keeps-old-code.md) |
 | Attributes on parameters; `scale_grad_by_freq`; Lookahead | [Fixed](parameter-hook-lost-in-failover.md); [refused](padded-pooling-mixes-samples.md); [fixed](lookahead-loses-slow-weights.md) |
-| A client-side `SparseAdam` is refused | Unchanged. The masked sum is dense, and cannot tell an unused row from a gradient of 0, so the result would differ silently. |
+| A client-side `SparseAdam` is refused | [Right, and now explained](sparse-adam-refusal-misleads.md) |
 | `get_last_lr()`, or a setter's computed key, under `--lr-factor` | Reproduced: with a factor of 3, a bias differs by up to 0.012 from a run at 3 times the rate. Open. |
 | A list that the Task shares with an inner scheduler or a helper | Reproduced, also without a failover, because every run begins with a restore. Open. |
 | A stateful closure in a scheduler's helper | Refused if it affects the first steps. Reproduced across a failover if its effect begins at step 7. Open. |

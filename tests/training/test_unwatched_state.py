@@ -1,0 +1,82 @@
+"""State that first changes after the leader's check, each beside a control that is refused."""
+
+import hashlib
+
+import pytest
+import torch
+from torch import nn
+
+import gpsl
+from tests.training.tasks import CLASSES, CUT, FEATURES
+from tests.training.test_common_recipes import evaluate_batches
+from tests.training.test_known_issues import mark_known_issue
+from tests.training.test_late_changes import CountingTask, assert_same_weights, build_run
+from tests.training.test_trainer import TrainerFailedError
+
+
+class HashTask(CountingTask):
+    def __init__(self):
+        super().__init__()
+        self.hasher = hashlib.sha256()
+
+
+class NamedHashTask(HashTask):
+    def change_loss(self, loss):
+        self.hasher.update(b"step")
+        return loss * self.hasher.digest()[0] / 256
+
+
+class ComputedNameTask(HashTask):
+    def change_loss(self, loss):
+        state = getattr(self, "HASHER".lower())
+        state.update(b"step")
+        return loss * state.digest()[0] / 256
+
+
+@pytest.mark.parametrize(
+    "task_class", [NamedHashTask, mark_known_issue(ComputedNameTask, "no query names it")]
+)
+def test_changing_extension_object_is_refused_or_restored(task_class):
+    try:
+        assert_same_weights(task_class)
+    except TrainerFailedError as error:
+        assert "'hasher'" in str(error)
+
+
+class FlagModel(nn.Module):
+    def __init__(self, is_read_in_training):
+        super().__init__()
+        self.is_read_in_training, self.doubles_inputs = is_read_in_training, False
+        self.stem, self.head = nn.Linear(FEATURES, CUT), nn.Linear(CUT, CLASSES)
+
+    def forward(self, inputs):
+        if (self.is_read_in_training or not self.training) and self.doubles_inputs:
+            inputs = 2 * inputs
+        return self.head(self.stem(inputs))
+
+
+class FlagTask(CountingTask):
+    def build_client_model(self):
+        return gpsl.split_model(FlagModel(self.config["is_read_in_training"]), "stem")[0]
+
+    def build_server_model(self):
+        self.model = FlagModel(self.config["is_read_in_training"])
+        return gpsl.split_model(self.model, "stem")[1]
+
+    def change_loss(self, loss):
+        self.model.doubles_inputs = True
+        return loss
+
+
+@pytest.mark.parametrize("is_read_in_training", [True, mark_known_issue(False, "only steps are compared")])
+def test_flag_before_the_cut_is_refused_or_reaches_validation(is_read_in_training):
+    run, model = build_run(FlagTask, is_read_in_training=is_read_in_training), FlagModel(False).eval()
+    try:
+        weights = run.train_windows()
+    except TrainerFailedError as error:
+        assert "state that training has changed" in str(error)
+        return
+    model.load_state_dict({name.partition(".")[2]: tensor for name, tensor in weights.items()})
+    inputs, labels = run.batches[0]
+    expected = torch.nn.functional.cross_entropy(model(2 * inputs), labels).item()
+    assert evaluate_batches(run, run.batches[:1])["loss"] == pytest.approx(expected)
