@@ -16,6 +16,5 @@ from the client's wait: at most 5 timeouts between two replies, and nothing afte
 **Cost.** One more message in client protocol 4. A client that keeps loading and crashing holds training for up to
 6 timeouts instead of 1. A new leader counts those from 0.
 
-**Still open.** The report needs a session. A failover ends that, as does a new request after 4 silent heartbeat intervals,
-and the client cannot reconnect between two calls. A bandwidth limit's relay cannot forward the report then either.
+The report [no longer needs a session](slow-loads-without-session.md).
 An evaluation that training does not wait for keeps its own timeout, and lists such a client as missing.

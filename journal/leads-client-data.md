@@ -20,7 +20,7 @@
 | DICOM values beyond BitsStored | [Fixed](dicom-values-beyond-bits-stored.md). Signed values from 0 to 2^BitsStored - 1 are no bug: they validly encode negative values. |
 | The order probes time a client out, and alias with the search | [Both fixed](order-probes-time-out-large-client.md) |
 | The estimate of chance matches has no timeout | [Fixed](search-timeout-hides-full-shuffle.md) |
-| The searches for tail and borrowed samples have no timeout | Open. Without ids, any unread candidate may be the sample, so a search that stops early repeats samples. Test: tests/client/test_order_probes.py. |
+| The searches for tail and borrowed samples have no timeout | A search that stops early repeats samples, so it [counts as progress](slow-loads-without-session.md) instead. |
 | A stored random split of 0.3.0 stays optimistic | [Open](upgrade-changes-stored-split.md). After k epochs of a 20% split, only 0.2^k of the samples are untrained, so no true validation set is left. Test: tests/client/test_former_split.py. |
 | One or two nonzero labels in another unit | Open. They equal valid rare labels, which must not hold a client. Test: tests/client/test_sample_defects.py. |
 | A `ConcatDataset` adds one order probe for each part | Fixed: 64 parts at most |

@@ -12,5 +12,8 @@ With 16 replaced probes, that takes 44% of the rows.
 
 **Cost.** Such a search has the limits of a complete one: it misses a shuffle that changes every input too.
 
-**Still open.** A search that covers fewer rows cannot distinguish the two, and refuses. Accepting would
-repeat and omit samples silently. Sample ids avoid the refusal.
+**Second fix.** A client now [reports a search's progress](slow-loads-without-session.md), so instead of refusing it searches those rows,
+if they are at most 20 times as many as it has read. That takes up to twice `departure_timeout_s` for each check.
+
+**Still open.** A larger dataset is refused. A shuffled one differs from it only in the rows to which the probed samples moved, so no check
+can accept it after reading fewer rows, and a client that reads for hours is dropped anyway. Sample ids avoid the refusal.

@@ -18,6 +18,10 @@ class TaskError(GpslError):
     """The user's Task failed to import, raised an exception or returned an unsupported value."""
 
 
+class DatasetLoadError(TaskError):
+    """A client cannot load an epoch. It returns only after a load has succeeded, so this is an outage."""
+
+
 class DivergenceError(TaskError):
     """A loss or a trained value is not finite."""
 

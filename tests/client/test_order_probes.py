@@ -197,23 +197,6 @@ def test_estimate_of_chance_matches_ends_before_the_departure_timeout(tmp_path, 
     assert SlowSamples.elapsed_s - started_at < ClusterSettings().departure_timeout_s / 4
 
 
-@pytest.mark.xfail(strict=True, reason="a search that stops early could repeat a sample")
-@pytest.mark.parametrize("is_continued", [False, True])
-def test_search_for_boundary_samples_ends_before_the_departure_timeout(tmp_path, is_continued):
-    def load_dataset(client):
-        return SlowSamples(random.Random(len(allocations)).sample(range(4000), 4000))
-
-    allocations = []
-    worker = start_worker(tmp_path, 2, load_dataset=load_dataset)
-    worker._engine.training = msgspec.structs.replace(worker._engine.training, batch_size=2000)
-    allocations.append(open_epoch(worker, 2 if is_continued else 1, head_count=100 * is_continued))
-    if is_continued:
-        request_rows(worker, allocations[0], range(100), is_head=True)
-    started_at = SlowSamples.elapsed_s
-    open_epoch(worker, 2, allocations[0], range(100))
-    assert SlowSamples.elapsed_s - started_at < ClusterSettings().departure_timeout_s
-
-
 def test_outage_during_the_label_probes_hides_no_outlier(tmp_path, monkeypatch):
     class LargeLabels(FailingSamples):
         def __getitem__(self, index):
@@ -229,7 +212,11 @@ def test_outage_during_the_label_probes_hides_no_outlier(tmp_path, monkeypatch):
 
 @pytest.mark.parametrize(
     "row_count",
-    [200, pytest.param(4100, marks=pytest.mark.xfail(strict=True, raises=DataError, reason="4% searched"))],
+    [
+        200,
+        4100,
+        pytest.param(50_000, marks=pytest.mark.xfail(strict=True, raises=DataError, reason="needs an hour")),
+    ],
 )
 def test_search_timeout_does_not_refuse_new_inputs_and_labels(tmp_path, monkeypatch, row_count):
     monkeypatch.setattr(sample_search, "time", Mock(monotonic=lambda: SlowSamples.elapsed_s))
@@ -241,3 +228,13 @@ def test_search_timeout_does_not_refuse_new_inputs_and_labels(tmp_path, monkeypa
 
     worker = start_worker(tmp_path, epochs=2, load_dataset=load_dataset)
     assert open_epoch(worker, 1, open_epoch(worker, 0), [0]).sample_count == row_count
+
+
+def test_extended_search_finds_a_reordering(tmp_path, monkeypatch):
+    monkeypatch.setattr(sample_search, "time", Mock(monotonic=lambda: SlowSamples.elapsed_s))
+    for shift in range(1, 20, 2):
+        reader = RowReader(dataset := SlowBinarySamples(range(4100)), start_worker(tmp_path)._engine)
+        former = sample_search.compute_fingerprints(reader, range(0, 4000, 201))
+        dataset.shift = shift
+        current = sample_search.compute_fingerprints(reader, list(former))
+        assert sample_search.has_moved_rows(former, current, reader, has_same_ids=False)

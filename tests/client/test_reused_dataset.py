@@ -149,7 +149,8 @@ def list_calls_after_restart(directory):
         return NumberedSamples(range(80, 100))
 
     def report_load(_):
-        calls.append("report")
+        if calls[-1] != "report":  # The samples of the checks are reported too.
+            calls.append("report")
 
     for epoch in range(2):
         calls = []
@@ -168,5 +169,6 @@ def test_restarted_client_loads_the_training_data_first(tmp_path):
 
 
 def test_restarted_client_reports_each_load(tmp_path):
-    calls = [call for call in list_calls_after_restart(tmp_path) if call != "validation"]
-    assert calls == [0, "report", 1, "report"]
+    calls = list_calls_after_restart(tmp_path)
+    assert [call for call in calls[::2] if call != "validation"] == [0, 1]
+    assert calls[1::2] == ["report"] * len(calls[::2])

@@ -2,13 +2,16 @@
 
 import asyncio
 import signal
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 import torch
 
+from gpsl.client.protocol import ClientProtocol
 from gpsl.client.row_reader import RowReader
-from gpsl.errors import TaskError
+from gpsl.errors import ConfigurationError, TaskError
+from gpsl.protocol import client_messages as wire
 from tests.cli.image_task import IMAGE_SIZE, ImageTask
 from tests.client.test_sample_identity import NumberedSamples, get_numbers, open_epoch, request_rows
 from tests.client.test_worker import run_validation, start_worker
@@ -127,3 +130,15 @@ def test_load_dataset_that_changes_the_client_model_is_refused(tmp_path, monkeyp
     worker = start_worker(tmp_path, load_dataset=load_dataset)
     with pytest.raises(TaskError, match=r"load_dataset changed the client model's '.*weight'"):
         open_epoch(worker, 0)
+
+
+@pytest.mark.parametrize("error", [ConfigurationError("labels.csv, line 3"), ValueError("line 3")])
+def test_failed_load_of_a_dataset_is_an_outage(tmp_path, error):
+    worker = start_worker(tmp_path, load_dataset=Mock(side_effect=error))
+    with pytest.raises(TaskError, match="line 3") as failure:
+        open_epoch(worker, 0)
+    protocol = ClientProtocol("clinic", environment := Mock(), Mock())
+    protocol.leader = 0
+    protocol._handle_failure(failure.value)
+    problem = wire.Problem(f"{type(error).__name__}; see the client's log", is_outage=True)
+    environment.send.assert_called_once_with(0, problem)

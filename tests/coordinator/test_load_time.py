@@ -19,17 +19,20 @@ from tests.coordinator.test_gateway import (  # noqa: F401
 TIMEOUT_S = 30
 
 
-def find_timeout_s(duration_s, problems=(), reply_times=()):
+def find_timeout_s(duration_s, problem_times=(), reply_times=()):
     """Return when a client times out that reports a load of `duration_s` every 20 s."""
     leader, timers = Mock(), ClientTimers(0)
     leader._run.settings.cluster.departure_timeout_s = TIMEOUT_S
-    leader.membership.timers, leader.membership.problems = timers, problems
+    leader.membership.timers, leader.membership.problems = timers, {}
     for now in (tick / 4 for tick in range(4000)):
         timers.advance_time(now, {0}, TIMEOUT_S)
         if timers.find_timeouts([0], TIMEOUT_S):
             return now
         if now and now % 20 == 0:
             RunLeader._handle_client_event(leader, 0, wire.DatasetLoaded(duration_s))
+        if now in problem_times:
+            leader.membership.problems[0] = "TaskError"
+            RunLeader._handle_client_event(leader, 0, wire.Problem("TaskError"))
         if now in reply_times:
             timers.record_progress(0)
     return None
@@ -47,14 +50,16 @@ def test_fast_load_postpones_the_timeout_only_by_its_duration():
     assert find_timeout_s(0.25) == TIMEOUT_S + 0.25
 
 
-def test_loads_after_a_reported_problem_do_not_postpone_the_timeout():
-    assert find_timeout_s(20, problems={0: "TaskError"}) == TIMEOUT_S
+def test_loads_that_end_in_another_problem_do_not_postpone_the_timeout():
+    assert find_timeout_s(20, problem_times=range(0, 1000, 20)) == TIMEOUT_S
 
 
-@pytest.mark.parametrize(
-    "has_new_attempt",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="a silent session is aborted"))],
-)
+@pytest.mark.parametrize("problem_time", [0, 50])
+def test_loads_beside_a_single_problem_postpone_the_timeout(problem_time):
+    assert find_timeout_s(20, problem_times=[problem_time]) == (MAX_LOAD_TIMEOUTS + 1) * TIMEOUT_S
+
+
+@pytest.mark.parametrize("has_new_attempt", [False, True])
 def test_report_of_a_slow_load_reaches_the_leader(gateway, events, has_new_attempt):  # noqa: F811
     connect_client(gateway, build_join())
     peer = gateway._sessions[0]

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from torch.utils.data import Dataset
@@ -24,7 +24,7 @@ class DatasetSource:
     is_split_random: bool = False
     """Whether the validation set depends on the random state, which every epoch must then repeat."""
     on_load: Callable[[float], None] | None = None
-    """Receives the duration in seconds of each `load_dataset` call that returns."""
+    """Receives the duration in seconds of each call of a dataset method that returns."""
     _deterministic_epoch: int | None = None
     """The epoch that was loaded last, if loading it drew no random numbers."""
     _last_call: tuple[int, int] | None = None
@@ -92,11 +92,8 @@ class DatasetSource:
         task, initial_states = self.engine.task, self._seed_construction(seed_epoch)
         attributes = dict(vars(task))
         self._last_call, self.engine.last_loaded_epoch = None, epoch
-        started_at = time.monotonic()
-        with self.engine.forbid_weight_changes("load_dataset"):
+        with self._report_duration(), self.engine.forbid_weight_changes("load_dataset"):
             dataset = task.load_dataset(dataclasses.replace(self.context, epoch=epoch))
-        if self.on_load:
-            self.on_load(time.monotonic() - started_at)
         self._last_call = epoch, seed_epoch
         if any(attributes.get(name, value) is not value for name, value in vars(task).items()):
             self.engine.loaded_clients.clear()
@@ -113,9 +110,17 @@ class DatasetSource:
 
     def _call_load_validation_dataset(self) -> Dataset[Any] | None:
         try:
-            return self.engine.task.load_validation_dataset(self.context)
+            with self._report_duration():
+                return self.engine.task.load_validation_dataset(self.context)
         except (SystemExit, asyncio.CancelledError) as error:
             raise convert_base_exception(error) from error
+
+    @contextlib.contextmanager
+    def _report_duration(self) -> Iterator[None]:
+        started_at = time.monotonic()
+        yield
+        if self.on_load:
+            self.on_load(time.monotonic() - started_at)
 
     def _get_seed_epoch(self, epoch: int) -> int:
         return 0 if self.is_split_random else epoch

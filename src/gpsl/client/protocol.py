@@ -23,7 +23,7 @@ import msgspec
 from gpsl.client.sample_errors import describe_kind, iterate_causes
 from gpsl.client.sample_list import SampleListChangedError
 from gpsl.client.uploads import UploadQueue
-from gpsl.errors import SAMPLE_LIST_CHANGED, ConfigurationError, DataError, GpslError
+from gpsl.errors import SAMPLE_LIST_CHANGED, ConfigurationError, DataError, DatasetLoadError, GpslError
 from gpsl.ledger.chain import LINK_BYTES, ChainError, ChainStore, count_valid_links, read_link
 from gpsl.ledger.commands import Allocation, Withdrawal
 from gpsl.protocol import client_messages as wire
@@ -133,9 +133,6 @@ class ClientProtocol:
         self._is_leaving = True
         self._discard_work()
         self._send(wire.Leave("announced"))
-
-    def report_load(self, duration_s: float) -> None:
-        self._send(wire.DatasetLoaded(duration_s))
 
     def handle_connected(self, replica: int) -> None:
         self._connection_times[replica] = self._environment.get_time()
@@ -425,7 +422,8 @@ class ClientProtocol:
             else f"{_describe_kind(error)}; see the client's log"
         )
         is_outage = any(
-            isinstance(cause, DataError | OSError | MemoryError) for cause in iterate_causes(error)
+            isinstance(cause, DataError | DatasetLoadError | OSError | MemoryError)
+            for cause in iterate_causes(error)
         )
         self._send(wire.Problem(detail[: wire.MAX_DETAIL_CHARACTERS], is_outage))
         if isinstance(error, ChainError):

@@ -41,6 +41,8 @@ class RowReader:
         self.order_error: str | None = None
         self.pending_order_check: Callable[[], str | None] | None = None
         """Returns the new `order_error`. It raises during an outage, and is then repeated."""
+        self.on_load: Callable[[float], None] | None = None
+        """Receives the duration in seconds of each sample load of a check or a search."""
         base_timeout_s = max(engine.departure_timeout_s, MIN_BASE_TIMEOUT_S)
         self.probe_timeout_s = PROBE_TIMEOUT_FRACTION * base_timeout_s
         self.search_timeout_s = SEARCH_TIMEOUT_FRACTION * base_timeout_s

@@ -21,6 +21,7 @@ import msgspec
 import torch
 
 from gpsl.client.engine import ClientEngine
+from gpsl.client.load_reporter import LoadReporter
 from gpsl.client.pass_cache import PassCache
 from gpsl.client.protocol import ClientProtocol, Priority, Worker
 from gpsl.client.replica_addresses import ReplicaAddresses
@@ -115,6 +116,14 @@ class Dialer:
         self._connector = connector or Connector()
         self._compression_budget: CpuBudget | None = CpuBudget()
 
+    def is_frozen(self, replica: int) -> bool:
+        """Return whether a simulated fault blocks the traffic to `replica`."""
+        return False
+
+    def build_direct_dialer(self) -> "Dialer":
+        """Return one that any thread's event loop can use, since it has no bandwidth limit and no delay."""
+        return Dialer(self._connector.copy_without_limiter())
+
     def create_connection(
         self, replica: int, on_message: Callable[[Any], None], on_close: Callable[[Exception | None], None]
     ) -> Connection:
@@ -165,6 +174,7 @@ class ClientRunner:
         self._timer = HeartbeatTimer(interval_s, self._handle_heartbeat_timer)
         ca_digest = hashlib.sha256(config.credentials.ca_path.read_bytes()).hexdigest()
         self._addresses = ReplicaAddresses(config.replicas, ca_digest, config.state_directory)
+        self._load_reporter = LoadReporter(self._connect_directly, self._list_reachable_addresses)
         self._is_stopped = False
         self._failure_counts: Counter[int] = Counter()
         self._tasks: dict[int, asyncio.Task[None]] = {}
@@ -233,7 +243,7 @@ class ClientRunner:
             config.records_directory,
             derive_salt(config.credentials.key_path.read_bytes()),
             config.syncs_records,
-            self.protocol.report_load,
+            lambda duration_s: self._load_reporter.add_load(duration_s, self._timer.interval_s),
         )
         if self._worker:
             worker.adopt_datasets(self._worker)
@@ -245,6 +255,22 @@ class ClientRunner:
             self._recent_failures.append(str(error))
             logger.error("client %s: %s", self.protocol.name, error)
         self._on_failure(error)
+
+    def _list_reachable_addresses(self) -> list[tuple[int, tuple[str, int]]]:
+        return [
+            (replica, address)
+            for replica in self._addresses.replicas.addresses
+            if not self._dialer.is_frozen(replica)
+            for address in self._addresses.list_candidates(replica)
+        ]
+
+    async def _connect_directly(
+        self, replica: int, address: tuple[str, int], on_event: Callable[[Any], None]
+    ) -> Connection:
+        dialer = self._dialer.build_direct_dialer()
+        connection = dialer.create_connection(replica, on_event, on_event)
+        await dialer.open_connection(replica, address, self._tls_context, connection)
+        return connection
 
     def _defer_upload(self, priority: Priority, job: Iterator[None]) -> Iterator[None]:
         """Start a forward pass only when the last one's activations are mostly sent.

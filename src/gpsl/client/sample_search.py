@@ -21,6 +21,8 @@ from gpsl.model.tensors import encode_tensor
 
 MAX_SEARCHED_ROWS = 4096
 MIN_ROWS_BEFORE_TIMEOUT = 20
+MAX_SEARCH_EXTENSION = 20
+"""Twice `departure_timeout_s`. The client reports its progress meanwhile."""
 SIGNATURE_GROUP_ROWS = 6
 MAX_CONTROL_ROWS = 512
 MAX_COINCIDENCE_PROBABILITY = 1e-4
@@ -92,8 +94,8 @@ def has_moved_rows(
 ) -> bool:
     """Distinguish a reordering from a new transform: a replaced sample is at another row of `reader`.
 
-    If the search times out before it can rule a reordering out, a row that has another row's former label
-    counts as moved, unless `has_same_ids`.
+    If the search times out, and a row has another row's former label, a second search must rule a reordering
+    out, unless `has_same_ids`. If that needs over `MAX_SEARCH_EXTENSION` times the rows, the row has moved.
     """
     replaced = {former[row] for row in current if former[row][:_HASH_BYTES] != current[row][:_HASH_BYTES]}
     if not replaced or has_same_labels(former, current):
@@ -107,11 +109,17 @@ def has_moved_rows(
         if fingerprint in replaced:
             return True
         searched_count += 1
-    if (1 - searched_count / reader.row_count) ** len(replaced) < MAX_COINCIDENCE_PROBABILITY:
+    required_count = math.ceil(reader.row_count * (1 - MAX_COINCIDENCE_PROBABILITY ** (1 / len(replaced))))
+    if searched_count >= required_count or time.monotonic() <= deadline or has_same_ids:
         return False
     labels = {fingerprint[_HASH_BYTES:] for fingerprint in former.values()}
     with_former_label = {row: value for row, value in current.items() if value[_HASH_BYTES:] in labels}
-    return time.monotonic() > deadline and not has_same_ids and _has_changed_label(former, with_former_label)
+    if not _has_changed_label(former, with_former_label):
+        return False
+    if required_count > MAX_SEARCH_EXTENSION * searched_count:
+        return True
+    rows = draw_rows(range(reader.row_count), required_count)
+    return any(fingerprint in replaced for _, fingerprint in _iterate_fingerprints(reader, rows, math.inf))
 
 
 def estimate_match_probability(
@@ -164,11 +172,14 @@ def _iterate_fingerprints(
         for index, row in enumerate(rows):
             if index >= MIN_ROWS_BEFORE_TIMEOUT and time.monotonic() > deadline:
                 return
+            started_at = time.monotonic()
             try:
                 fingerprint = b"".join(map(_hash_values, reader.load_rows(np.array([row]), "fingerprint")))
             except Exception as error:  # Training or validation reports the sample.
                 raise_if_host_error(error)
             else:
+                if reader.on_load:
+                    reader.on_load(time.monotonic() - started_at)
                 yield row, fingerprint
 
 

@@ -52,7 +52,7 @@ from gpsl.client.sample_loader import (
 from gpsl.client.sample_search import compute_fingerprints, find_samples
 from gpsl.client.sealed_labels import SealedLabels
 from gpsl.client.validation_split import CheckedDatasets
-from gpsl.errors import DataError, TaskError
+from gpsl.errors import DataError, DatasetLoadError, TaskError
 from gpsl.ledger.chain import ChainFile
 from gpsl.ledger.commands import Allocation, Withdrawal
 from gpsl.ledger.layout import RowType
@@ -83,6 +83,8 @@ class _EpochData:
     """Those of `current_list`, once an inventory has reported them."""
     label_magnitude: float = 0.0
     has_repeated_label_probes: bool = False
+    found_samples: list[int] | None = None
+    """The indices of the boundary step's samples. Their search may outlast the inventory's connection."""
     allocation: Allocation | None = None
     committed_list: SampleList = dataclasses.field(init=False)
     order: Array = dataclasses.field(init=False)
@@ -209,11 +211,15 @@ class ClientWorker:
         previous_tail, tail = list[int](), list[int]()
         if previous_allocation and previous_allocation.epoch == request.epoch:
             previous_tail = self._build_head(previous_allocation)
-            tail, unreadable = self._find_borrowed_samples(previous_allocation, previous_tail, data), set()
+            if data.found_samples is None:
+                data.found_samples = self._find_borrowed_samples(previous_allocation, previous_tail, data)
+            tail, unreadable = data.found_samples, set()
         elif previous_allocation and request.tail_positions:
             previous = self._open_allocation(previous_allocation)
             previous_tail = previous.order[request.tail_positions].tolist()
-            tail = self._find_tail_samples(request.epoch, previous_tail, previous, data)
+            if data.found_samples is None:
+                data.found_samples = self._find_tail_samples(request.epoch, previous_tail, previous, data)
+            tail = data.found_samples
         seed = self._engine.training.get_order_seed()
         return wire.Inventory(
             request.request_id,
@@ -407,10 +413,16 @@ class ClientWorker:
         return list(map(int, data.committed_list.get_rows(data.order[request.tail_positions])))
 
     def _load_epoch(self, epoch: int, previous_count: int = 0, tail_rows: Sequence[int] = ()) -> _EpochData:
-        with self._preserve_orders(epoch - 1, tail_rows), convert_task_errors("load_dataset"):
-            dataset = self._datasets.load_training_dataset(epoch, previous_count)
-            loader = SampleLoader(dataset, self._engine)
-        samples = self._list_samples(loader)
+        try:
+            with self._preserve_orders(epoch - 1, tail_rows), convert_task_errors("load_dataset"):
+                dataset = self._datasets.load_training_dataset(epoch, previous_count)
+                loader = SampleLoader(dataset, self._engine)
+            samples = self._list_samples(loader)
+        except TaskError as error:
+            if type(error) is not TaskError:
+                raise
+            raise DatasetLoadError(*error.args) from error.__cause__
+        loader.on_load = self._source.on_load
         record_initial_order(loader, samples)
         self._epochs = {index: data for index, data in self._epochs.items() if abs(index - epoch) == 1}
         for other in (data.loader for data in self._epochs.values()):

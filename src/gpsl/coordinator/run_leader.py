@@ -449,7 +449,7 @@ class RunLeader:
                 if event.reason == "announced" and self.pipeline and self.changes.repeats_sealed_windows:
                     self.pipeline.requests.repeat_requests(client)  # It has discarded them.
                 self.membership.handle_leave(client, event)
-            case wire.DatasetLoaded() if client not in self.membership.problems:
+            case wire.DatasetLoaded():
                 timeout_s = self._run.settings.cluster.departure_timeout_s
                 self.membership.timers.record_load(client, event.duration_s, timeout_s)
             case wire.ReturnRequest():
@@ -458,6 +458,7 @@ class RunLeader:
                 self._handle_client_event(client, wire.Leave("sample_list_changed"))
             case wire.Problem():
                 self.membership.report_problem(client, event.detail, event.is_outage)
+                self.membership.timers.record_problem(client)
                 if event.detail.startswith(PASS_MISMATCH) and self.reports.allow_new_attempt(client):
                     self.discard_speculation()
             case wire.ValidationReply() if self.evaluation and self.evaluation.expects_reply(client, event):

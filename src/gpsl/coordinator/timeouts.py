@@ -2,7 +2,7 @@
 
 Rules:
 - A client has a timer for its silence, and one for the time that a request has waited for it.
-- Completed `load_dataset` calls do not count as waiting, up to `MAX_LOAD_TIMEOUTS`.
+- Completed loads do not count as waiting, up to `MAX_LOAD_TIMEOUTS`, except those between two problems.
 - A failover restarts a timer that the client has reset during the ending term.
 - The next leader inherits any other timer, so failovers cannot postpone a departure for ever. The client
   keeps half of the time that it had left when the ending term began, to reconnect and to start again.
@@ -72,6 +72,8 @@ class ClientTimers:
     def __init__(self, now: float, inherited: RecordTimers | None = None) -> None:
         self._last_tick = now
         self._excluded_load_s: dict[int, float] = {}
+        self._revocable_load_s: dict[int, float] = {}
+        """What has been excluded since a client's problem, which it has not overcome yet."""
         self._begin_term(inherited or RecordTimers())
 
     def record_contact(self, client: int) -> None:
@@ -82,6 +84,7 @@ class ClientTimers:
         self.record_contact(client)
         self._waits.reset_timer(client)
         self._excluded_load_s.pop(client, None)
+        self._revocable_load_s.pop(client, None)
 
     def record_load(self, client: int, duration_s: float, timeout_s: float) -> None:
         self.record_contact(client)
@@ -89,7 +92,17 @@ class ClientTimers:
         duration_s = min(MAX_LOAD_TIMEOUTS * timeout_s - excluded_s, duration_s)
         if duration_s > 0 and client in self._waits.start_times:
             self._excluded_load_s[client] = excluded_s + duration_s
+            if client in self._revocable_load_s:
+                waiting_s = self._elapsed_s - self._waits.start_times[client]
+                self._revocable_load_s[client] += min(duration_s, waiting_s)
             self.exclude_wait(client, duration_s)
+
+    def record_problem(self, client: int) -> None:
+        """A client that loads and fails again and again must not get the timeout of one that only loads."""
+        revoked_s = self._revocable_load_s.get(client, 0.0)
+        self._revocable_load_s[client] = 0.0
+        if client in self._waits.start_times:
+            self._waits.start_times[client] -= revoked_s
 
     def exclude_wait(self, client: int, duration_s: float) -> None:
         """The leader has held the client's transfers back for `duration_s`."""
@@ -101,6 +114,7 @@ class ClientTimers:
 
     def restart_progress_timers(self) -> None:
         self._waits = _TimerSet({})
+        self._revocable_load_s.clear()
 
     def advance_time(self, now: float, awaited_clients: Iterable[int] | None, timeout_s: float) -> None:
         """Run the progress timers of `awaited_clients`. None, between two attempts, suspends them."""
@@ -156,6 +170,7 @@ class ClientTimers:
 
     def _begin_term(self, inherited: RecordTimers) -> None:
         self._elapsed_s, self._next_record_at = 0.0, MIN_RECORD_INTERVAL_S
+        self._revocable_load_s.clear()
         self._silence, self._waits = _TimerSet(inherited.silent_s), _TimerSet(inherited.waiting_s)
 
     def _build_record(self, timeout_s: float) -> RecordTimers:

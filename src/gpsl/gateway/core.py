@@ -136,6 +136,9 @@ class Gateway:
         elif isinstance(message, wire.Problem):
             if not (message.detail == NON_FINITE_GRADIENT and self._relay.report_non_finite_gradients(peer)):
                 self._report_problem(peer, message.detail, message.is_outage)
+        elif isinstance(message, wire.DatasetLoaded):
+            if self._leadership:
+                self._emit(local.FromClient(peer.client, message))
         elif self._sessions.get(peer.client) is peer:
             try:
                 if peer.flow:

@@ -213,7 +213,7 @@ class ReturnRequest(Message):
 
 
 class DatasetLoaded(Message):
-    """A `load_dataset` call has returned. One request can need several, and each blocks the heartbeats."""
+    """Loads of datasets or samples have returned. They block the heartbeats. This needs no session."""
 
     duration_s: Annotated[float, Meta(ge=0)]
 

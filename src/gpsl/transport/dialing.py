@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 import ipaddress
 import socket
 import ssl
@@ -35,6 +36,12 @@ class Connector:
         self._lookups: dict[Address, Future[list[AddrInfoType]]] = {}
         self._known_addresses: dict[Address, list[AddrInfoType]] = {}
         self._failure_counts: dict[Address, int] = {}
+
+    def copy_without_limiter(self) -> "Connector":
+        """The copy shares the known addresses."""
+        connector = copy.copy(self)
+        connector._limiter = None
+        return connector
 
     async def open_connection(
         self, address: Address, protocol: asyncio.Protocol, context: ssl.SSLContext, timeout_s: float
