@@ -7,7 +7,7 @@ Case `restore_separates_tensor_views`, found by an independent test of training.
 **Cause.** The restore gave it a new storage.
 
 **Fix.** It copies into the storage, and restores containers last, so a list of views is then equal and stays. Views
-that a step creates are still restored as copies.
+that a step creates need [a record](scheduler-helper-loses-data.md).
 
 **Test.** tests/training/test_common_recipes.py.
 

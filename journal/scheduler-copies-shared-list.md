@@ -7,8 +7,8 @@ Case `scheduler_copies_shared_list`, found by a review of the trainer's fixes.
 **Cause.** The restore before step 1 gave the scheduler a copy.
 
 **Fix.** A state names the scheduler's attributes that are shared plain data. A restore keeps their identity, and
-overwrites only those that have changed. The attributes of inner schedulers and helpers are still copied, and so are
-those of a state of 0.3.0.
+overwrites only those that have changed. That includes [inner schedulers and helpers](scheduler-helper-loses-data.md). Those
+of a state of 0.3.0 are still copied.
 
 **Test.** tests/training/test_scheduler_objects.py.
 

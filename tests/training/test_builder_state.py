@@ -8,7 +8,7 @@ from gpsl.protocol import trainer_messages as messages
 from gpsl.settings import PipelineSettings, RateChange
 from tests.training.reference import assert_weights_close
 from tests.training.test_late_changes import CHANGE_STEP, CountingTask, assert_same_weights, build_run
-from tests.training.test_trainer import DIGEST, STEP_COUNT, SplitRun, TrainerFailedError
+from tests.training.test_trainer import DIGEST, STEP_COUNT, SplitRun, TrainerFailedError, fail_over
 
 pytestmark = pytest.mark.filterwarnings("ignore:Detected call of")
 
@@ -245,3 +245,60 @@ class LargeAttributeTask(CountingTask):
 @pytest.mark.parametrize("task_class", [RestoredHookTask, LazyHookTask, LargeAttributeTask])
 def test_covered_hook_and_large_attribute_of_a_parameter_are_restored(task_class):
     assert_same_weights(task_class)
+
+
+class OtherHookTask(RestoredHookTask):
+    def load_state_dict(self, state):
+        if state["is_frozen"]:
+            self.parameters[1].register_hook(torch.clone)
+
+
+def test_hook_that_a_restore_loses_is_refused_before_the_next_step_commits():
+    run = build_run(OtherHookTask)
+    with pytest.raises(TrainerFailedError, match="the restore did not repeat that"):
+        run.train_windows(before_window=fail_over)
+    assert run.completed_steps == CHANGE_STEP
+
+
+class CountingHookTask(CountingTask):
+    hook_count = 0
+
+    def build_client_optimizer(self, parameters):
+        def scale_gradient(gradient):
+            self.hook_count += 1
+            return gradient / self.hook_count
+
+        parameters[0].register_hook(scale_gradient)
+        return super().build_optimizer(parameters)
+
+
+def test_attribute_that_a_client_side_gradient_hook_changes_is_restored():
+    assert_same_weights(CountingHookTask)
+
+
+class LateViewTask(CountingTask):
+    def build_server_model(self):
+        self.server = super().build_server_model()
+        self.table = torch.ones(2, 2)
+        return self.server
+
+    def change_loss(self, loss):
+        if self.step == CHANGE_STEP:
+            self.weights = torch.ones(2, 2)
+            views = {
+                "row": self.weights[1],
+                "column": self.weights[:, 1],
+                "same tensor": self.weights,
+                "initial tensor": self.table[1],
+                "parameter": self.server[0].weight.detach()[1],
+            }
+            self.views = [views[self.config["kind"]]]
+        if self.config["kind"] == "parameter":
+            return loss * self.views[0].sum().item()
+        self.views[0].mul_(0.5)
+        return loss * self.weights.mean() * self.table.mean()
+
+
+@pytest.mark.parametrize("kind", ["row", "column", "same tensor", "initial tensor", "parameter"])
+def test_view_that_a_step_creates_keeps_its_tensor(kind):
+    assert_same_weights(LateViewTask, kind=kind)

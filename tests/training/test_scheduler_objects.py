@@ -4,12 +4,15 @@ import dataclasses
 import enum
 from collections import OrderedDict, defaultdict, deque, namedtuple
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 import torch
-from torch.optim.lr_scheduler import ExponentialLR, LambdaLR, LRScheduler
+from torch.optim.lr_scheduler import ChainedScheduler, ExponentialLR, LambdaLR, LRScheduler
 
-from gpsl.model.state_codec import decode_tree, encode_tree
+from gpsl.model.state_codec import decode_state, decode_tree, encode_tree
+from gpsl.protocol import trainer_messages as messages
+from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.settings import PipelineSettings
 from gpsl.trainer.scheduler_aliases import SchedulerAliases
 from gpsl.trainer.scheduler_codec import load_scheduler
@@ -233,3 +236,98 @@ def test_large_shared_value_that_the_scheduler_changes_is_refused():
     with pytest.raises(TrainerFailedError, match="each half change 'history'"):
         run.train_windows()
     assert run.completed_steps == CHANGE_STEP - 1
+
+
+def build_counter():
+    count = 0
+
+    def increment_count():
+        nonlocal count
+        count += 1
+        return max(0, count - CHANGE_STEP)
+
+    return increment_count
+
+
+class HelperScheduler(LRScheduler):
+    def __init__(self, optimizer, helper, read_count):
+        self.helper, self.read_count = helper, read_count
+        super().__init__(optimizer)
+
+    def get_lr(self):
+        return [rate / (1 + self.read_count(self.helper)) for rate in self.base_lrs]
+
+
+class HistoryFactor:
+    def __init__(self, history):
+        self.history = history
+
+    def __call__(self, step):
+        return 1 / (1 + len(self.history))
+
+
+class HelperTask(HistoryTask):
+    def build_scheduler(self, optimizer, total_steps):
+        match self.config["kind"]:
+            case "direct list":
+                return HelperScheduler(optimizer, self.history, len)
+            case "closure":
+                helper = SimpleNamespace(increment_count=build_counter())
+                return HelperScheduler(optimizer, helper, lambda helper: helper.increment_count())
+            case "inner scheduler":
+                helper = HistoryScheduler(optimizer, self.history)
+            case "tuple":
+                return HelperScheduler(optimizer, (0, [self.history]), lambda helper: len(helper[1][0]))
+            case "callable":
+                return LambdaLR(optimizer, HistoryFactor(self.history))
+            case "chained":
+                return ChainedScheduler(
+                    [HistoryScheduler(optimizer, self.history), ExponentialLR(optimizer, 1)]
+                )
+            case "helper":
+                helper = SimpleNamespace(history=self.history)
+        return HelperScheduler(optimizer, helper, lambda helper: len(helper.history))
+
+
+SHARED_LIST_KINDS = ["direct list", "inner scheduler", "helper", "tuple", "callable", "chained"]
+
+
+@pytest.mark.parametrize("kind", [*SHARED_LIST_KINDS, "closure"])
+def test_failover_keeps_the_data_of_a_scheduler(kind):
+    expected = build_run(HistoryTask, is_reference=True).train_windows()
+    assert_weights_close(build_run(HelperTask, kind=kind).train_windows(before_window=fail_over), expected)
+
+
+@pytest.mark.parametrize("kind", SHARED_LIST_KINDS)
+def test_changing_list_of_a_helper_is_refused_in_a_pipeline(kind):
+    with pytest.raises(TrainerFailedError, match="scheduler shares"):
+        build_run(HelperTask, PipelineSettings(1, 2), kind=kind).train_windows()
+
+
+class HelperOptionsTask(SharedOptionsTask):
+    def build_scheduler(self, optimizer, total_steps):
+        helper = SimpleNamespace(options=self.options)
+        return HelperScheduler(optimizer, helper, lambda helper: len(helper.options["milestones"]))
+
+
+def train_client_window(run, completed_steps, is_server_ahead):
+    """Return the state after the window that follows `completed_steps`, at a depth of 2."""
+    for batch in run.batches[:completed_steps]:
+        run.train_window([batch])
+    run.train_server([run.batches[completed_steps]])
+    if is_server_ahead:
+        with patch.multiple(run, versions=[*run.versions, None], completed_steps=completed_steps + 1):
+            run.train_server([run.batches[completed_steps + 1]])
+    gradient_format = GradientFormat(run.sizes, 8, (0,) * len(run.sizes), 1)
+    run.buffer.gradient_sums[0] = 0
+    (reply,) = run.send_request(messages.ApplyGradient(run.attempt, completed_steps, [0], gradient_format))
+    return decode_state(memoryview(reply.state.content))
+
+
+@pytest.mark.parametrize("task_class", [SharedOptionsTask, HelperOptionsTask])
+def test_saved_scheduler_omits_the_changes_of_uncommitted_steps(task_class):
+    first, second = (
+        train_client_window(build_run(task_class, PipelineSettings(1, 2)), CHANGE_STEP, is_server_ahead)
+        for is_server_ahead in (False, True)
+    )
+    assert first["client"]["scheduler"] == second["client"]["scheduler"]

@@ -25,6 +25,7 @@ from gpsl.model.object_kinds import MAX_SEARCHED_ITEMS, is_process_local
 from gpsl.model.state_codec import decode_tree, encode_tree
 from gpsl.model.task import Task
 from gpsl.model.tensor_memory import TensorMemory, separate_tensors
+from gpsl.model.tensor_views import View, index_tensors, list_views, restore_views
 
 _MISSING = object()
 _EMPTY_DICT = encode_tree({})
@@ -73,7 +74,8 @@ class AttributeStore:
         `name` begins the store's keys in a tree.
         """
         self.name, self._list_namespaces, self._task, self._device = name, list_namespaces, task, device
-        namespaces, model_storages = list_namespaces(), _list_storages(model_tensors)
+        self._model_tensors = list(model_tensors)
+        namespaces, model_storages = list_namespaces(), _list_storages(self._model_tensors)
         self._initial_names = {
             key: space.values.keys() - space.internal_names for key, space in namespaces.items()
         }
@@ -163,7 +165,23 @@ class AttributeStore:
         )
         self._guard.check_hidden_states(objects, local_paths)
         name = self.name
-        return {name: saved, f"{name}_objects": self._guard.assigned_objects, f"{name}_local": local_paths}
+        return {
+            name: saved,
+            f"{name}_objects": self._guard.assigned_objects,
+            f"{name}_local": local_paths,
+            f"{name}_views": self._list_views(saved),
+        }
+
+    def _list_views(self, saved: dict[str, Any]) -> list[View]:
+        values = {(key, name): value for key, entry in saved.items() for name, value in entry[0].items()}
+        if not (tensors := index_tensors(values)):
+            return []
+        initial_values = {p: v for p, v in self._initial_values.items() if values.get(p, v) is v}
+        bases = self._index_tensors({p: v for p, v in initial_values.items() if torch.is_tensor(v)})
+        return list_views(bases | tensors, bases)
+
+    def _index_tensors(self, values: Objects) -> dict[tuple[str, str, int], torch.Tensor]:
+        return index_tensors(values | {("", "<model tensors>"): self._model_tensors})
 
     def remove_descriptors(self, tree: dict[str, Any]) -> None:
         """Before state format 4, `tree` has the file descriptors of another process's constructor."""
@@ -176,6 +194,8 @@ class AttributeStore:
     def load_attributes(self, tree: dict[str, Any]) -> None:
         if saved := tree.get(self.name):
             load_attributes(self._list_namespaces(), saved, self._device)
+        if views := tree.get(f"{self.name}_views"):
+            restore_views(views, self._index_tensors(_flatten_namespaces(self._list_namespaces())))
 
     def begin_attempt(self, tree: dict[str, Any]) -> None:
         """Call this when a restore from `tree` is complete."""

@@ -60,7 +60,12 @@ from gpsl.trainer.rate_factor import RateScopes
 from gpsl.trainer.scheduled_keys import find_scheduled_keys, replan_groups
 from gpsl.trainer.scheduler_aliases import SchedulerAliases
 from gpsl.trainer.scheduler_codec import SchedulerCodec
-from gpsl.trainer.scheduler_state import list_base_rates, list_scheduler_functions, list_scheduler_namespaces
+from gpsl.trainer.scheduler_state import (
+    add_helper_functions,
+    list_base_rates,
+    list_scheduler_functions,
+    list_scheduler_namespaces,
+)
 from gpsl.trainer.task_state import TaskState, create_local_objects
 
 OptimizerBuilder = Callable[[Iterable[torch.nn.Parameter]], torch.optim.Optimizer]
@@ -186,7 +191,10 @@ class ModelHalf:
         self._own_changes = OwnRateChanges(self.optimizer, self.scheduler)
         is_pipelined_client = self.name == "client" and self._task.pipeline.pipeline_depth > 1
         self._scheduler_aliases = SchedulerAliases(self.scheduler, shared_ids, is_pipelined_client)
-        if functions := list_scheduler_functions(self.scheduler):
+        functions = list_scheduler_functions(self.scheduler)
+        if self._scheduler_codec:
+            add_helper_functions(functions, self._scheduler_codec.list_unshared_objects())
+        if functions:
             self.scheduler_attributes = AttributeStore(
                 "scheduler_attributes",
                 lambda: list_scheduler_namespaces(functions, self._task, self._halves, shared_ids),
@@ -275,15 +283,17 @@ class ModelHalf:
             for name, buffer in self.model.named_buffers()
         ):
             raise DivergenceError(f"the {self.name}-side weights, buffers or optimizer state are not finite")
-        scheduler_state = self._scheduler_codec.save_state() if self._scheduler_codec else None
+        replacements = self._scheduler_aliases.list_replacements()
+        scheduler_state = self._scheduler_codec.save_state(replacements) if self._scheduler_codec else None
         tree = {
             **save_model_state(self.model),
             "optimizer": optimizer_state,
             "omitted_state": save_omitted_state(self.optimizer, self.model, optimizer_state),
             "group_names": list_group_names(self.optimizer, self.model),
             "frozen_names": [name for name, p in self.model.named_parameters() if not p.requires_grad],
-            "scheduler": self._scheduler_aliases.replace_speculative_values(scheduler_state),
+            "scheduler": scheduler_state,
             "scheduler_aliases": self._scheduler_aliases.save_aliases(),
+            "hook_changes": self._parameter_hooks.list_changes(),
             "own_rate_changes": self._own_changes.changes,
             "total_steps": self._total_steps,
             "scheduler_steps_left": self._scheduler_steps_left,
@@ -329,6 +339,10 @@ class ModelHalf:
 
     def _load_own_changes(self, tree: dict[str, Any]) -> OwnRateChanges:
         return OwnRateChanges(self.optimizer, self.scheduler, self._rate_factor, tree.get("own_rate_changes"))
+
+    def begin_attempt(self, tree: dict[str, Any]) -> None:
+        """Call this when the Task's own state is restored too."""
+        self._parameter_hooks.begin_attempt(tree.get("hook_changes", ()))
 
     def load_weights(self, tree: dict[str, Any]) -> None:
         load_model_state(self.model, tree, self._task, self._device)
@@ -531,6 +545,7 @@ class SplitModel:
         self.client.load_state(trees["client"], rate_factor)
         for half in (self.server, self.client):
             half.advance_scheduler(trees[half.name].get("deferred_steps", 0))
+            half.begin_attempt(trees[half.name])
         for name, store in self.stores:
             store.begin_attempt(trees.get(name, {}))
         parts = list_model_parts(self.server.model).values()

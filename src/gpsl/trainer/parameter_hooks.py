@@ -1,5 +1,8 @@
 """Tracks the gradient hooks of a half's parameters, which a state cannot store."""
 
+from collections import Counter
+from collections.abc import Iterable
+
 import torch
 from torch.utils._pytree import tree_leaves
 from torch.utils.hooks import RemovableHandle
@@ -10,12 +13,17 @@ from gpsl.model.task import Task, list_declared_names
 
 _REGISTRY_NAMES = ("_backward_hooks", "_post_accumulate_grad_hooks")
 
+_Change = tuple[str, str, bool]
+"""A parameter's name, the registry's name, and whether a step has added the hook rather than removed it."""
+
 
 class ParameterHooks:
     def __init__(self, model: torch.nn.Module) -> None:
         self._parameters = dict(model.named_parameters())
         self._initial_hooks = self._built_hooks = self._list_hooks()
         self._covered_keys: set[int] = set()
+        self._missing_changes: Counter[_Change] = Counter()
+        """The saved changes, if the restore has not repeated them all. The next window must."""
 
     def remove_later_hooks(self) -> None:
         """Keep only those of the model's builder. Each restore calls the optimizer's builder again."""
@@ -42,8 +50,23 @@ class ParameterHooks:
                 elif (gradient := hook(parameter.grad)) is not None:
                     parameter.grad = torch.empty_like(parameter).copy_(gradient)
 
+    def list_changes(self) -> list[_Change]:
+        hooks = self._list_hooks()
+        return sorted((*hook[:2], hook in hooks) for hook in hooks ^ self._built_hooks)
+
+    def begin_attempt(self, saved_changes: Iterable[_Change]) -> None:
+        """Call this when a restore is complete."""
+        changes = Counter(saved_changes)
+        self._missing_changes = changes if changes - Counter(self.list_changes()) else Counter()
+
     def check_hooks(self, task: Task | None) -> None:
-        """Accept the hooks that `task.load_state_dict` covers."""
+        """Accept the hooks that `task.load_state_dict` seems to cover, unless a restore has lost one."""
+        if self._missing_changes and (lost := self._missing_changes - Counter(self.list_changes())):
+            raise TaskError(
+                f"an earlier step added or removed a gradient hook of the parameter {min(lost)[0]!r}, and "
+                "the restore did not repeat that; repeat it in Task.load_state_dict"
+            )
+        self._missing_changes.clear()
         changes = self._list_hooks() ^ self._built_hooks
         if (
             changes

@@ -17,20 +17,23 @@ from torch.utils._pytree import tree_map
 from gpsl.errors import TaskError
 from gpsl.model.attributes import overwrite_value, try_encode
 from gpsl.model.namespaces import is_plain_data
-from gpsl.model.object_kinds import is_searched_module
+from gpsl.model.object_kinds import MAX_SEARCHED_ITEMS, is_searched_module
 from gpsl.model.read_values import ReadValues
+from gpsl.trainer.scheduler_codec import get_saved_attributes
+
+_Path = tuple[Any, ...]
+"""The attribute names, keys and indices that lead from the scheduler to a value."""
 
 
 class SchedulerAliases:
     def __init__(self, scheduler: Any, shared_ids: Set[int], is_pipelined_client: bool) -> None:
         """`scheduler` is as its builder has left it."""
-        self._scheduler, self._attributes = scheduler, getattr(scheduler, "__dict__", {})
-        self._values = {
-            name: value
-            for name, value in self._attributes.items()
-            if id(value) in shared_ids and is_plain_data(value)
-            if try_encode(value)
-        }
+        self._scheduler, self._shared_ids = scheduler, shared_ids
+        self._owners: dict[int, object] = {}
+        """The scheduler, and the inner schedulers, helpers and containers that it holds, by id."""
+        self._paths: dict[str, _Path] = {}
+        self._values: dict[str, Any] = {}
+        self._find_shared_values(scheduler, ())
         self._built_values = {name: _copy_value(value) for name, value in self._values.items()}
         self._is_pipelined_client = is_pipelined_client
 
@@ -51,7 +54,7 @@ class SchedulerAliases:
         changes = {
             name: try_encode(value) != try_encode(self._built_values[name])
             for name, value in self._values.items()
-            if self._attributes.get(name) is value
+            if self._get_value(name) is value
         }
         if self._is_pipelined_client and (name := next(filter(self._has_read_change, changes), None)):
             raise TaskError(
@@ -62,25 +65,62 @@ class SchedulerAliases:
             changes = dict.fromkeys(changes, False)
         return changes
 
-    def replace_speculative_values(self, state: Any) -> Any:
-        """Return the saved `state` without the changes of server-side steps that have not committed."""
-        if not (self._is_pipelined_client and isinstance(state, dict)):
-            return state
-        names = (name for name, value in self._values.items() if self._attributes.get(name) is value)
-        return state | {name: self._built_values[name] for name in names if name in state}
+    def list_replacements(self) -> dict[int, object]:
+        """Return, by id, the shared values without the changes of server-side steps that may be ahead."""
+        names = self._values if self._is_pipelined_client else ()
+        return {id(self._values[name]): self._built_values[name] for name in names}
 
     def restore_aliases(self, changes: dict[str, bool]) -> None:
         """Call this after `load_state_dict`."""
         for name in sorted(changes.keys() & self._values.keys()):
-            value, loaded = self._values[name], self._attributes.get(name)
-            if value is loaded or not changes[name] or overwrite_value(value, loaded):
-                self._attributes[name] = value
+            value, loaded = self._values[name], self._get_value(name)
+            if value is not loaded and (not changes[name] or overwrite_value(value, loaded)):
+                self._set_value(self._scheduler, self._paths[name], value)
+
+    def _get_members(self, owner: Any) -> Any:
+        """Return a mapping, which is empty if a restore copies nothing in `owner`."""
+        if owner is self._scheduler:
+            return getattr(owner, "__dict__", {})
+        if isinstance(owner, dict | list | tuple):
+            if len(owner) > MAX_SEARCHED_ITEMS:
+                return {}
+            return owner if isinstance(owner, dict) else dict(enumerate(owner))
+        return get_saved_attributes(owner, self._shared_ids) or {}
+
+    def _find_shared_values(self, owner: object, path: _Path) -> None:
+        self._owners[id(owner)] = owner
+        for key, value in self._get_members(owner).items():
+            if id(value) in self._shared_ids and is_plain_data(value) and try_encode(value):
+                name = ".".join(map(str, (*path, key)))
+                self._paths[name], self._values[name] = (*path, key), value
+            elif id(value) not in self._owners and self._get_members(value):
+                self._find_shared_values(value, (*path, key))
+
+    def _get_value(self, name: str) -> Any:
+        value = self._scheduler
+        for key in self._paths[name]:
+            value = self._get_members(value).get(key)
+        return value
+
+    def _set_value(self, owner: Any, path: _Path, value: object) -> object:
+        """Return `owner`, or the replacement of a tuple."""
+        key, members = path[0], self._get_members(owner)
+        if key not in members:
+            return owner
+        member = self._set_value(members[key], path[1:], value) if path[1:] else value
+        if isinstance(owner, tuple):
+            return getattr(owner, "_make", tuple)((members | {key: member}).values())
+        (owner if isinstance(owner, list) else members)[key] = member
+        return owner
 
     def _has_read_change(self, name: str) -> bool:
         """If the scheduler names some keys of a dict, the others may change."""
         values = [self._values[name], self._built_values[name]]
         if isinstance(values[0], dict):
-            strings = {value for value in self._attributes.values() if isinstance(value, str)}
+            members = (
+                value for owner in self._owners.values() for value in self._get_members(owner).values()
+            )
+            strings = {value for value in members if isinstance(value, str)}
             if keys := [
                 key for value in values for key in value if key in strings or self._code.has_name(key)
             ]:
@@ -89,10 +129,11 @@ class SchedulerAliases:
 
     @functools.cached_property
     def _code(self) -> ReadValues:
-        methods = inspect.getmembers(type(self._scheduler), inspect.isfunction)
-        return ReadValues(
-            {}, [m for name, m in methods if name != "__init__" and is_searched_module(m.__module__)]
-        )
+        owners = self._owners.values()
+        methods = (item for owner in owners for item in inspect.getmembers(type(owner), inspect.isfunction))
+        functions = [m for name, m in methods if name != "__init__" and is_searched_module(m.__module__)]
+        members = (value for owner in owners for value in self._get_members(owner).values())
+        return ReadValues({}, [*functions, *filter(inspect.isfunction, members)])
 
 
 def _copy_value(value: Any) -> Any:

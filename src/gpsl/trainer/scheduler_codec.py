@@ -7,7 +7,7 @@ put at the same paths. So a step that adds, removes or replaces one is refused b
 import enum
 import types
 from collections import Counter, OrderedDict, defaultdict, deque
-from collections.abc import Set
+from collections.abc import Mapping, Set
 from pathlib import PurePath
 from typing import Any
 
@@ -39,8 +39,18 @@ class SchedulerCodec:
         # The id of an object that the scheduler does not hold may be reused.
         self._shared_ids = shared_ids & {id(items[0]) for items in self._built_objects.values()}
 
-    def save_state(self) -> Any:
-        state, objects = self._encode_state()
+    def list_unshared_objects(self) -> dict[str, object]:
+        """Return the functions and inner schedulers of the built state, also those of helpers, by path."""
+        return {
+            _format_path(path): items[0]
+            for path, items in self._built_objects.items()
+            if len(items) == 1 and not isinstance(items[0], _REFERENCE_TYPES)
+            if id(items[0]) not in self._shared_ids
+        }
+
+    def save_state(self, replacements: Mapping[int, object]) -> Any:
+        """`replacements` has the values to save in place of others, by the id of those."""
+        state, objects = self._encode_state(replacements)
         for path in _list_changed_paths(self._built_objects, objects):
             # An `AttributeStore` checks a `LambdaLR`'s functions, whose count follows the groups.
             if "lr_lambdas" not in path and list_declared_names(self._task).isdisjoint(path):
@@ -61,20 +71,23 @@ class SchedulerCodec:
             else:
                 self._built_objects.pop(path, None)
 
-    def _encode_state(self) -> tuple[Any, _Objects]:
-        encoder = _Encoder(self._scheduler, self._shared_ids)
+    def _encode_state(self, replacements: Mapping[int, object] | None = None) -> tuple[Any, _Objects]:
+        encoder = _Encoder(self._scheduler, self._shared_ids, replacements or {})
         return encoder.encode_value(self._scheduler.state_dict(), ()), encoder.objects
 
 
 class _Encoder:
-    def __init__(self, scheduler: LRScheduler, shared_ids: Set[int]) -> None:
+    def __init__(
+        self, scheduler: LRScheduler, shared_ids: Set[int], replacements: Mapping[int, object]
+    ) -> None:
         self.objects: _Objects = {}
-        self._shared_ids = shared_ids
+        self._shared_ids, self._replacements = shared_ids, replacements
         self._visited: dict[int, tuple[_Path, object]] = {id(scheduler): ((), scheduler)}
 
     def encode_value(self, value: Any, path: _Path) -> Any:
         if type(value) in _SCALAR_TYPES:
             return value
+        value = self._replacements.get(id(value), value)
         if isinstance(value, enum.Enum) and value.name in type(value).__members__:
             self.objects[path] = (type(value), "member")
             return {_OBJECT_KEY: value.name}
@@ -159,6 +172,12 @@ def _build_sequence(template: object, items: list[Any]) -> Any:
     if isinstance(template, deque):
         return deque(items, template.maxlen)
     return tuple(items) if isinstance(template, tuple) else items
+
+
+def get_saved_attributes(value: Any, shared_ids: Set[int]) -> ObjectAttributes | None:
+    """Return those of a scheduler or of its own helper, which a restore replaces by copies."""
+    is_own_helper = _is_helper(value) and not (id(value) in shared_ids or isinstance(value, _REFERENCE_TYPES))
+    return _get_attributes(value) if is_own_helper or isinstance(value, LRScheduler) else None
 
 
 def _is_helper(value: Any) -> bool:

@@ -17,11 +17,18 @@ def list_scheduler_functions(scheduler: object, path: str = "scheduler") -> dict
         for index, value in enumerate(tree_leaves(attribute)):
             if isinstance(value, LRScheduler):
                 functions |= list_scheduler_functions(value, f"{path}.{name}.{index}")
-            elif isinstance(value, WRAPPER_TYPES) or (
-                callable(value) and not isinstance(value, type) and _is_searched_callable(value)
-            ):
+            elif _is_searched_callable(value):
                 functions[f"{path}.{name}.{index}"] = value
     return functions
+
+
+def add_helper_functions(functions: dict[str, object], objects: dict[str, object]) -> None:
+    """Add those of `objects` and of their schedulers. The other functions keep their stored paths."""
+    for path, value in objects.items():
+        found = list_scheduler_functions(value, path) if isinstance(value, LRScheduler) else {path: value}
+        for name, function in found.items():
+            if _is_searched_callable(function) and id(function) not in map(id, functions.values()):
+                functions[f"{name}.<function>"] = function
 
 
 def list_scheduler_namespaces(
@@ -44,4 +51,8 @@ def list_base_rates(state: object, requires_functions: bool = False) -> list[flo
 
 
 def _is_searched_callable(value: object) -> bool:
-    return is_searched_module(getattr(value, "__module__", None) or "builtins")
+    return isinstance(value, WRAPPER_TYPES) or (
+        callable(value)
+        and not isinstance(value, type)
+        and is_searched_module(getattr(value, "__module__", None) or "builtins")
+    )
