@@ -14,4 +14,4 @@ epoch's dataset, so the run would mix both versions. A first attempt changed onl
 **Test.** tests/coordinator/test_task_changes.py.
 
 **Cost.** A file that was edited for the next run must be restored before the current one resumes. Only the leader's
-files are compared, so a client that is not restarted still keeps its code.
+files are compared. The clients [follow its code](accepted-build-skips-client.md).

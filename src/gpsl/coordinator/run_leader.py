@@ -102,7 +102,9 @@ class RunLeader:
         settings = msgspec.structs.replace(run.settings, has_first_read_order=prepared.has_first_read_order)
         broadcast_command(
             environment,
-            local.Leadership(proposer.term, run.run_id, settings, fingerprint, run.link_count),
+            local.Leadership(
+                proposer.term, run.run_id, settings, fingerprint, run.link_count, prepared.task_digest
+            ),
         )
 
     @property

@@ -295,6 +295,7 @@ class Gateway:
                     leadership.settings,
                     peer.client,
                     self._chain.link_count,
+                    task_digest=leadership.task_digest,
                 )
             )
 

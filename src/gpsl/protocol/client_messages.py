@@ -245,11 +245,13 @@ class Announcement(Message):
     settings: RunSettings
     client_index: int
     link_count: int
+    task_digest: str = ""
+    """See `Build`. A client's own files need not have it."""
 
     @property
     def task_key(self) -> object:
-        """A client loads the Task again when this changes, as after a continuation with other limits."""
-        return self.run_id, self.settings.training
+        """A client loads the Task again when this changes, as after other limits or accepted code."""
+        return self.run_id, self.settings.training, self.task_digest
 
 
 class Refusal(Message):

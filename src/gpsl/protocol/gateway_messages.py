@@ -31,6 +31,7 @@ class Leadership(Message):
     settings: RunSettings
     fingerprint: bytes
     link_count: int
+    task_digest: str = ""
 
 
 class SettingsChanged(Message):
