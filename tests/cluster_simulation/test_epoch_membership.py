@@ -1,11 +1,13 @@
 """Every client that is present enters an epoch, and every reported sample is used or dropped on record."""
 
+import itertools
 from dataclasses import replace
 
 import pytest
 
 from gpsl.coordinator.membership import Membership
 from gpsl.ledger import commands
+from gpsl.protocol import operator_messages as api
 from gpsl.settings import ClusterSettings, RunSettings, TrainingSettings
 from tests.cluster_simulation.faults import ClusterFaultInjector
 from tests.cluster_simulation.simulation import run_scenario
@@ -202,3 +204,18 @@ def test_announcement_after_a_timeout_is_on_record():
         (match_command(commands.DepartClients), leave_run),
     )
     assert simulation.coverage["departures: no_contact"] == simulation.coverage["departures: announced"] == 1
+
+
+def test_client_that_has_left_delays_only_one_epoch_after_a_continuation():
+    def continue_run(faults, _):
+        for request in (api.PauseRun(), api.ContinueRun(b"0", epochs=5)):
+            faults._simulation.operator.submit_request(request)
+
+    simulation = run_with_triggers(
+        (match_command(commands.CommitWindow), lambda f, clients: f._announce_departure(clients[2], 1000.0)),
+        (match_command(commands.DepartClients), continue_run),
+        timeout_s=40.0,
+    )
+    times = [commands.decode_record(entry.payload).time for entry in simulation.history.run.link_entries]
+    assert len(list_dropped_counts(simulation)) == 5
+    assert sum(later - earlier > 10.0 for earlier, later in itertools.pairwise(times)) == 1

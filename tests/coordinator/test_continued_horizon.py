@@ -1,10 +1,16 @@
 """The horizon of a continuation in mid-epoch equals the steps that the run then takes."""
 
+import functools
+
 import pytest
+from msgspec.structs import replace
 
 from gpsl.coordinator.continuation import plan_continuation
+from gpsl.coordinator.readmission import plan_reselecting_return
 from gpsl.ledger.commands import Allocation, DepartClients, Departure, OpenEpoch, PauseRun
 from gpsl.protocol.operator_messages import ContinueRun
+from gpsl.settings import PipelineSettings, WindowSchedule
+from tests.audit import recorded_run
 from tests.audit.recorded_run import RecordedRun
 
 
@@ -36,3 +42,19 @@ def test_horizon_uses_the_counts_of_a_pending_opening():
     run.append(PauseRun(0))
     run.state.opening = OpenEpoch(1, [Allocation(1, count, bytes(32)) for count in (400, 1200)], b"")
     assert plan_continuation(run.state, ContinueRun(b"id", 3)).total_steps == (400 + 2 * 1600) // 8
+
+
+@pytest.mark.parametrize("awaits_verdict", [False, True])
+def test_entering_client_discards_the_windows_without_a_backward_phase_of_a_passed_trial(
+    tmp_path, monkeypatch, awaits_verdict
+):
+    monkeypatch.setattr(recorded_run, "PipelineSettings", functools.partial(PipelineSettings, trial=True))
+    run = RecordedRun([800, 400], 8, pipeline_depth=4)
+    run.schedules = {
+        0: WindowSchedule(4, 4, trains_client=False, awaits_verdict=awaits_verdict),
+        5: WindowSchedule(4, 4),
+    }
+    run.commit_windows(5).depart_client(1)
+    run.change_membership(replace(plan_reselecting_return(run.state, 1, run.append_block), total_steps=150))
+    assert len(run.state.planned_windows) == (4 if awaits_verdict else 1)
+    assert run.commit_windows().audit(tmp_path).passed

@@ -58,8 +58,10 @@ class ScheduleReplay:
         """The steps in which the client layers trained, indexed by weights version."""
         self._step_count = 0
         self._plan_windows()
-        has_last_step = initialization.pipeline.client_training_steps is not None
+        pipeline = initialization.pipeline
         for window in windows:
+            has_passed_trial = pipeline.trial and not self.changes[-1].schedule.awaits_verdict
+            has_last_step = has_passed_trial or pipeline.client_training_steps is not None
             is_extended = has_last_step and self._step_count in extension_steps
             if self._step_count in replanned_steps or (is_extended and not self._trains_client[-1]):
                 self._discard_windows(window.window + 1)

@@ -508,10 +508,12 @@ class RunState(msgspec.Struct):
 
     def _extend_horizon(self, total_steps: int | None) -> None:
         if total_steps:
-            assert self.initialization and not self.sealed_windows
+            assert self.initialization and self.schedule and not self.sealed_windows
             self._begin_rate_change()
             self.total_steps = total_steps
-            has_last_step = self.initialization.pipeline.client_training_steps is not None
+            pipeline = self.initialization.pipeline
+            has_passed_trial = pipeline.trial and not self.schedule.awaits_verdict
+            has_last_step = has_passed_trial or pipeline.client_training_steps is not None
             if has_last_step and not self.planned_windows[-1].trains_client:
                 del self.planned_windows[1:]  # The client layers train in a share of the added steps.
 
