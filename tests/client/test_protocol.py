@@ -30,9 +30,7 @@ class Client:
 
     def __init__(self, leader_link_count=5):
         self.sent_messages, self.jobs, self.failures = [], [], []
-        self.worker = Mock(
-            fingerprint=bytes(32), chain=build_chain(SEEN_LINK_COUNT), gradient_window_count=None
-        )
+        self.worker = Mock(fingerprint=bytes(32), chain=build_chain(SEEN_LINK_COUNT))
         self.protocol = ClientProtocol("0", self, Mock(own_key=MASKING_KEY))
         self.receive_message(wire.Announcement(1, RUN_ID, RunSettings(), 0, leader_link_count))
 

@@ -18,7 +18,6 @@ def decode_indices(data):
 
 class HashWorker:
     fingerprint = model.FINGERPRINT
-    gradient_window_count = None
 
     def __init__(self, client, announcement):
         self.chain = client.chains[announcement.run_id]

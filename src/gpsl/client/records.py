@@ -4,7 +4,7 @@ A records directory has one subdirectory for each run, named by the run id in he
 - `chain`: the commits that the client saw (`gpsl.ledger.chain`).
 - `samples-NNNNNN`: one file for each start of the client, with a `RecordsHeader` and then `SampleRecord`s,
   framed by `gpsl.storage.records`. Format 1 lacks the last three fields of a record.
-- `gradient-windows`, of 0.3.0 only: one more than the last window whose gradient it has sent, as a uint32.
+- `gradient-windows`, of 0.3.0 only: ignored.
 - `withdrawal-STEP-PLANNED_STEPS-ATTEMPT`: an empty file for each `Withdrawal` that the client was told of.
 
 A record is on disk before its reply is sent. It counts only if the chain's link `window + 1` has the same
@@ -111,13 +111,6 @@ def restore_run_directory(run_directory: Path, chain: ChainFile, is_synced: bool
         run_directory / CHAIN_FILE_NAME, MAGIC + chain.read_links(0, chain.get_link_count())
     )
     return ChainFile(run_directory / CHAIN_FILE_NAME, is_writable=True, is_synced=is_synced)
-
-
-def read_gradient_window_count(run_directory: Path) -> int | None:
-    try:
-        return int.from_bytes((run_directory / "gradient-windows").read_bytes()[:4], "little")
-    except FileNotFoundError:
-        return None
 
 
 def read_sample_records(run_directory: Path) -> Iterator[tuple[RecordsHeader, list[SampleRecord]]]:

@@ -29,7 +29,6 @@ from gpsl.client.records import (
     MAX_RECORDED_LABEL_BYTES,
     RecordWriter,
     SampleRecord,
-    read_gradient_window_count,
     restore_run_directory,
     write_withdrawal,
 )
@@ -156,7 +155,6 @@ class ClientWorker:
         self.chain = ChainFile(run_directory / CHAIN_FILE_NAME, is_writable=True, is_synced=syncs_records)
         self.chain.truncate_invalid_suffix(announcement.run_id)
         self._sealed_labels = SealedLabels(run_directory)
-        self.gradient_window_count = read_gradient_window_count(run_directory)
         self._engine = engine
         self._client_index = announcement.client_index
         self._source = DatasetSource(engine, context, announcement.client_index, on_load=on_load)

@@ -94,8 +94,6 @@ class Join(Message):
     """Random for each start of the client. It tells a reconnection from a second host."""
     refusal_age_s: Annotated[float, Meta(ge=0)] | None = None
     """The time since a leader last refused this process in favour of another one."""
-    gradient_window_count: Count | None = None
-    """Under release 0.3.0, it sent no weight gradient from this window on."""
 
 
 class Inventory(Message):
