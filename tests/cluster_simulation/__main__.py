@@ -15,11 +15,11 @@ from tests.cluster_simulation.simulation import run_seed
 from tests.deterministic.__main__ import parse_seeds
 
 
-def try_seed(seed, is_paced):
+def try_seed(seed, options):
     """Return the seed's violation or None, and its coverage counts."""
     logging.disable()
     try:
-        return None, run_seed(seed, is_paced=is_paced).coverage
+        return None, run_seed(seed, **options).coverage
     except Exception as error:
         frame = traceback.extract_tb(error.__traceback__)[-1]
         location = f"{Path(frame.filename).name}:{frame.lineno}"
@@ -32,15 +32,17 @@ def main():
     group.add_argument("--seeds", type=parse_seeds, help="FIRST:END (END excluded), or one seed")
     group.add_argument("--replay", type=int, metavar="SEED", help="run one seed and print its events")
     parser.add_argument("--paced", action="store_true", help="send through the gateways' budgets")
+    parser.add_argument("--slow-loads", action="store_true", help="add slow loads of datasets to the faults")
     parser.add_argument("--processes", type=int, default=os.cpu_count())
     arguments = parser.parse_args()
+    options = {"is_paced": arguments.paced, "has_slow_loads": arguments.slow_loads}
     if arguments.replay is not None:
         logging.basicConfig(level=logging.INFO, format="         %(message)s", stream=sys.stdout)
-        run_seed(arguments.replay, is_tracing=True, is_paced=arguments.paced)
+        run_seed(arguments.replay, is_tracing=True, **options)
         return 0
     start_time, violation_count, total_coverage = time.monotonic(), 0, Counter()
     with ProcessPoolExecutor(arguments.processes) as pool:
-        for violation, coverage in pool.map(try_seed, arguments.seeds, repeat(arguments.paced), chunksize=10):
+        for violation, coverage in pool.map(try_seed, arguments.seeds, repeat(options), chunksize=10):
             total_coverage += coverage
             if violation is not None:
                 violation_count += 1

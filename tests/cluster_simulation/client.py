@@ -78,6 +78,16 @@ class Client:
             raise OSError(errno.ENOSPC, "No space left on device")
 
 
+class LoaderThread:
+    """Owns the connections of load reports, and runs while the client's event loop is blocked."""
+
+    def __init__(self, scheduler):
+        self.schedule = scheduler.schedule
+
+    def run_event(self, callback, arguments):
+        callback(*arguments)
+
+
 class ClientProcess:
     """Implements `gpsl.client.protocol.ClientEnvironment`."""
 
@@ -95,6 +105,7 @@ class ClientProcess:
         self._random = simulation.cluster.random.random
         self._heartbeat_interval = wire.get_heartbeat_interval_s(simulation.scenario.departure_timeout)
         self._silence, self._receive_times = {}, {}
+        self._loader = LoaderThread(self._scheduler)
         self._jobs = []
         self._job_numbers = itertools.count()
         self._paused_events = []
@@ -144,6 +155,28 @@ class ClientProcess:
 
     def report_failure(self, error):
         self._cluster.write_trace(f"client {self._client.name}", repr(error))
+
+    def load_datasets(self, load_count, duration):
+        """Block the process for `load_count` loads of `duration`, and report each like `LoadReporter`."""
+        now = self._scheduler.now
+        self.paused_until = max(self.paused_until, now + load_count * duration)
+        for number in range(1, load_count + 1):
+            self._scheduler.schedule_at(now + number * duration, self._report_load, duration)
+
+    def _report_load(self, duration):
+        for node in self._cluster.nodes if self._client.process is self else ():
+            if node.process and node.replica_id not in self._client.unreachable_replicas:
+                max_delay = self._simulation.scenario.max_client_delay
+                endpoint = node.process.application.open_connection(self._identity, self._loader, max_delay)
+                endpoint.on_message = partial(self._send_load_report, endpoint, duration)
+                endpoint.send(wire.HELLO)
+                self._loader.schedule(self._heartbeat_interval, endpoint.abort)
+
+    def _send_load_report(self, endpoint, duration, message):
+        if isinstance(message, wire.Announcement):
+            self._simulation.coverage["load reports"] += 1
+            endpoint.send(wire.DatasetLoaded(duration))
+            endpoint.close()
 
     def _resume(self):
         events, self._paused_events = self._paused_events, []

@@ -51,6 +51,7 @@ class ClusterFaultInjector(FaultInjector):
             self._change_settings,
         ]
         self._client_faults = random.sample(faults, random.randint(2, len(faults)))
+        self._client_faults += [self._load_slowly] * 2 * self._scenario.has_slow_loads
         self._client_fault_interval = random.choice([0.4, 1.0, 2.5])
         self._reaction_probability = random.choice([0.0, 0.2, 0.6])
         self._schedule_client_fault()
@@ -155,6 +156,12 @@ class ClusterFaultInjector(FaultInjector):
     def _stall_client(self, client, duration):
         client.mark_disturbed(duration)
         client.process.stalled_until = max(client.process.stalled_until, self._scheduler.now + duration)
+
+    def _load_slowly(self, client, duration):
+        """A failover can lose a report, so the client may time out."""
+        client.mark_disturbed(duration)
+        load_count = self._random.randint(1, 4)
+        client.process.run_event(client.process.load_datasets, (load_count, duration / load_count))
 
     def _choose_endpoints(self, client):
         """Return one end or both ends of the client's connection to the leader or to another replica."""

@@ -32,6 +32,8 @@ class Scenario:
     fault_duration: float
     is_paced: bool = False
     """Whether windows with several clients go through a budget of a few rows."""
+    has_slow_loads: bool = False
+    """Whether slow `load_dataset` calls are among the faults."""
     max_deferral_fraction: float = 0.05
     continuation_count: int = 0
     """How often the operator continues each run."""

@@ -196,11 +196,11 @@ class Simulation:
                 require(digest in referenced_blobs, f"the final state of {finished_run.run_id} is released")
 
 
-def run_seed(seed, is_tracing=False, is_paced=False):
+def run_seed(seed, is_tracing=False, is_paced=False, has_slow_loads=False):
     """Raise on a violation. Return the finished `Simulation`."""
     return run_scenario(
         seed,
-        replace(add_operations(draw_scenario(seed), seed), is_paced=is_paced),
+        replace(add_operations(draw_scenario(seed), seed), is_paced=is_paced, has_slow_loads=has_slow_loads),
         ClusterFaultInjector,
         is_tracing,
     )
