@@ -11,4 +11,4 @@ saves the dict as it was built, so the state does not depend on timing.
 
 **Test.** tests/training/test_scheduler_objects.py.
 
-**Cost.** A change under a computed key is not detected if the scheduler also names another key.
+**Cost.** A read by a computed key needs [another check](scheduler-reads-computed-key.md).

@@ -331,3 +331,75 @@ def test_saved_scheduler_omits_the_changes_of_uncommitted_steps(task_class):
         for is_server_ahead in (False, True)
     )
     assert first["client"]["scheduler"] == second["client"]["scheduler"]
+
+
+DICT_READS = {
+    "index": lambda values: sum(len(values[key]) for key in values),
+    "get": lambda values: sum(len(values.get(key)) for key in values),
+    "values": lambda values: sum(map(len, values.values())),
+    "items": lambda values: sum(len(value) for _, value in values.items()),
+    "copy": lambda values: sum(map(len, {**values}.values())),
+}
+
+
+class ComputedKeyTask(SharedOptionsTask):
+    def build_scheduler(self, optimizer, total_steps):
+        read_dict = DICT_READS[self.config["kind"]]
+        return HelperScheduler(optimizer, self.options, lambda x: len(x["milestones"]) * read_dict(x))
+
+
+@pytest.mark.parametrize("kind", DICT_READS)
+def test_changed_entry_that_a_scheduler_reads_by_a_computed_key_is_refused_in_a_pipeline(kind):
+    run = build_run(ComputedKeyTask, PipelineSettings(1, 2), kind=kind)
+    with pytest.raises(TrainerFailedError, match="scheduler shares 'helper'"):
+        run.train_windows()
+    assert run.completed_steps == CHANGE_STEP - 1
+
+
+class TaskReadingScheduler(HistoryScheduler):
+    def get_lr(self):
+        return [rate / max(self.history.step, CHANGE_STEP) for rate in self.base_lrs]
+
+
+class StepSharingTask(CountingTask):
+    def build_scheduler(self, optimizer, total_steps):
+        return TaskReadingScheduler(optimizer, self)
+
+
+def test_scheduler_method_reads_the_step_count_of_its_own_window():
+    first, second = (
+        train_client_window(build_run(StepSharingTask, PipelineSettings(1, 2)), CHANGE_STEP, is_server_ahead)
+        for is_server_ahead in (False, True)
+    )
+    assert first["client"]["scheduler"] == second["client"]["scheduler"]
+
+
+class DerivedScheduler(ExponentialLR):
+    pass
+
+
+class DerivedOptimizer(torch.optim.SGD):
+    pass
+
+
+class RateLoggingTask(CountingTask):
+    def build_optimizer(self, parameters):
+        self.optimizer = (DerivedOptimizer if self.config["kind"] == "optimizer" else torch.optim.SGD)(
+            parameters, 0.1
+        )
+        return self.optimizer
+
+    def build_scheduler(self, optimizer, total_steps):
+        self.scheduler = (DerivedScheduler if self.config["kind"] == "scheduler" else ExponentialLR)(
+            optimizer, 0.9
+        )
+        return self.scheduler
+
+    def change_loss(self, loss):
+        return loss * (self.scheduler.get_last_lr()[0] + self.optimizer.param_groups[0]["lr"])
+
+
+@pytest.mark.parametrize("kind", ["optimizer", "scheduler"])
+def test_loss_reads_the_rate_from_an_object_of_its_own_class(kind):
+    weights = build_run(RateLoggingTask, kind=kind).train_windows(before_window=fail_over)
+    assert_weights_close(weights, build_run(RateLoggingTask, kind="stock").train_windows())

@@ -23,8 +23,16 @@ from typing import Any
 
 import numpy as np
 import torch
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
 
-from gpsl.model.object_kinds import WRAPPER_TYPES, is_process_local, is_searched_module, list_slot_names
+from gpsl.model.object_kinds import (
+    WRAPPER_TYPES,
+    is_additional_object,
+    is_process_local,
+    is_searched_module,
+    list_slot_names,
+)
 
 Queries = dict[str, set[str]]
 """By the name of an attribute or a variable, those of its members whose value the code uses."""
@@ -59,6 +67,8 @@ def has_hidden_state(value: object, members: Set[str], task: object, is_searched
     """Return whether `members` can return state of `value` that is in no searched attribute."""
     if value is task or isinstance(value, (*_IGNORED_TYPES, *_SEARCHED_TYPES)) or _is_internal(value):
         return False
+    if isinstance(value, Optimizer | LRScheduler) and not is_additional_object(value):
+        return False  # A half saves its `state_dict`.
     if is_searched:
         return _is_extension_object(value)
     return bool(_list_input_members(value, members)) or not is_process_local(value, task)

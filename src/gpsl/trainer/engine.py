@@ -101,7 +101,9 @@ class TrainingEngine:
             model.client.scheduler,
         )
         self._gradient_guard = ClientGradientGuard(model.client.model, model.server.model)
-        self._hook_values = HookValues(model.client.optimizer, plan.pipeline.pipeline_depth)
+        self._hook_values = HookValues(
+            model.client.optimizer, plan.pipeline.pipeline_depth, model.client.list_scheduler_code()
+        )
         self.server_trainer = ServerTrainer(model, self._training, plan.layout, self._device)
         self._reset_client_updater(plan.total_steps)
         if tree := trees.get("client_update"):

@@ -204,6 +204,9 @@ class ModelHalf:
                 self._queries,
             )
 
+    def list_scheduler_code(self) -> list[object]:
+        return self._scheduler_aliases.list_custom_code()
+
     def build_checked_optimizer(self) -> torch.optim.Optimizer:
         trainable = set(self.parameters)
         with apply_stored_order(self.model, self._stored_keys):

@@ -23,8 +23,11 @@ _Variable = tuple[int, str]
 
 
 class HookValues:
-    def __init__(self, optimizer: Optimizer | None, pipeline_depth: int) -> None:
-        hooks = _list_hooks(optimizer) if optimizer and pipeline_depth > 1 else []
+    def __init__(
+        self, optimizer: Optimizer | None, pipeline_depth: int, scheduler_code: list[object]
+    ) -> None:
+        """A scheduler's own methods, with the attributes in `scheduler_code`, count as hooks."""
+        hooks = [*_list_hooks(optimizer), *scheduler_code] if optimizer and pipeline_depth > 1 else []
         self._reads = ReadValues({}, hooks) if hooks else None
         self._namespaces = (
             {id(values): values for values in self._reads.list_variable_dicts()} if self._reads else {}
@@ -69,8 +72,8 @@ class HookValues:
         if names := [name for key, name in values if final_values[key, name] is not values[key, name]]:
             raise TaskError(
                 f"both a server-side step and the client-side update change {min(names)!r}, which a "
-                "client-side hook reads, so the result would depend on timing; give each half its own "
-                "variable, or set training.pipeline_depth = 1"
+                "client-side hook or scheduler reads, so the result would depend on timing; give each half "
+                "its own variable, or set training.pipeline_depth = 1"
             )
 
     def _read_variables(self, reads: ReadValues) -> dict[_Variable, object]:

@@ -19,6 +19,7 @@ from gpsl.model.attributes import overwrite_value, try_encode
 from gpsl.model.namespaces import is_plain_data
 from gpsl.model.object_kinds import MAX_SEARCHED_ITEMS, is_searched_module
 from gpsl.model.read_values import ReadValues
+from gpsl.trainer.changed_dict import ChangedDict
 from gpsl.trainer.scheduler_codec import get_saved_attributes
 
 _Path = tuple[Any, ...]
@@ -39,11 +40,24 @@ class SchedulerAliases:
 
     @contextlib.contextmanager
     def refuse_changes(self) -> Iterator[None]:
-        """Raise `TaskError` if the scheduler's steps in the block change a shared value."""
+        """Raise `TaskError` if the block's steps change a shared value, or read a speculative entry."""
         contents = {name: try_encode(value) for name, value in self._values.items()}
-        yield
+        copies = {
+            name: ChangedDict(value, self._built_values[name], _build_timing_error(name))
+            for name, value in self._values.items()
+            if self._is_pipelined_client and type(value) is dict and self._get_value(name) is value
+            if contents[name] != try_encode(self._built_values[name])
+        }
+        for name, changed_dict in copies.items():
+            self._set_value(self._scheduler, self._paths[name], changed_dict)
+        try:
+            yield
+        finally:
+            for name, changed_dict in copies.items():
+                if self._get_value(name) is changed_dict:
+                    self._set_value(self._scheduler, self._paths[name], self._values[name])
         for name, content in contents.items():
-            if try_encode(self._values[name]) != content:
+            if try_encode(copies[name].copy_unchecked() if name in copies else self._values[name]) != content:
                 raise TaskError(
                     f"the schedulers of each half change {name!r}, which they share with the Task; give each "
                     "scheduler a copy, or let it only read the Task's"
@@ -57,10 +71,7 @@ class SchedulerAliases:
             if self._get_value(name) is value
         }
         if self._is_pipelined_client and (name := next(filter(self._has_read_change, changes), None)):
-            raise TaskError(
-                f"the client-side scheduler shares {name!r} with the server-side steps, and it has changed, "
-                "so the result would depend on timing; give it a copy, or set training.window_steps = 1"
-            )
+            raise _build_timing_error(name)
         if self._is_pipelined_client:  # Its other keys are ahead of the committed step.
             changes = dict.fromkeys(changes, False)
         return changes
@@ -127,13 +138,33 @@ class SchedulerAliases:
                 values = [[value.get(key) for key in keys] for value in values]
         return try_encode(values[0]) != try_encode(values[1])
 
+    def list_custom_code(self) -> list[object]:
+        """Return the Task's methods of the scheduler and its helpers, with the attributes that they reach."""
+        methods = self._list_methods()
+        return (
+            [*methods, *(getattr(owner, "__dict__", None) for owner in self._owners.values())]
+            if methods
+            else []
+        )
+
+    def _list_methods(self) -> list[object]:
+        kinds = dict.fromkeys(
+            type(x) for x in self._owners.values() if not isinstance(x, dict | list | tuple)
+        )
+        methods = (item for kind in kinds for item in inspect.getmembers(kind, inspect.isfunction))
+        return [m for name, m in methods if name != "__init__" and is_searched_module(m.__module__)]
+
     @functools.cached_property
     def _code(self) -> ReadValues:
-        owners = self._owners.values()
-        methods = (item for owner in owners for item in inspect.getmembers(type(owner), inspect.isfunction))
-        functions = [m for name, m in methods if name != "__init__" and is_searched_module(m.__module__)]
-        members = (value for owner in owners for value in self._get_members(owner).values())
-        return ReadValues({}, [*functions, *filter(inspect.isfunction, members)])
+        members = (value for owner in self._owners.values() for value in self._get_members(owner).values())
+        return ReadValues({}, [*self._list_methods(), *filter(inspect.isfunction, members)])
+
+
+def _build_timing_error(name: str) -> TaskError:
+    return TaskError(
+        f"the client-side scheduler shares {name!r} with the server-side steps, and it has changed, so the "
+        "result would depend on timing; give it a copy, or set training.window_steps = 1"
+    )
 
 
 def _copy_value(value: Any) -> Any:
