@@ -1,7 +1,7 @@
 # Three changes of the data that no client can detect exactly
 
 A client sees a Task only through its datasets' lengths, ids and items. The storage behind them may be a file or a database. If a wrong
-and a correct Task return the same values, any check accepts both or refuses both. tests/client/test_identity_limits.py keeps the three cases.
+and a correct Task return the same values, any check accepts both or refuses both. tests/client/test_identity_limits.py keeps these cases.
 
 ## A split without ids shifts beside a new normalization
 
@@ -21,6 +21,8 @@ n + v(i) - t(i). For an augmentation that crops or masks, it suffices that t(i) 
 **Attempt.** Loading all rows from one random state, and subtracting their mean, cancels additive noise and finds that overlap. It missed a
 shift by 9 values. It also refused a correct Task that passes today: two sites, with the day as the id and common daily weather.
 
+**Exact cases.** Equal ids in one directory, and [two `Subset`s of one object](subset-overlap-hides-in-wrapper.md), are refused without reading a sample.
+
 ## An in-place shuffle
 
 *Every input changes too.* Row i is (x(i), y(i)) before the call and (x(p(i)) + 0.5, y(p(i))) after it. The wrong Task permuted its rows by p.
@@ -31,4 +33,8 @@ only in the inputs of rows i and j before the call. So an exact check reads ever
 Even 1,024 probes [timed clients out](order-probes-time-out-large-client.md).
 
 **Attempt, kept.** At an epoch's end the rows that are still needed are known, so they are probed too. A swap that lists or arrays show is now
-undone there. It can still escape during an evaluation, or if the probes' timeout ends first.
+undone there. Without ids, it can still escape during an evaluation, or if the probes' timeout ends first.
+[With ids](swap-escapes-order-probes.md), every permutation of the dataset's samples is seen.
+
+*A `Subset` exchanges a sample with the rest of its base, whose containers are opaque.* Its ids then change as a set. So do those of a correct
+Task whose `set_epoch` selects other samples, so the probes decide.

@@ -9,8 +9,8 @@ a cached dataset, a pause changed the weights. So it did with a change that is n
 **Fix.** The inventory starts after the last full step has committed. If two epochs share a dataset object, or a later call
 changed the probed samples, the client also calls `load_dataset` again before it reads the other epoch. That covers the boundary
 step, a restart, and the split check's load of epoch 0. Rejected: holding the tail in memory, because its random state depends on
-the boundary window, and loading validation data only before an epoch, because an evaluation must see an outage end. Still open: a
-shared transform whose change shows in no probe can give the boundary step the other epoch's transform.
+the boundary window, and loading validation data only before an epoch, because an evaluation must see an outage end. A shared
+transform whose change shows in no probe has [its own check](shared-transform-hides-epoch.md).
 
 **Test.** tests/client/test_reused_dataset.py and tests/cluster_simulation/test_inventory_timing.py. **Cost.** Each epoch's end
 waits for the slowest `load_dataset`, which used to overlap the last windows (not measured). A Task that reuses its dataset gets

@@ -11,7 +11,13 @@ from torch.utils.data import ConcatDataset, Subset, TensorDataset
 
 from gpsl.client.row_mapping import copy_wrappers, record_order
 from gpsl.errors import DataError
-from tests.client.test_sample_identity import IMAGE_SIZE, SharedRows, open_epoch, request_rows
+from tests.client.test_sample_identity import (
+    IMAGE_SIZE,
+    NumberedSamples,
+    SharedRows,
+    open_epoch,
+    request_rows,
+)
 from tests.client.test_worker import start_worker
 
 
@@ -128,3 +134,38 @@ def test_small_subset_copies_no_list_of_its_shared_base():
     finally:
         tracemalloc.stop()
     assert peak_bytes < len(numbers)
+
+
+@pytest.mark.parametrize("container", [list, deque])
+@pytest.mark.parametrize("has_new_transform", [False, True])
+@pytest.mark.parametrize("row_count", [500, 1000])
+def test_ids_undo_a_swap_that_no_probe_shows(tmp_path, container, has_new_transform, row_count):
+    dataset = NumberedSamples([])
+    dataset.numbers = dataset.sample_ids = numbers = container(range(1000))
+
+    def load_dataset(client):
+        numbers[1], numbers[2], numbers[3] = numbers[2], numbers[3], numbers[1]
+        dataset.offset = has_new_transform * client.epoch
+        return Subset(dataset, range(row_count))
+
+    worker = start_worker(tmp_path, epochs=2, load_dataset=load_dataset)
+    allocations, expected = [], []
+    for epoch in range(2):
+        allocations.append(open_epoch(worker, epoch))
+        expected.append(request_rows(worker, allocations[-1], range(row_count)).activations)
+    for epoch in (0, 1, 0):
+        assert request_rows(worker, allocations[epoch], range(row_count)).activations == expected[epoch]
+
+
+def test_ids_that_the_task_stores_do_not_reorder_an_earlier_dataset(tmp_path):
+    numbers = list(range(100))
+
+    def load_dataset(client):
+        random.shuffle(numbers)
+        return NumberedSamples(numbers)
+
+    worker = start_worker(tmp_path, epochs=2, load_dataset=load_dataset, get_sample_ids=lambda _: numbers)
+    first = open_epoch(worker, 0)
+    expected = read_epoch(worker, first)
+    open_epoch(worker, 1, first, [0])
+    assert read_epoch(worker, first) == expected

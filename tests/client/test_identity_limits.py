@@ -1,5 +1,6 @@
 """Known issues of datasets whose samples a client cannot identify."""
 
+import os
 import random
 from collections import deque
 
@@ -7,7 +8,6 @@ import pytest
 
 from gpsl.errors import DataError
 from tests.client.test_epoch_order import build_rows
-from tests.client.test_reused_dataset import start_epoch_worker
 from tests.client.test_sample_identity import (
     Augmented,
     NumberedSamples,
@@ -52,9 +52,18 @@ def test_opaque_shuffle_is_refused_beside_a_new_transform(tmp_path):
         open_epoch(worker, 1, open_epoch(worker, 0), [0])
 
 
-@pytest.mark.xfail(strict=True, reason="the datasets are new objects, and no probed sample changes")
-def test_shared_transform_that_changes_one_sample_keeps_its_epoch(tmp_path):
-    worker = start_epoch_worker(tmp_path, "transform", [3], range(200, 210))
+@pytest.mark.xfail(strict=True, reason="the dataset reaches the epoch through no attribute or closure")
+def test_global_epoch_that_changes_one_sample_keeps_its_epoch(tmp_path, monkeypatch):
+    class GlobalEpochSamples(NumberedSamples):
+        def __getitem__(self, index):
+            inputs, number = super().__getitem__(index)
+            return inputs + (number == 3) * int(os.environ["EPOCH"]), number
+
+    def load_dataset(client):
+        monkeypatch.setenv("EPOCH", str(client.epoch))
+        return GlobalEpochSamples(range(100))
+
+    worker = start_worker(tmp_path, 2, load_dataset=load_dataset)
     first = open_epoch(worker, 0)
     expected = request_rows(worker, first, range(100)).activations
     open_epoch(worker, 1)

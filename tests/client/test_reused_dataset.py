@@ -51,7 +51,7 @@ def start_epoch_worker(directory, reused_object, changed_numbers, validation_num
 
 @pytest.mark.parametrize(
     ("reused_object", "changed_numbers"),
-    [("dataset", range(100)), ("dataset", [3]), ("transform", range(100))],
+    [("dataset", range(100)), ("dataset", [3]), ("transform", range(100)), ("transform", [3])],
 )
 def test_reused_object_gives_the_activations_of_new_datasets(tmp_path, reused_object, changed_numbers):
     def iterate_replies(reused_object):
@@ -78,6 +78,27 @@ def test_transform_that_another_client_changed_first_keeps_its_epoch(tmp_path):
     DatasetSource(worker._engine, ClientContext("other"), 99).load_training_dataset(1)
     open_epoch(worker, 1, first, [99])
     assert request_rows(worker, first, range(100)).activations == expected
+
+
+def test_shared_transform_that_stores_its_last_draw_causes_no_further_call(tmp_path):
+    class RecordingSamples(Augmented):
+        def __getitem__(self, index):
+            self.state["last_draw"] = index, torch.rand(()).item()
+            return super().__getitem__(index)
+
+    def load_dataset(client):
+        epochs.append(client.epoch)
+        state["dataset"] = dataset = RecordingSamples(NumberedSamples(range(100)), 1)
+        dataset.state = state
+        return dataset
+
+    epochs, state = [], {}
+    worker = start_worker(tmp_path, 2, load_dataset=load_dataset)
+    first = open_epoch(worker, 0)
+    second = open_epoch(worker, 1, first, range(96, 100), head_count=4)
+    epochs.clear()
+    request_boundary_rows(worker, first, second)
+    assert not epochs
 
 
 def request_boundary_rows(worker, first, second, window=0):
@@ -172,3 +193,37 @@ def test_restarted_client_reports_each_load(tmp_path):
     calls = list_calls_after_restart(tmp_path)
     assert [call for call in calls[::2] if call != "validation"] == [0, 1]
     assert calls[1::2] == ["report"] * len(calls[::2])
+
+
+def test_shared_transform_that_changes_one_sample_keeps_its_epoch(tmp_path):
+    worker = start_epoch_worker(tmp_path, "transform", [3], range(200, 210))
+    first = open_epoch(worker, 0)
+    expected = request_rows(worker, first, range(100)).activations
+    open_epoch(worker, 1)
+    assert request_rows(worker, first, range(100)).activations == expected
+
+
+def test_shared_probability_of_a_rare_augmentation_keeps_its_epoch(tmp_path):
+    class RareNoise:
+        probability = 0.0
+
+        def __call__(self, inputs):
+            return inputs + (torch.rand(()) < self.probability)
+
+    class TransformedSamples(NumberedSamples):
+        def __getitem__(self, index):
+            inputs, number = super().__getitem__(index)
+            return self.transform(inputs), number
+
+    def load_dataset(client):
+        noise.probability = 0.05 * client.epoch
+        dataset = TransformedSamples(range(200))
+        dataset.transform = lambda inputs: noise(inputs)
+        return dataset
+
+    noise = RareNoise()
+    worker = start_worker(tmp_path, 2, load_dataset=load_dataset)
+    first = open_epoch(worker, 0)
+    expected = request_rows(worker, first, range(200)).activations
+    open_epoch(worker, 1, first, [199])
+    assert request_rows(worker, first, range(200)).activations == expected

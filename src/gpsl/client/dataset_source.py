@@ -25,6 +25,7 @@ class DatasetSource:
     """Whether the validation set depends on the random state, which every epoch must then repeat."""
     on_load: Callable[[float], None] | None = None
     """Receives the duration in seconds of each call of a dataset method that returns."""
+    last_training_dataset: Dataset[Any] | None = None
     _deterministic_epoch: int | None = None
     """The epoch that was loaded last, if loading it drew no random numbers."""
     _last_call: tuple[int, int] | None = None
@@ -94,7 +95,7 @@ class DatasetSource:
         self._last_call, self.engine.last_loaded_epoch = None, epoch
         with self._report_duration(), self.engine.forbid_weight_changes("load_dataset"):
             dataset = task.load_dataset(dataclasses.replace(self.context, epoch=epoch))
-        self._last_call = epoch, seed_epoch
+        self._last_call, self.last_training_dataset = (epoch, seed_epoch), dataset
         if any(attributes.get(name, value) is not value for name, value in vars(task).items()):
             self.engine.loaded_clients.clear()
         self.engine.loaded_clients.add(self.client_index)

@@ -19,6 +19,7 @@ from gpsl.client.sample_search import (
     has_moved_rows,
     has_same_labels,
 )
+from gpsl.client.transform_state import collect_settings, has_changed_setting
 from gpsl.errors import DataError
 from gpsl.model.task import Task
 
@@ -34,9 +35,17 @@ def record_initial_order(reader: RowReader, samples: SampleList) -> None:
     """Record a new dataset's order, because its samples may be unreadable before the next call."""
     reader.initial_probes = compute_fingerprints(reader, _list_probe_rows(reader)[:PROBE_COUNT])
     if samples.ids is not None:
-        reader.build_id_view = functools.partial(
-            _build_id_view, reader.engine.task, copy_wrappers(reader.dataset), samples
-        )
+        task, dataset = reader.engine.task, copy_wrappers(reader.dataset)
+        reader.build_id_view = functools.partial(_build_id_view, task, dataset, samples)
+        reader.hash_ids = functools.partial(_hash_ids, task, dataset)
+
+
+def _hash_ids(task: Task, dataset: Any) -> int | None:
+    try:
+        return None if (ids := task.get_sample_ids(dataset)) is None else hash(tuple(map(str, ids)))
+    except Exception as error:  # The probes decide.
+        raise_if_host_error(error)
+        return None
 
 
 def _build_id_view(task: Task, dataset: Any, samples: SampleList) -> Any:
@@ -74,19 +83,27 @@ def _preserve_order(reader: RowReader, pending_rows: Sequence[int]) -> Iterator[
     reader.is_shared |= any(probes.get(row, initial[row]) != initial[row] for row in initial)
     if 2 * len(initial.keys() & probes.keys()) < len(initial):  # An outage.
         probes = initial | probes
-    build_view = record_order(reader.dataset)
+    build_view, ids_hash = record_order(reader.dataset), reader.hash_ids()
+    dataset, settings = reader.dataset, collect_settings(reader.dataset)
     try:
         yield
     finally:
-        reader.pending_order_check = functools.partial(_find_order_error, reader, build_view, probes)
+        has_new_setting = has_changed_setting(dataset, settings)
+        reader.pending_order_check = functools.partial(
+            _find_order_error, reader, build_view, probes, ids_hash
+        )
         with contextlib.suppress(DataError):  # The next use of `reader` reports the outage.
             reader.complete_order_check()
+        # The repeated probes have restored what a transform stores about its last call.
+        reader.is_shared |= has_new_setting and has_changed_setting(dataset, settings)
 
 
 def _find_order_error(
-    reader: RowReader, build_view: Callable[[], object], probes: dict[int, bytes]
+    reader: RowReader, build_view: Callable[[], object], probes: dict[int, bytes], ids_hash: int | None
 ) -> str | None:
-    if _restore_order(reader, build_view(), probes):
+    view = build_view()
+    has_new_ids = ids_hash is not None and reader.hash_ids() not in (None, ids_hash)
+    if (has_new_ids and _follow_ids(reader, view, probes)) or _restore_order(reader, view, probes):
         return None
     return (
         "load_dataset or load_validation_dataset reordered the data of an open epoch in place; "
@@ -103,6 +120,20 @@ def _list_probe_rows(reader: RowReader, pending_rows: Sequence[int] = ()) -> lis
     parts = draw_rows(range(len(ends)), MAX_PROBED_PARTS)
     rows[PROBE_COUNT:PROBE_COUNT] = [*pending_rows, *(ends[part] - 1 for part in parts)]
     return [row for row in dict.fromkeys(rows) if row >= 0]
+
+
+def _follow_ids(reader: RowReader, column_view: object, probes: dict[int, bytes]) -> bool:
+    """Undo a change of the ids' order that moves no probed sample. Return False for any other change."""
+    view = reader.build_id_view()
+    base, current = copy.copy(reader), compute_fingerprints(reader, list(probes))
+    base.dataset = column_view if view is None else view
+    if 2 * len(current) < len(probes) or base.dataset is reader.dataset:
+        return False
+    if compute_fingerprints(base, list(probes)) != current:
+        return False
+    reader.dataset = base.dataset
+    reader.is_shared |= not current.items() <= probes.items()
+    return True
 
 
 def _restore_order(reader: RowReader, view: object, probes: dict[int, bytes]) -> bool:

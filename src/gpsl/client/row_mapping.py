@@ -29,7 +29,7 @@ _Columns = dict[tuple[Any, ...], Any]
 def copy_wrappers(dataset: Any) -> Any:
     """Copy the `Subset` and `ConcatDataset` layers of `dataset`, with their indices."""
     if type(dataset) is Subset:
-        dataset = _flatten_subset(dataset, dataset.dataset)
+        dataset = flatten_subset(dataset, dataset.dataset)
         dataset.dataset, indices = copy_wrappers(dataset.dataset), dataset.indices
         if isinstance(indices, torch.Tensor):
             dataset.indices = indices.clone()
@@ -76,10 +76,10 @@ def record_order(dataset: Any, max_bytes: int = MAX_SNAPSHOT_BYTES) -> Callable[
 
 
 def _replace_base(subset: Any, base: Any) -> Any:
-    return subset if base is subset.dataset else _flatten_subset(subset, base)
+    return subset if base is subset.dataset else flatten_subset(subset, base)
 
 
-def _flatten_subset(subset: Any, base: Any) -> Any:
+def flatten_subset(subset: Any, base: Any) -> Any:
     """Return a copy of `subset` over `base`, without inner `Subset` layers, whose indices may be longer."""
     result = copy.copy(subset)
     with contextlib.suppress(LookupError, TypeError):  # Training reports a sample with an invalid index.

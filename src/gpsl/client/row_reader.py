@@ -38,6 +38,8 @@ class RowReader:
         """The fingerprints of some rows right after the epoch's `load_dataset` call."""
         self.build_id_view: Callable[[], object | None] = lambda: None
         """Returns the dataset in its initial order of ids, or None if ids cannot restore that."""
+        self.hash_ids: Callable[[], int | None] = lambda: None
+        """Returns a hash of the dataset's present ids in their order, or None if it has none."""
         self.order_error: str | None = None
         self.pending_order_check: Callable[[], str | None] | None = None
         """Returns the new `order_error`. It raises during an outage, and is then repeated."""

@@ -7,6 +7,7 @@ directory. Format 2 is `_Split` in MessagePack. Format 1 lacks its last three fi
 
 import contextlib
 import copy
+import itertools
 import math
 from collections.abc import Sized
 from pathlib import Path
@@ -19,6 +20,7 @@ from torch.utils.data import ConcatDataset, Dataset, Subset
 
 from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.engine import ClientEngine
+from gpsl.client.row_mapping import flatten_subset
 from gpsl.client.row_reader import RowReader
 from gpsl.client.sample_search import (
     Signature,
@@ -111,6 +113,7 @@ class CheckedDatasets:
         saved, keys = self._file.read_value(), _list_keys(self._source.engine, validation)
         if (
             saved is None
+            or _count_shared_rows(self._source.last_training_dataset, validation)  # Its rows may be outdated.
             or not (keys.keys() <= saved.validation_keys if keys else sizes == saved.permutation_sizes)
             or compute_signature(self._open_reader(validation)) != saved.validation_signature
         ):
@@ -120,8 +123,9 @@ class CheckedDatasets:
                 if saved:
                     raise
                 return validation  # No training sample is known.
-            if shared_keys := self._check_split(training, validation, sizes, is_trained=saved is None):
-                raise SplitOverlapError(len(shared_keys))
+            shared_keys = self._check_split(training, validation, sizes, is_trained=saved is None)
+            if shared_count := len(shared_keys) or _count_shared_rows(training, validation):
+                raise SplitOverlapError(shared_count)
         return validation
 
     def has_recorded_validation_samples(self) -> bool:
@@ -228,6 +232,25 @@ def find_shared_samples(
     labels_suffice = len(shared_keys) >= MIN_MOVED_SAMPLES and exclusive_keys.issuperset(shared_keys)
     readers = RowReader(training, engine), RowReader(validation, engine)
     return shared_keys if are_same_samples(*readers, row_pairs, labels_suffice) else []
+
+
+def _count_shared_rows(training: Dataset[Any] | None, validation: Dataset[Any]) -> int:
+    """Return how many rows two `Subset`s of one object share, also inside wrappers of their length."""
+    with contextlib.suppress(Exception):  # A map-style dataset may lack a length or integer keys.
+        if training is not None:
+            (base, rows), (other_base, other_rows) = map(_resolve_subsets, (training, validation))
+            return len(set(map(int, rows)).intersection(map(int, other_rows))) if base is other_base else 0
+    return 0
+
+
+def _resolve_subsets(dataset: Any) -> tuple[object, Any]:
+    """Return the dataset below the outermost `Subset`s and their rows in it, or else no rows."""
+    layers = cast(list[Any], _list_layers(dataset))
+    for layer in itertools.takewhile(lambda layer: len(layer) == len(dataset), layers):
+        if type(layer) is Subset:
+            subset = flatten_subset(layer, layer.dataset)
+            return subset.dataset, subset.indices
+    return dataset, ()
 
 
 def _list_keys(engine: ClientEngine, dataset: Dataset[Any]) -> dict[str, int]:
