@@ -186,7 +186,14 @@ class SymbolicPass(TorchFunctionMode):
             return function(*args, **kwargs)
         if name in _DEVICE_NAMES:
             return getattr(self._activations, name)
-        result = self.build_result(name, operands, not is_metadata and name not in ("item", "tolist"))
+        if (
+            name in ("shape", "size")
+            and getattr(operands[0], "is_before_cut", False)
+            and not self.is_before_cut
+        ):
+            result = Placeholder()  # Any use but that of its batch size raises.
+        else:
+            result = self.build_result(name, operands, not is_metadata and name not in ("item", "tolist"))
         if name in ("shape", "size"):
             result.batch_size = self.batch_size
             return result[operands[1]] if len(operands) > 1 else result
