@@ -18,11 +18,13 @@ from gpsl.client.backward_check import check_backward_independence
 from gpsl.client.extreme_draws import ExtremeDraws
 from gpsl.client.graph_retention import is_graph_reusable, measure_graph_bytes
 from gpsl.client.model_check import (
+    RunPass,
     build_mutation_error,
     check_auxiliary_losses,
     check_gradient_hooks,
     check_repeatability,
     check_sample_independence,
+    disable_elementwise_noise,
 )
 from gpsl.client.pass_cache import ChunkKey, PassCache, RetainedGraph, count_input_bytes
 from gpsl.client.row_selection import has_row_count, select_rows
@@ -172,7 +174,7 @@ class ClientEngine:
         check_repeatability(self._model, self._run_probe, inputs)
         is_random = self._draws_random_numbers(inputs)
         for index in range(RANDOM_STATE_COUNT if is_random else 1):
-            check_sample_independence(
+            self._check_independence(
                 functools.partial(self._run_probe, key=(0, 0, index)), inputs, other_inputs
             )
         if is_random:
@@ -190,13 +192,21 @@ class ClientEngine:
         if self.device.type == "cpu" and self._parameters:  # An accelerator has less memory and more speed.
             self._probe_graph(inputs, other_inputs)
 
+    def _check_independence(self, run_pass: RunPass, inputs: Any, other_inputs: Any) -> None:
+        """With packed sequences, the other samples decide which random numbers a sample's dropout gets."""
+        try:
+            check_sample_independence(run_pass, inputs, other_inputs)
+        except TaskError:
+            with disable_elementwise_noise(self._model):
+                check_sample_independence(run_pass, inputs, other_inputs)
+
     def _check_rare_branches(self, inputs: Any, other_inputs: Any) -> None:
         """Refuse a model that mixes samples if a uniform random number is very low or very high."""
         for draws in map(ExtremeDraws, (False, True)):
             for index in range(RARE_BRANCH_STATE_COUNT):
                 run_probe = functools.partial(self._run_probe, key=(0, 0, index))
                 try:
-                    check_sample_independence(
+                    self._check_independence(
                         functools.partial(draws.run_pass, run_probe), inputs, other_inputs
                     )
                 except TaskError:
@@ -211,7 +221,7 @@ class ClientEngine:
         for row in (0, 1) if has_row_count(inputs, 2) else ():
             batches = (select_rows(inputs, 2, [row, other_row]) for other_row in (0, 1))
             try:
-                check_sample_independence(self._run_probe, *batches)
+                self._check_independence(self._run_probe, *batches)
             except TaskError:
                 raise
             except Exception:  # The step that uses such a sample reports it.

@@ -1,5 +1,6 @@
 """Checks on a client's own samples that the client half computes what it would in the unsplit model."""
 
+import contextlib
 import dis
 import gc
 import inspect
@@ -21,6 +22,8 @@ from gpsl.model.tensors import encode_tensor
 _MAX_RELATIVE_DIFFERENCE = 1e-3
 _PROBE_GRADIENT = 2.0**10
 """Above any clipping threshold, and exact in float16."""
+_NOISE_TYPES = (torch.nn.Dropout, torch.nn.GRU, torch.nn.LSTM, torch.nn.RNN, torch.nn.RReLU)
+"""Their training mode only adds independent noise to each element."""
 
 RunPass = Callable[[Any], torch.Tensor]
 """Runs the client model on collated inputs, always from the same weights and random state."""
@@ -51,6 +54,18 @@ def check_sample_independence(run_pass: RunPass, inputs: Any, other_inputs: Any)
             "the client model's output for a sample depends on the other samples of the batch, but a "
             "client's share of a batch is often one sample; move that layer to the server model"
         )
+
+
+@contextlib.contextmanager
+def disable_elementwise_noise(model: torch.nn.Module) -> Iterator[None]:
+    layers = [layer for layer in model.modules() if type(layer) in _NOISE_TYPES and layer.training]
+    for layer in layers:
+        layer.training = False
+    try:
+        yield
+    finally:
+        for layer in layers:
+            layer.training = True
 
 
 def check_gradient_hooks(model: torch.nn.Module) -> None:
