@@ -18,7 +18,7 @@ from tests.training.test_trainer import DIGEST, SplitRun, TrainerFailedError
 OUTPUT_BUILDERS = {
     "tensor": lambda scores: scores,
     "dict": lambda scores: {"logits": scores, "attentions": None},
-    "auxiliary_loss": lambda scores: {"logits": scores, "penalty": scores.mean()},
+    "number": lambda scores: {"logits": scores, "penalty": scores.mean().item()},
 }
 METRICS = {
     "undefined": lambda scores: 1 / 0,
@@ -88,7 +88,7 @@ def test_validation_equals_that_of_the_exported_model(config, options):
 @pytest.mark.parametrize(
     ("config", "message"),
     [
-        ({"output": "auxiliary_loss"}, r"returned shape \[\] for 6 samples"),
+        ({"output": "number"}, "returned float for 6 samples"),
         ({"metric": "wrong_shape"}, "validation on the first batch failed"),
         ({"metric": "vector"}, "compute_metrics to numbers"),
     ],

@@ -3,6 +3,7 @@
 import contextlib
 import copy
 import functools
+import itertools
 import logging
 import math
 import statistics
@@ -41,6 +42,7 @@ from gpsl.settings import RunSettings
 from gpsl.storage.blobs import BlobError
 from gpsl.trainer.cpu.threads import set_trainer_threads
 from gpsl.trainer.halves import SplitModel
+from gpsl.trainer.pairwise_loss import is_pairwise_loss
 from gpsl.trainer.task_state import TaskState, create_local_objects
 from gpsl.trainer.validation_optimizers import build_validation_optimizers
 
@@ -52,6 +54,15 @@ class _BatchValue:
     """An output without rows, such as a parameter."""
 
     tensor: torch.Tensor
+    row_count: int
+
+
+@dataclass(frozen=True)
+class _InnerRows:
+    """An output whose rows are not its first dimension, such as a time-major one."""
+
+    tensor: torch.Tensor
+    dimension: int
 
 
 class _Batch(NamedTuple):
@@ -87,7 +98,9 @@ class Evaluator:
         self._model: torch.nn.Module
         self._remove_descriptors = trained.remove_descriptors
         self._layout: Layout
-        self._batch_value_indices: list[int] | None = None
+        self._row_dimensions: list[int | None] = []
+        """Of each output tensor, or None for one without rows."""
+        self._is_pairwise: bool | None = None
         self._generators = PrivateGenerators(())
 
     @functools.cached_property
@@ -135,7 +148,7 @@ class Evaluator:
     def load_state(self, state: bytes | memoryview, layout: Layout) -> tuple[memoryview, int | None]:
         """Begin an evaluation. Return its client-side weights, and their version unless it is the newest."""
         self._rows.clear()
-        self._batch_value_indices = None
+        self._row_dimensions, self._is_pairwise = [], None
         self._layout, thread_count = layout, torch.get_num_threads()
         modes = {module: module.training for module in self._trained_model.modules()}
         trees = decode_state(state)
@@ -188,26 +201,35 @@ class Evaluator:
             inputs = torch.cat([batch] * copy_count).to(self._device, dtype)
             outputs = self._run_model(inputs)
             loss = self._compute_batch_loss(outputs, torch.cat([batch_labels] * copy_count))
-            outputs = self._mark_batch_values(outputs, batch[:1].to(inputs), len(inputs))
-            outputs = tree_map(functools.partial(_select_first_copy, copy_count), outputs)
+            leaves, structure = tree_flatten(outputs)
+            if not self._row_dimensions:
+                self._row_dimensions = self._find_row_dimensions(leaves, batch[:1].to(inputs), len(inputs))
+            pairs = itertools.zip_longest(leaves, self._row_dimensions[: len(leaves)], fillvalue=0)
+            outputs = tree_unflatten(
+                [_select_rows(*pair, len(batch), copy_count) for pair in pairs], structure
+            )
             self._rows[client].append(_Batch(outputs, batch_labels, loss))
 
     def _run_model(self, inputs: torch.Tensor) -> Any:
         with self._evaluate_shared_modules(), select_precision(self._training, self._device):
             return tree_map(functools.partial(_convert_output, len(inputs)), self._model(inputs))
 
-    def _mark_batch_values(self, outputs: Any, row: torch.Tensor, row_count: int) -> Any:
-        """Their length is the same for another number of rows."""
-        leaves, structure = tree_flatten(outputs)
-        if self._batch_value_indices is None and len(leaves) > 1:
-            self._batch_value_indices = []
-            with contextlib.suppress(Exception):  # The model may need a full batch.
-                other_leaves = tree_leaves(self._run_model(torch.cat([row] * (3 if row_count == 2 else 2))))
-                pairs = enumerate(zip(leaves, other_leaves, strict=True))
-                self._batch_value_indices = [i for i, (a, b) in pairs if a is not None and len(a) == len(b)]
-        for index in self._batch_value_indices or ():
-            leaves[index] = _BatchValue(leaves[index])
-        return tree_unflatten(leaves, structure)
+    def _find_row_dimensions(self, leaves: list[Any], row: torch.Tensor, row_count: int) -> list[int | None]:
+        """Compare the shapes with those for another number of rows."""
+        dimensions: list[int | None] = [None if x is not None and x.ndim == 0 else 0 for x in leaves]
+        if len(leaves) == 1 and (leaves[0] is None or row_count not in leaves[0].shape[1:]):
+            return dimensions
+        other_count = 3 if row_count == 2 else 2
+        with contextlib.suppress(Exception):  # The model may need a full batch.
+            other_leaves = tree_leaves(self._run_model(torch.cat([row] * other_count)))
+            for index, (leaf, other) in enumerate(list(zip(leaves, other_leaves, strict=True))):
+                if leaf is not None and leaf.shape[:1] == other.shape[:1]:
+                    lengths, counts = (
+                        list(zip(leaf.shape, other.shape, strict=False)),
+                        (row_count, other_count),
+                    )
+                    dimensions[index] = lengths.index(counts) if counts in lengths else None
+        return dimensions
 
     @contextlib.contextmanager
     def _evaluate_shared_modules(self) -> Iterator[None]:
@@ -235,6 +257,31 @@ class Evaluator:
         batches = (batch for batches in self._rows.values() for batch in batches if len(batch.labels) > 1)
         first = next((batch for batch in batches if not math.isnan(batch.loss)), None)
         return first is not None and self._compute_batch_loss(first.outputs, first.labels) != first.loss
+
+    def _has_pairwise_loss(self) -> bool:
+        if self._is_pairwise is None:
+            batch = max(itertools.chain(*self._rows.values()), key=lambda batch: len(batch.labels))
+            self._is_pairwise = is_pairwise_loss(lambda count: self._compute_pooled_loss([batch] * count))
+        return self._is_pairwise
+
+    def _compute_pooled_loss(self, batches: list[_Batch]) -> float:
+        parts = [(batch.outputs, batch.labels) for batch in batches]
+        return float(self._task.compute_loss(*_concatenate_rows(parts)))  # It may change this copy.
+
+    def _compute_loss(self, batches: list[_Batch]) -> float:
+        defined = [batch for batch in batches if not math.isnan(batch.loss)]
+        undefined = [batch for batch in batches if math.isnan(batch.loss)]
+        is_by_batch = bool(defined and (None in self._row_dimensions or self._has_auxiliary_loss()))
+        if (undefined or not is_by_batch) and self._has_pairwise_loss():
+            is_by_batch, groups = bool(defined), [[*defined[:1], batch] for batch in undefined]
+        else:  # A NaN may also be an error or a divergence.
+            groups = [batches] if undefined or not is_by_batch else []
+        self._load_variables()
+        self._seed_generators("metrics")
+        loss = sum(map(self._compute_pooled_loss, groups))
+        if is_by_batch and math.isfinite(loss):
+            return statistics.fmean([b.loss for b in defined], [len(b.labels) for b in defined])
+        return loss
 
     def _load_variables(self) -> None:
         """Between two requests, the global variables have the values of the speculative steps."""
@@ -302,14 +349,8 @@ class Evaluator:
             return 0, {}
         self._load_variables()
         self._seed_generators("metrics")
-        parts = [(batch.outputs, batch.labels) for batch in batches]
-        defined = [batch for batch in batches if not math.isnan(batch.loss)]
-        loss, is_by_batch = 0.0, bool(defined and (self._batch_value_indices or self._has_auxiliary_loss()))
-        if not is_by_batch or len(defined) < len(batches):  # A NaN may also be an error or a divergence.
-            loss = float(self._task.compute_loss(*_concatenate_rows(parts)))  # It may change this copy.
-        if is_by_batch and math.isfinite(loss):
-            loss = statistics.fmean([b.loss for b in defined], [len(b.labels) for b in defined])
-        outputs, labels = _concatenate_rows(parts)
+        loss = self._compute_loss(batches)
+        outputs, labels = _concatenate_rows([(batch.outputs, batch.labels) for batch in batches])
         metrics: dict[str, float | torch.Tensor] = {
             "loss": loss,
             **self._task.compute_metrics(outputs, labels),
@@ -325,8 +366,14 @@ def _set_modes(modes: dict[torch.nn.Module, bool]) -> None:
         module.training = is_training
 
 
-def _select_first_copy(copy_count: int, output: object) -> object:
-    return output.chunk(copy_count)[0] if isinstance(output, torch.Tensor) else output
+def _select_rows(output: Any, dimension: int | None, row_count: int, copy_count: int) -> object:
+    """Return the first copy of the rows, marked unless they are the first dimension."""
+    if output is None:
+        return None
+    if dimension is None or output.ndim == 0:
+        return _BatchValue(output, row_count)
+    rows = output.chunk(copy_count, dimension)[0]
+    return _InnerRows(rows, dimension) if dimension else rows
 
 
 def _select_finite(values: dict[str, float]) -> dict[str, float]:
@@ -336,8 +383,8 @@ def _select_finite(values: dict[str, float]) -> dict[str, float]:
 def _convert_output(row_count: int, output: object) -> torch.Tensor | None:
     if output is None:
         return None
-    if not isinstance(output, torch.Tensor) or output.ndim == 0:
-        kind = f"shape {list(output.shape)}" if isinstance(output, torch.Tensor) else type(output).__name__
+    if not isinstance(output, torch.Tensor):
+        kind = type(output).__name__
         raise TaskError(
             f"in evaluation mode, the server model returned {kind} for {row_count} samples; return a tensor "
             "with rows for each sample, or a dict or tuple of such tensors"
@@ -348,8 +395,20 @@ def _convert_output(row_count: int, output: object) -> torch.Tensor | None:
 
 def _concatenate_rows(parts: Sequence[Any]) -> Any:
     def concatenate_values(*values: Any) -> torch.Tensor | None:
-        if isinstance(values[0], _BatchValue):
-            return values[0].tensor.clone()
-        return None if values[0] is None else torch.cat(values)
+        if isinstance(first := values[0], _BatchValue):
+            return _combine_batch_values(values)
+        if isinstance(first, _InnerRows):
+            return torch.cat([value.tensor for value in values], first.dimension)
+        return None if first is None else torch.cat(values) if first.ndim else first.clone()
 
     return tree_map(concatenate_values, *parts)
+
+
+def _combine_batch_values(values: Sequence[_BatchValue]) -> torch.Tensor:
+    """Return the first one, or the mean over the samples of a scalar such as an auxiliary loss."""
+    if (first := values[0].tensor).ndim or not first.is_floating_point():
+        return first.clone()
+    counts = torch.tensor([value.row_count for value in values])
+    return (torch.stack([value.tensor for value in values]).double() @ counts.double() / counts.sum()).to(
+        first
+    )
