@@ -12,16 +12,19 @@ from gpsl.settings import RunSettings, TrainingSettings
 from tests.coordinator.test_pipeline import CLIENTS, STEP_COUNT, Leader
 
 
+@pytest.mark.parametrize("is_finished_run", [False, True])
 @pytest.mark.parametrize("is_connected", [False, True])
-def test_connected_client_gets_the_departure_timeout_for_its_reply(is_connected):
+def test_only_a_disconnected_client_of_a_finished_run_gets_a_shorter_timeout(is_connected, is_finished_run):
     leader = Leader(depth=1)
+    leader.run.is_stopped = is_finished_run
     leader.send_to_gateway = lambda gateway, command: None
     sessions = leader.sessions
     if is_connected:
         sessions.open_session(CLIENTS[1], 0)
     evaluation = Evaluation(7, leader.run, leader.run.latest_checkpoint, leader, sessions)
     evaluation.handle_trainer_reply(trainer.EvaluationBegun(7, memoryview(leader.weights)))
-    timeout_s = leader.run.settings.cluster.departure_timeout_s if is_connected else DISCONNECTED_TIMEOUT_S
+    timeout_s = leader.run.settings.cluster.departure_timeout_s
+    timeout_s = DISCONNECTED_TIMEOUT_S if is_finished_run and not is_connected else timeout_s
     for leader.now, is_finished in ((timeout_s - 1, False), (timeout_s + 1, True)):
         evaluation.check_completion()
         assert (trainer.FinishEvaluation(7, 0, list(CLIENTS)) in leader.trainer_requests) is is_finished

@@ -35,7 +35,10 @@ from gpsl.protocol.client_messages import (
 MAX_REPLY_BYTES = 16 * 2**20
 MAX_REPLY_ROWS = 4096
 DISCONNECTED_TIMEOUT_S = 45.0
-"""Applies if no awaited client has a session. A connected one may be decoding, and gets the full timeout."""
+"""Applies if no awaited client has a session, and the run has finished or they have all departed.
+
+A connected client may be decoding, and one that the run still needs may be restarting.
+"""
 MEMORY_FRACTION = 0.125
 """The replies in flight take at most this fraction of `max_in_flight_bytes`, or one row for each client."""
 
@@ -246,9 +249,11 @@ class Evaluation:
             return False
         idle_s = self._environment.get_time() - self._last_progress_at
         return idle_s > self._timeout_s or (
-            idle_s > DISCONNECTED_TIMEOUT_S
-            and not any(client in self._sessions for client in self._iterate_pending_clients())
+            idle_s > DISCONNECTED_TIMEOUT_S and not any(map(self._may_reply, self._iterate_pending_clients()))
         )
+
+    def _may_reply(self, client: int) -> bool:
+        return client in self._sessions or not (self._run.is_finished or client in self._run.departures)
 
     def _repeat_failed_requests(self) -> None:
         now, interval_s = self._environment.get_time(), get_heartbeat_interval_s(self._timeout_s)
