@@ -179,3 +179,25 @@ def test_evaluation_of_the_continued_step_is_not_counted_in_either_order(is_eval
     for action in reversed(actions) if is_evaluated_first else actions:
         action()
     assert stopping.unimproved_count == 0
+
+
+def send_other_labels():
+    """Return the evaluation and its problems after every client has replied with another label shape."""
+    leader, empty = Leader(depth=1), memoryview(b"")
+    evaluation = Evaluation(7, leader.run, leader.run.latest_checkpoint, leader, leader.sessions)
+    evaluation.handle_trainer_reply(trainer.EvaluationBegun(7, memoryview(leader.weights)))
+    layout = replace(evaluation._layout, label=replace(evaluation._layout.label, shape=(7,)))
+    reply = wire.ValidationReply(7, 0, 0, empty, empty, layout=layout)
+    return evaluation, [evaluation.handle_client_reply(client, reply) for client in CLIENTS]
+
+
+@pytest.mark.parametrize("sample_count", [0, 1])
+def test_result_without_samples_names_a_cause(sample_count):
+    result = commands.RecordEvaluation(0, sample_count, {}, [], list(CLIENTS))
+    result = send_other_labels()[0].handle_trainer_reply(trainer.EvaluationFinished(7, result))
+    assert "its validation samples have" in result.error if sample_count == 0 else not result.error
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run has one layout")
+def test_validation_labels_may_have_another_shape_than_training_labels():
+    assert not any(send_other_labels()[1])

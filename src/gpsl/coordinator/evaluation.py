@@ -65,6 +65,7 @@ class Evaluation:
         self._initial_departures = set(run.departures)
         self._next_rows = dict.fromkeys([*members, *run.departures], 0)  # A departed one may be admitted.
         self._failure_times: dict[int, float] = {}
+        self._reply_errors: dict[int, str] = {}
         self._burst_start_times: dict[int, float] = {}
         self._unreadable_counts: Counter[int] = Counter()
         self._emptied_clients: set[int] = set()
@@ -131,6 +132,7 @@ class Evaluation:
         unreadable_count = max(0, min(self._max_rows, reply.total_rows - reply.first_row) - row_count)
         detail = self._check_reply(reply, row_count)
         if detail:
+            self._reply_errors[client] = detail
             problem: Problem | None = Problem(detail)
         elif reply.total_rows == 0 and (reply.had_samples or client in self._run.validated_clients):
             problem = self._check_emptied_set(client)
@@ -182,6 +184,7 @@ class Evaluation:
                     ),
                     is_compared_by_client=True,
                     is_ranked=True,
+                    error="" if self.is_required else self._describe_empty_result(reply.result),
                 )
             case trainer.EvaluationFailed():
                 return RecordEvaluation(self.checkpoint.step, 0, {}, [], [], reply.detail)
@@ -300,6 +303,12 @@ class Evaluation:
     def _has_outage_expired(self, client: int) -> bool:
         now = self._environment.get_time()
         return now >= self._burst_start_times.setdefault(client, now) + self._timeout_s
+
+    def _describe_empty_result(self, result: RecordEvaluation) -> str:
+        errors = [self._reply_errors[c] for c in result.missing_clients if c in self._reply_errors]
+        return (
+            f"no client had a valid reply; for one, {errors[0]}" if errors and not result.sample_count else ""
+        )
 
     def _count_unreadable_samples(self, result: RecordEvaluation) -> dict[int, int]:
         counts = +self._unreadable_counts
