@@ -31,7 +31,7 @@ class Replica:
         self.now, self.payloads, self.replies, self.has_validation = 0.0, deque(), [], has_validation
         environment = Mock(gateway_count=1, get_time=lambda: self.now, read_blob=lambda _: bytes(4))
         environment.send_to_consensus, environment.send_to_gateway = self._add_proposal, self._add_reply
-        self.state = ClusterState()
+        self.state, self.health_reports = ClusterState(), []
         self.coordinator = Coordinator(0, self.state, [("North", 1), ("South", 1)], environment)
         self.coordinator.handle_consensus_output(consensus.ConsensusStatus(role, 1, 0))
         self.commit_proposals()
@@ -39,6 +39,8 @@ class Replica:
     def _add_proposal(self, message):
         if isinstance(message, consensus.Propose):
             self.payloads.append(message.payload)
+        elif isinstance(message, consensus.ReportHealth):
+            self.health_reports.append(message)
 
     def _add_reply(self, gateway, command):
         if isinstance(command, ReplyToOperator):
@@ -313,3 +315,20 @@ def test_follower_logs_events(caplog):
         replica.payloads.append(commands.encode_record(command, 0.0))
     replica.commit_proposals()
     assert "client 'North' is revoked (ledger entry 2)" in caplog.text
+
+
+def test_task_error_ends_when_the_run_is_stopped():
+    replica = Replica()
+
+    def get_health():
+        replica.coordinator._report_health()
+        report = replica.health_reports[-1]
+        return report.is_ready, report.problem, replica.coordinator.get_status().problem
+
+    for run_id in (b"first", b"second"):
+        replica.send_request(api.StartRun(run_id, RunSettings()))
+        assert get_health() == (False, "", "loading the Task")
+        replica.send_trainer_reply(trainer.TrainerFailed(None, "no such file", run_id=run_id))
+        assert get_health() == (False, "no such file", "no such file")
+        replica.send_request(api.StopRun())
+        assert get_health() == (True, "", "")

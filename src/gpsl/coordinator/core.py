@@ -242,7 +242,7 @@ class Coordinator:
             role.leader_id,
             self.health.problem
             or "; ".join(filter(None, [role.problem, self._describe_problem()]))
-            or ("loading the Task" if state.run and not self._prepared else ""),
+            or ("loading the Task" if not self._is_ready else ""),
             state.applied_index,
             len(state.clients),
             status.build_run_status(state, state.run, bool(leader and leader.resumes_at))
@@ -264,7 +264,15 @@ class Coordinator:
     @property
     def _is_ready(self) -> bool:
         run, prepared = self.state.run, self._prepared
-        return run is None or (prepared is not None and prepared.run_id == run.run_id)
+        if run is None or self._is_prepare_error_obsolete:
+            return True
+        return prepared is not None and prepared.run_id == run.run_id
+
+    @property
+    def _is_prepare_error_obsolete(self) -> bool:
+        """A stopped run never trains again, so a replica can lead without its Task."""
+        run = self.state.run
+        return bool(self._prepare_error and run and run.is_stopped and run.run_id == self._preparing_run_id)
 
     def _pause_for_prepare_error(self, proposer: Proposer, run: RunState) -> None:
         if run.initialization and len(self._replicas.voter_ids) > 1:
@@ -360,7 +368,8 @@ class Coordinator:
         )
 
     def _describe_problem(self) -> str:
-        return self.health.problem or self._prepare_error or self._describe_build_problem()
+        prepare_error = "" if self._is_prepare_error_obsolete else self._prepare_error
+        return self.health.problem or prepare_error or self._describe_build_problem()
 
     def _report_health(self) -> None:
         report = consensus.ReportHealth(self._is_ready, self._describe_problem(), self.state.applied_index)
@@ -409,6 +418,7 @@ class Coordinator:
             self._committed_at = self._environment.get_time()
         if command is None:
             return
+        earlier_departures = set(state.run.departures if state.run else ())
         effects = state.apply_command(command, entry.payload)
         run = state.run
         if run and effects.link:
@@ -433,7 +443,8 @@ class Coordinator:
             self._end_run_leadership()
         if isinstance(command, commands.PauseRun) and not command.error and self._prepare_error:
             self._preparing_run_id = None  # The operator may have installed the Task since.
-        for line in status.describe_command(state, command):  # The leader that proposed it may be gone.
+        # Every replica logs the events, since the leader that proposed the command may be gone.
+        for line in status.describe_command(state, command, earlier_departures):
             event_logger.warning("%s (ledger entry %d)", line, entry.index)
         if self._proposer:
             if run and self._run_leader and (effects.link or run.is_finished):

@@ -148,8 +148,16 @@ def find_last_state(state: ClusterState, run_id: bytes) -> Checkpoint:
     return state.run.latest_checkpoint
 
 
-def describe_command(state: ClusterState, command: commands.Command) -> Iterator[str]:
-    """Yield a log line for each event of an applied command that an operator should know of."""
+def describe_command(
+    state: ClusterState, command: commands.Command, earlier_departures: set[int]
+) -> Iterator[str]:
+    """Yield a log line for each event of an applied command that an operator should know of.
+
+    `earlier_departures` has the clients that were departed before the command.
+    """
+    if (run := state.run) and not isinstance(command, commands.StartRun):
+        for client in sorted(earlier_departures.difference(run.departures)):
+            yield f"client {state.clients[client].name!r} returned after step {run.step_count}"
     match command:
         case commands.InitializeRun():
             yield f"the schedule starts at {command.get_schedule()}"
@@ -177,7 +185,7 @@ def describe_command(state: ClusterState, command: commands.Command) -> Iterator
         case commands.DropMissedSamples():
             name = state.clients[command.client].name
             yield f"client {name!r} is back too late for {command.sample_count} samples, which stay dropped"
-        case commands.ReadmitClient():
+        case commands.ReadmitClient() if command.client not in earlier_departures:  # It was deferred.
             yield f"client {state.clients[command.client].name!r} returned after step {command.step}"
         case commands.DropSamples():
             yield (
@@ -191,14 +199,13 @@ def describe_command(state: ClusterState, command: commands.Command) -> Iterator
         case commands.AcceptInputs():
             for client in command.clients:
                 yield f"an operator accepts the inputs of client {state.clients[client].name!r}"
-        case commands.OpenEpoch():
-            holdings = state.run.holdings if state.run else {}
+        case commands.OpenEpoch() if run and command.epoch != run.provisional_epoch_index:
             pool_size = sum(commands.get_sample_counts(command.allocations).values())
-            if missing_count := sum(holdings.values()) - pool_size:
-                yield f"epoch {command.epoch} opens without {missing_count} samples that clients had reported"
-            for entry, allocation in zip(state.clients, command.allocations, strict=False):
-                if allocation and not allocation.sample_count:
-                    yield f"client {entry.name!r} has no training samples in epoch {command.epoch}"
+            missing_count = sum(run.holdings.values()) - pool_size
+            yield from _describe_opening(state, command.epoch, command.allocations, missing_count)
+        case commands.ReopenEpoch() if run and (epoch := run.epoch):
+            missing_count = epoch.measure_loss().dropped_samples
+            yield from _describe_opening(state, epoch.index, epoch.allocations, missing_count)
         case commands.StartRun() if command.predecessor:
             yield f"{command.predecessor.run}; run {command.run_id.hex()} starts without a trial"
         case commands.ContinueRun():
@@ -217,6 +224,16 @@ def describe_command(state: ClusterState, command: commands.Command) -> Iterator
             yield f"the run is paused after step {command.step}: {command.error}"
         case commands.RecordEvaluation() if command.error:
             yield f"the evaluation of step {command.step} failed: {command.error}"
+
+
+def _describe_opening(
+    state: ClusterState, epoch_index: int, allocations: list[commands.Allocation | None], missing_count: int
+) -> Iterator[str]:
+    if missing_count:
+        yield f"epoch {epoch_index} opens without {missing_count} samples that clients had reported"
+    for entry, allocation in zip(state.clients, allocations, strict=False):
+        if allocation and not allocation.sample_count:
+            yield f"client {entry.name!r} has no training samples in epoch {epoch_index}"
 
 
 def _merge_losses(losses: list[GuardedLoss], names: list[str]) -> api.GuardedLoss:
