@@ -14,6 +14,8 @@ import uvloop
 from gpsl.cli.common import escape_text, resolve_output_file
 from gpsl.cli.export import fetch_state
 from gpsl.cli.status import format_status
+from gpsl.consensus.replica_set import ReplicaSet
+from gpsl.deployment.cluster_file import load_cluster_file
 from gpsl.deployment.operator import Operator, RequestFailedError
 from gpsl.errors import GpslError
 from gpsl.ledger.commands import RecordEvaluation
@@ -243,3 +245,19 @@ def test_export_reads_the_last_state_although_each_commit_releases_one():
     assert (checkpoint.step, state) == (2, b"\x02")
     with pytest.raises(GpslError, match="the blob is missing"):
         uvloop.run(fetch_state(CollectingOperator(False), "", None))
+
+
+def test_start_learns_the_replicas_that_its_bundle_lacks(deployment):
+    override = 'replicas=[{host="127.0.0.1"}]'
+    addresses = load_cluster_file(deployment.cluster_file, [override]).replicas
+
+    async def get_statuses(operator):
+        operator.replicas = ReplicaSet.from_addresses(addresses)
+
+    replies = [api.ReplicaStatus(0, "leader", 1, 0, "", 5, 1, None, None), api.Done()]
+    with (
+        mock.patch.object(Operator, "get_statuses", get_statuses),
+        mock.patch.object(Operator, "call_leader", side_effect=replies),
+    ):
+        result = deployment.run_operator("run", "start", deployment.cluster_file, "--set", override)
+    assert "Started run" in result.stdout

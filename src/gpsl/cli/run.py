@@ -57,7 +57,7 @@ def start_run(
     from gpsl.protocol import operator_messages as api
 
     operator = load_operator(bundle, timeout_s)
-    settings = _load_settings(cluster_path, overrides or [], load_bundle(bundle, "operator"))
+    settings = _load_settings(cluster_path, overrides or [], load_bundle(bundle, "operator"), operator)
     weights = _read_initial_weights(initial_weights) if initial_weights else None
     if check:
         _check_task(settings, weights, initial_weights)
@@ -178,12 +178,15 @@ def stop_run(bundle: OperatorBundleOption, timeout_s: TimeoutOption = DEFAULT_TI
 app.command("metrics")(show_metrics)
 
 
-def _load_settings(path: Path, overrides: list[str], bundle: "Bundle") -> "RunSettings":
+def _load_settings(path: Path, overrides: list[str], bundle: "Bundle", operator: "Operator") -> "RunSettings":
     """Return the run's settings. Those that `gpsl init` fixed must agree with the bundle."""
     from gpsl.deployment.cluster_file import load_cluster_file
+    from gpsl.processes import run_event_loop
 
     cluster_file = load_cluster_file(path, overrides)
-    if not bundle.replicas.has_target(cluster_file.replicas):
+    if not operator.replicas.has_target(cluster_file.replicas):
+        run_event_loop(operator.get_statuses())  # The bundle may predate a change of the replicas.
+    if not operator.replicas.has_target(cluster_file.replicas):
         raise ConfigurationError(
             f"the [[replicas]] of {path} differ from those in --bundle; is it another cluster's file?"
         )
