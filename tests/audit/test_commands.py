@@ -3,6 +3,7 @@
 import json
 import shutil
 from html.parser import HTMLParser
+from unittest import mock
 
 import msgspec
 import numpy as np
@@ -174,3 +175,19 @@ def test_report_of_a_degenerate_run_has_finite_coordinates(tmp_path, counts, win
     page = render_page(RecordedRun(counts, 1).commit_windows(window_count), tmp_path)
     assert "Promises" in page.text
     assert not any("nan" in value or "inf" in value for _, value in page.attributes)
+
+
+@pytest.mark.parametrize("is_ledger_restored", [True, False], ids=["restored", "training continues"])
+def test_live_ledger_must_have_the_commits_that_clients_saw_before_the_audit(tmp_path, is_ledger_restored):
+    run = RecordedRun(COUNTS, 16).commit_windows(1)
+    entries = list(run.entries)
+    run.commit_windows(2 if is_ledger_restored else 0).write_files(tmp_path)
+
+    async def read_ledger():
+        run.commit_windows(1).write_files(tmp_path)
+        return entries
+
+    with mock.patch("gpsl.cli.audit.load_operator", return_value=mock.Mock(read_ledger=read_ledger)):
+        outcome = invoke_command("audit", "--bundle", tmp_path, "--records", tmp_path / "records")
+    assert outcome.exit_code == is_ledger_restored, outcome.output
+    assert ("saw 2 commits that the cluster's ledger lacks" in outcome.output) == is_ledger_restored

@@ -1,5 +1,7 @@
 """Checks P3: each client's chain against the ledger's, and the weights that the client received."""
 
+import contextlib
+from collections.abc import Mapping
 from pathlib import Path
 
 import numpy as np
@@ -10,8 +12,19 @@ from gpsl.client.records import CHAIN_FILE_NAME, SampleRecord
 from gpsl.ledger.chain import LINK_BYTES, MAGIC, count_valid_links, decode_links
 
 
+def measure_chain_sizes(records_directory: Path) -> dict[Path, int]:
+    """Return the bytes of each chain file. `ChainCheck` reports those that are unreadable."""
+    sizes = {}
+    for path in records_directory.glob(f"*/*/{CHAIN_FILE_NAME}*"):
+        with contextlib.suppress(OSError):
+            sizes[path] = path.stat().st_size
+    return sizes
+
+
 class ChainCheck:
-    def __init__(self, history: History, findings: Findings) -> None:
+    def __init__(self, history: History, findings: Findings, earlier_chain_sizes: Mapping[Path, int]) -> None:
+        """`earlier_chain_sizes` were measured before the ledger was read, so it must have those links."""
+        self._earlier_chain_sizes = earlier_chain_sizes
         self.chain_count = 0
         self._findings = findings
         self._history = history
@@ -35,6 +48,8 @@ class ChainCheck:
             return 0
         self.chain_count += 1
         links = content[len(MAGIC) : len(content) - (len(content) - len(MAGIC)) % LINK_BYTES]
+        if not self._history.is_finished:
+            self._check_lost_commits(name, content[len(MAGIC) : self._earlier_chain_sizes.get(path, 0)])
         if not self._links.startswith(links[: len(self._links)]):
             self._report_difference(name, links)
         elif len(links) > len(self._links):
@@ -76,6 +91,14 @@ class ChainCheck:
         )
         was_planned = schedule and (record.window, record.weights_version) in schedule.discarded_versions
         return bool(was_planned and not is_committed)
+
+    def _check_lost_commits(self, name: str, earlier_links: bytes) -> None:
+        chain = self._history.chain
+        last_hash = bytes(chain[-32:]) or self._history.run_id
+        if lost_count := count_valid_links(last_hash, earlier_links[len(chain) :]):
+            self._findings.add_violation(
+                "P3", f"client {name!r} saw {lost_count:,} commits that the cluster's ledger lacks"
+            )
 
     def _report_difference(self, name: str, links: bytes) -> None:
         length = min(len(links), len(self._links))

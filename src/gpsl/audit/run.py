@@ -1,7 +1,7 @@
 """Audits one run, and formats the result for a terminal."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 import numpy as np
@@ -38,14 +38,20 @@ def audit_run(ledger_path: Path, records_directory: Path, run_id: bytes | None =
 
 
 def audit_entries(
-    entries: Iterable[Entry], records_directory: Path | None, run_id: str | None = None
+    entries: Iterable[Entry],
+    records_directory: Path | None,
+    run_id: str | None = None,
+    earlier_chain_sizes: Mapping[Path, int] | None = None,
 ) -> tuple[AuditResult, History]:
-    """Like `audit_run`, for a ledger from any source. Without records, every promise is unverified."""
+    """Like `audit_run`, for a ledger from any source. Without records, every promise is unverified.
+
+    `earlier_chain_sizes` is the result of `measure_chain_sizes` from before `entries` were read.
+    """
     findings = Findings()
     history = replay_run(extract_run(entries, run_id, findings), findings)
     if not (history.commits or history.abandonment):
         findings.add_missing_evidence("no step has committed")
-    chains, samples = ChainCheck(history, findings), SampleCheck(history, findings)
+    chains, samples = ChainCheck(history, findings, earlier_chain_sizes or {}), SampleCheck(history, findings)
     names, directories = history.client_names, None
     link_counts = [0] * len(names)
     if records_directory:

@@ -98,6 +98,7 @@ def write_report(
 def _audit_source(
     directory: Path | None, bundle: Path | None, records: Path | None, run_id: str | None
 ) -> tuple["AuditResult", "History"]:
+    from gpsl.audit.chain_check import measure_chain_sizes
     from gpsl.audit.ledger_file import read_ledger
     from gpsl.audit.run import audit_entries
 
@@ -109,5 +110,7 @@ def _audit_source(
     if not directory and (bundle_name := bundle or os.environ.get("GPSL_BUNDLE")):
         from gpsl.processes import run_event_loop
 
-        return audit_entries(run_event_loop(load_operator(Path(bundle_name)).read_ledger()), records, run_id)
+        earlier_chain_sizes = measure_chain_sizes(records) if records else None
+        entries = run_event_loop(load_operator(Path(bundle_name)).read_ledger())
+        return audit_entries(entries, records, run_id, earlier_chain_sizes)
     raise ConfigurationError("pass either the output directory of a simulation or --bundle")
