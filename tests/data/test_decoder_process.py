@@ -1,4 +1,5 @@
 import os
+import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -108,3 +109,24 @@ def test_file_that_timed_out_is_decoded_again_only_after_a_change(tmp_path, monk
         with pytest.raises(ValueError, match="not decoded within"):
             pool.load_image(path, 8, 8)
     assert pool.load_image(write_compressed_dicom(path), 8, 8).shape == (8, 8)
+
+
+@pytest.mark.parametrize("pauses_client", [False, True])
+def test_pause_does_not_count_toward_the_timeout(tmp_path, monkeypatch, pauses_client):
+    (tmp_path / "sitecustomize.py").write_text(
+        "import os, subprocess, pydicom\n"
+        "read = pydicom.dcmread\n"
+        "def read_after_pause(file, **options):\n"
+        f"    process_id = os.{'getppid' if pauses_client else 'getpid'}()\n"
+        "    command = f'sleep .1; kill -STOP {process_id}; sleep 2.1; kill -CONT {process_id}; sleep .1'\n"
+        "    subprocess.run(command, shell=True)\n"
+        "    pydicom.dcmread = read\n"
+        "    return read(file, **options)\n"
+        "pydicom.dcmread = read_after_pause"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    code = (
+        "import pathlib, sys; from gpsl.data import decoder_process; decoder_process.DECODE_TIMEOUT_S = 2\n"
+        "decoder_process.DecoderPool().load_image(pathlib.Path(sys.argv[1]), 8, 8)"
+    )
+    subprocess.run([sys.executable, "-c", code, write_compressed_dicom(tmp_path / "image")], check=True)

@@ -25,6 +25,7 @@ from gpsl.data.image_decoding import configure_libraries, decode_image, read_ima
 from gpsl.processes import Child, start_child
 
 DECODE_TIMEOUT_S = 60.0
+POLL_INTERVAL_S = 0.25
 TIMEOUT_RETRY_INTERVAL_S = 600.0
 """A client loads an unreadable sample several times in a row. One timeout answers all of those loads."""
 
@@ -91,8 +92,7 @@ class DecoderPool:
                 connection.send_bytes(request)
                 connection.recv_bytes()
                 is_decoding = True
-                if not connection.poll(DECODE_TIMEOUT_S):
-                    raise _DecodeTimeoutError
+                _wait_for_reply(connection, child)
                 reply: bytearray | _Failure = _REPLY_DECODER.decode(connection.recv_bytes())
             # A failed decoder may have corrupted its heap.
             is_reusable = not isinstance(reply, _Failure) or reply.error_number is not None
@@ -108,6 +108,25 @@ class DecoderPool:
             else:
                 child.kill()
                 child.socket.close()
+
+
+def _wait_for_reply(connection: Connection, child: Child) -> None:
+    """Count polls instead of elapsed time, so that a pause of any length uses one `POLL_INTERVAL_S`."""
+    remaining_s = DECODE_TIMEOUT_S
+    while remaining_s > 0:
+        if connection.poll(POLL_INTERVAL_S):
+            return
+        if not _is_stopped(child):
+            remaining_s -= POLL_INTERVAL_S
+    raise _DecodeTimeoutError
+
+
+def _is_stopped(child: Child) -> bool:
+    status = None
+    if hasattr(os, "waitid"):
+        with contextlib.suppress(ChildProcessError):  # The child has just exited.
+            status = os.waitid(os.P_PID, child.process.pid, os.WSTOPPED | os.WNOHANG | os.WNOWAIT)
+    return status is not None
 
 
 def _start_decoder() -> Child:
