@@ -23,7 +23,7 @@ def start_split_worker(directory, has_ids, is_upgraded):
         directory, 3, load_dataset=load_dataset, load_validation_dataset=load_validation_dataset
     )
     if not is_upgraded:
-        worker._datasets.load_training_dataset = lambda epoch, _: worker._source.load_training_dataset(epoch)
+        worker._datasets.load_training_dataset = lambda epoch, *_: worker._source.load_training_dataset(epoch)
     return worker
 
 

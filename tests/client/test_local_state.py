@@ -9,12 +9,14 @@ import numpy as np
 import pytest
 import torch
 
-from gpsl.client.records import read_sample_records, read_withdrawals
+from gpsl.client import worker as worker_module
+from gpsl.client.records import read_client_names, read_sample_records, read_withdrawals
 from gpsl.client.sample_list import SAMPLE_LISTS_DIRECTORY_NAME, read_sample_ids
 from gpsl.client.validation_split import SPLITS_DIRECTORY_NAME
 from gpsl.errors import DataError
 from gpsl.ledger.chain import LINK_BYTES, ChainFile
 from gpsl.ledger.commands import Withdrawal
+from tests.cli.image_task import write_clinic, write_labels
 from tests.client.test_sample_identity import (
     NumberedSamples,
     get_numbers,
@@ -22,7 +24,7 @@ from tests.client.test_sample_identity import (
     request_rows,
     start_split_worker,
 )
-from tests.client.test_worker import run_validation, start_worker
+from tests.client.test_worker import commit_allocation, create_work, finish_job, run_validation, start_worker
 
 RUN_NAME = bytes(16).hex()
 
@@ -129,3 +131,35 @@ async def terminate_worker():
 run_event_loop(terminate_worker())
 """
     subprocess.run([sys.executable, "-c", program], check=True)
+
+
+def test_unreadable_record_file_is_named_and_skipped(tmp_path, caplog):
+    write_clinic(tmp_path, 4, 1, seed=0)
+    worker = start_worker(tmp_path)
+    finish_job(worker.run_forward(create_work(commit_allocation(worker), [0])))
+    (path := tmp_path / "records" / "earlier-run" / "samples-000000").mkdir(parents=True)
+    assert read_client_names(tmp_path / "records") == {"North"}
+    assert f"cannot read {path}" in caplog.text
+
+
+@pytest.mark.parametrize("is_repeated", [True, False])
+def test_missing_rows_are_reloaded_for_a_repeated_request_or_after_an_interval(
+    tmp_path, monkeypatch, is_repeated
+):
+    monkeypatch.setattr(worker_module, "MIN_RELOAD_INTERVAL_S", 3600)
+    rows = write_clinic(tmp_path, 24, 1, seed=0)
+    allocation = commit_allocation(start_worker(tmp_path))
+    write_labels(tmp_path / "labels.csv", rows[12:])
+    (worker := start_worker(tmp_path)).check_allocation(allocation)
+    data = worker._epochs[0]
+    write_labels(tmp_path / "labels.csv", rows)
+
+    def request_window(window):
+        return finish_job(worker.run_forward(create_work(allocation, range(24), window)))
+
+    assert all(request_window(window).burst_size for window in range(3))
+    assert worker._epochs[0] is data
+    if not is_repeated:
+        data.reload_at = 0
+        assert request_window(3).burst_size
+    assert request_window(2 if is_repeated else 4).activations

@@ -10,7 +10,7 @@ import gpsl
 from gpsl.client.validation_split import SPLITS_DIRECTORY_NAME
 from gpsl.errors import DataError
 from gpsl.protocol import client_messages as wire
-from tests.cli.image_task import load_images, write_clinic
+from tests.cli.image_task import load_images, write_clinic, write_labels
 from tests.client.test_worker import commit_allocation, run_validation, start_worker
 
 MOVING_SPLITS = {
@@ -58,6 +58,19 @@ def test_random_split_is_also_refused_after_the_state_is_lost(tmp_path):
     shutil.rmtree(tmp_path / SPLITS_DIRECTORY_NAME)
     with pytest.raises(DataError, match="samples moved between"):
         clinic.take_inventory(2)
+
+
+def test_rows_outside_the_committed_list_are_not_recorded_as_trained(tmp_path):
+    rows = write_clinic(tmp_path, 24, 1, seed=0)
+    write_labels(tmp_path / "validation.csv", rows[16:])
+    write_labels(tmp_path / "labels.csv", rows[:16])
+    allocation = commit_allocation(start_worker(tmp_path))
+    for wrong_rows in (rows, rows[8:]):
+        write_labels(tmp_path / "labels.csv", wrong_rows)
+        (worker := start_worker(tmp_path)).check_allocation(allocation)
+    write_labels(tmp_path / "labels.csv", rows[:16])
+    assert worker.take_inventory(wire.InventoryRequest(2, 1, allocation, [])).digest == allocation.digest
+    assert run_validation(worker).total_rows == 8
 
 
 def test_split_dataset_admits_new_samples(tmp_path):

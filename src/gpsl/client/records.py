@@ -148,12 +148,20 @@ def read_withdrawals(run_directory: Path) -> list[Withdrawal]:
 
 
 def read_client_names(records_directory: Path) -> set[str]:
-    """Return the clients that have written records to `records_directory`, in any run."""
+    """Return the clients that have written records to `records_directory`, in any run.
+
+    An unreadable file is skipped, because the client can serve without it.
+    """
     names = set()
     for path in records_directory.glob("*/samples-*"):
-        with path.open("rb") as file:
-            if header := _decode_header(path, iterate_records(file.read(MAX_HEADER_BYTES))):
-                names.add(header.client_name)
+        try:
+            with path.open("rb") as file:
+                contents = file.read(MAX_HEADER_BYTES)
+        except OSError as error:
+            logger.warning("cannot read %s: %s; an audit of its run needs it", path, error.strerror)
+            continue
+        if header := _decode_header(path, iterate_records(contents)):
+            names.add(header.client_name)
     return names
 
 

@@ -11,7 +11,7 @@ import itertools
 import math
 from collections.abc import Sized
 from pathlib import Path
-from typing import Any, Literal, cast
+from typing import Any, Literal, NamedTuple, cast
 
 import msgspec
 import torch
@@ -65,6 +65,17 @@ class _Split(msgspec.Struct, frozen=True, array_like=True):
     """`DatasetSource.is_split_random`, which a process cannot determine while validation fails."""
 
 
+class CommittedSamples(NamedTuple):
+    sample_count: int
+    ids: list[str] | None
+    """None if the samples have no ids, or if the saved list is lost."""
+
+    def matches_dataset(self, engine: ClientEngine, dataset: Dataset[Any]) -> bool:
+        return len(cast(Sized, dataset)) == self.sample_count and (
+            self.ids is None or _list_keys(engine, dataset).keys() == set(self.ids)
+        )
+
+
 class _PermutationRecorder(TorchFunctionMode):
     """Sees `random_split` with any generator, and inside any wrapper."""
 
@@ -86,8 +97,13 @@ class CheckedDatasets:
         self._source = source
         self._file = StateFile(state_directory / SPLITS_DIRECTORY_NAME / run_id.hex(), _Split, is_synced)
 
-    def load_training_dataset(self, epoch: int, previous_count: int = 0) -> Dataset[Any]:
-        """`previous_count`, the last epoch's committed length, replaces a split that was lost with a disk."""
+    def load_training_dataset(
+        self, epoch: int, previous_count: int = 0, committed: CommittedSamples | None = None
+    ) -> Dataset[Any]:
+        """`previous_count`, the last epoch's committed length, replaces a split that was lost with a disk.
+
+        An epoch with `committed` samples trains on no others, so a dataset that differs is not recorded.
+        """
         source, saved = self._source, self._file.read_value()
         source.is_split_random |= bool(saved and saved.is_random)
         training = source.load_training_dataset(epoch)
@@ -102,7 +118,8 @@ class CheckedDatasets:
             counts = [len(cast(Sized, dataset)) for dataset in (training, validation)]
             if all(counts) and not {*sizes, sum(counts)}.isdisjoint(recorder.sizes):
                 raise SplitChangedError  # Both datasets are parts of one permutation.
-        self._check_split(training, validation, sizes, is_trained=True)
+        is_trained = saved is None or committed is None or committed.matches_dataset(source.engine, training)
+        self._check_split(training, validation, sizes, is_trained)
         return training
 
     def load_validation_dataset(self) -> Dataset[Any] | None:

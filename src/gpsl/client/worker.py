@@ -6,6 +6,7 @@ import functools
 import itertools
 import logging
 import math
+import time
 from collections import deque
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from pathlib import Path
@@ -50,7 +51,7 @@ from gpsl.client.sample_loader import (
 )
 from gpsl.client.sample_search import compute_fingerprints, find_samples
 from gpsl.client.sealed_labels import SealedLabels
-from gpsl.client.validation_split import CheckedDatasets
+from gpsl.client.validation_split import CheckedDatasets, CommittedSamples
 from gpsl.errors import DataError, DatasetLoadError, TaskError
 from gpsl.ledger.chain import ChainFile
 from gpsl.ledger.commands import Allocation, Withdrawal
@@ -69,6 +70,10 @@ from gpsl.sampling.permutation import (
 
 logger = logging.getLogger(__name__)
 
+MIN_RELOAD_INTERVAL_S = 10.0
+RELOAD_INTERVAL_FACTOR = 10
+"""While missing rows are dropped, the interval between loads is at least this multiple of their duration."""
+
 _ForwardOutcome = wire.ForwardReply | wire.UnreadableSamples | wire.InputOutlier
 _BatchKey = tuple[ChunkKey, SampleLoader, bytes]
 
@@ -85,6 +90,10 @@ class _EpochData:
     found_samples: list[int] | None = None
     """The indices of the boundary step's samples. Their search may outlast the inventory's connection."""
     allocation: Allocation | None = None
+    reload_at: float = 0.0
+    """From this monotonic time on, any burst of missing rows discards the dataset."""
+    failed_requests: set[tuple[int, int, int]] = dataclasses.field(default_factory=set)
+    """Those with a burst of missing rows. The leader repeats one while it waits for the rows."""
     committed_list: SampleList = dataclasses.field(init=False)
     order: Array = dataclasses.field(init=False)
 
@@ -240,7 +249,7 @@ class ClientWorker:
                 self._resolve_list(data, allocation)
                 self._open_allocation(allocation)
                 return
-        self._load_epoch(allocation.epoch)
+        self._load_epoch(allocation.epoch, allocation=allocation)
         self._open_allocation(allocation)
 
     def record_withdrawal(self, withdrawal: Withdrawal) -> None:
@@ -253,6 +262,7 @@ class ClientWorker:
 
     def run_forward(self, job: WindowJob) -> Generator[None, None, _ForwardOutcome]:
         """Decoding may start at once. The rest runs when the generator does."""
+        self._discard_failed_datasets(job)
         data = self._epochs.get(job.request.allocation.epoch) if job.request.allocation else None
         if data and data.allocation == job.request.allocation and data.loader.can_prefetch:
             self._read_ahead.add_request(job.request)
@@ -325,6 +335,7 @@ class ClientWorker:
     def run_backward(
         self, job: WindowJob, gradient_parts: deque[memoryview]
     ) -> Generator[None, None, wire.BackwardReply | wire.UnreadableSamples | wire.InputOutlier]:
+        self._discard_failed_datasets(job)
         request, chunks = job.request, self._split_request(job.request)
         total: torch.Tensor | None = None
         label_parts = []
@@ -410,10 +421,21 @@ class ClientWorker:
             return []
         return list(map(int, data.committed_list.get_rows(data.order[request.tail_positions])))
 
-    def _load_epoch(self, epoch: int, previous_count: int = 0, tail_rows: Sequence[int] = ()) -> _EpochData:
+    def _load_epoch(
+        self,
+        epoch: int,
+        previous_count: int = 0,
+        tail_rows: Sequence[int] = (),
+        allocation: Allocation | None = None,
+    ) -> _EpochData:
+        """`allocation` is that of `epoch`, if it is already committed."""
+        started_at, committed = time.monotonic(), None
+        if allocation and self._source.has_validation:
+            ids = read_sample_ids(self._lists_directory, allocation.digest)
+            committed = CommittedSamples(allocation.sample_count, ids)
         try:
             with self._preserve_orders(epoch - 1, tail_rows), convert_task_errors("load_dataset"):
-                dataset = self._datasets.load_training_dataset(epoch, previous_count)
+                dataset = self._datasets.load_training_dataset(epoch, previous_count, committed)
                 loader = SampleLoader(dataset, self._engine)
             samples = self._list_samples(loader)
         except TaskError as error:
@@ -427,8 +449,16 @@ class ClientWorker:
             if other.is_shared or collect_dataset_ids(dataset) & collect_dataset_ids(other.dataset):
                 loader.is_shared = other.is_shared = True
                 loader.is_shuffled_in_place |= other.is_shuffled_in_place
-        self._epochs[epoch] = _EpochData(loader, samples)
+        now = time.monotonic()
+        reload_at = now + max(MIN_RELOAD_INTERVAL_S, RELOAD_INTERVAL_FACTOR * (now - started_at))
+        self._epochs[epoch] = _EpochData(loader, samples, reload_at=reload_at)
         return self._epochs[epoch]
+
+    def _discard_failed_datasets(self, job: WindowJob) -> None:
+        """A repeated request lists the samples again, because its missing rows may have been restored."""
+        key = _identify_request(job)
+        for epoch in [epoch for epoch, data in self._epochs.items() if key in data.failed_requests]:
+            del self._epochs[epoch]
 
     def _restore_dataset_state(self, loader: SampleLoader, epoch: int) -> None:
         """Undo a later `load_dataset` call's changes to a reused dataset, such as those of `set_epoch`.
@@ -452,7 +482,7 @@ class ClientWorker:
             yield chunk
 
     def _open_allocation(self, allocation: Allocation) -> _EpochData:
-        data = self._epochs.get(allocation.epoch) or self._load_epoch(allocation.epoch)
+        data = self._epochs.get(allocation.epoch) or self._load_epoch(allocation.epoch, allocation=allocation)
         data.loader.check_order()
         if data.allocation != allocation:
             data = self._epochs[allocation.epoch] = self._load_former_split(data, allocation) or data
@@ -647,14 +677,16 @@ class ClientWorker:
             with convert_task_errors("loading a batch"):
                 raise cause.__cause__ or cause
         requested_count = sum(len(chunk.indices) for chunk in chunks)
-        burst_size = 0 if is_augmentation else self._measure_burst(failures, requested_count)
+        burst_size = 0 if is_augmentation else self._measure_burst(job, failures, requested_count)
         detail = ", ".join(sorted(set(errors.values())))
         data = failures[0][0]
         indices = [index for other, index in failures if other is data and burst_size]
         ranges = find_unreadable_ranges(data.is_unreadable, data.committed_list.sample_count, indices)
         return wire.UnreadableSamples(job.request_key, list(errors), detail, burst_size, ranges)
 
-    def _measure_burst(self, failures: list[tuple[_EpochData, int]], requested_count: int) -> int:
+    def _measure_burst(
+        self, job: WindowJob, failures: list[tuple[_EpochData, int]], requested_count: int
+    ) -> int:
         data = self._select_epoch(failures[0][0])
         indices = [index for other, index in failures if other is data]
         burst_size = measure_burst(
@@ -665,7 +697,9 @@ class ClientWorker:
         ):
             raise DataError("samples were unreadable for a moment")  # An outage ended before the probes.
         if burst_size and data.allocation and MISSING_ROW in data.committed_list.get_rows(np.array(indices)):
-            self._epochs.pop(data.allocation.epoch, None)  # The next request lists the samples again.
+            data.failed_requests.add(_identify_request(job))
+            if time.monotonic() >= data.reload_at:
+                self._epochs.pop(data.allocation.epoch, None)  # The next request lists the samples again.
         return burst_size
 
     def _record_samples(
@@ -714,6 +748,10 @@ class ClientWorker:
         self._restore_records()
         self._records.append_record(record)
         self._sealed_labels.add_record(record)
+
+
+def _identify_request(job: WindowJob) -> tuple[int, int, int]:
+    return job.request.spec.attempt, job.request.spec.window, job.request.revision
 
 
 @contextlib.contextmanager
