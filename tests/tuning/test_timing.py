@@ -152,6 +152,19 @@ def test_scaled_series_gives_the_time_and_traffic_of_the_full_one(monkeypatch):
     assert actual.upload_bytes == pytest.approx([3000])
 
 
+@pytest.mark.parametrize("plan", [WindowPlan(1, 0), WindowPlan(2, 1)])
+@pytest.mark.parametrize("seed", [1, 2])
+def test_scaled_series_waits_for_the_outages_of_the_full_one(monkeypatch, plan, seed):
+    outage = {"clients": "all", "fraction": 0.01, "median_ms": 120_000, "sigma": 1.0, "max_ms": 1_800_000}
+    workload = build_workload([2000] * 40, stalls=[outage], round_trip_ms=2000)
+    workload = msgspec.structs.replace(
+        workload, training=msgspec.structs.replace(workload.training, seed=seed)
+    )
+    expected_s = estimate_timing(workload, [plan] * 2000, Costs()).train_s
+    monkeypatch.setattr(timing, "MAX_SIMULATED_WINDOWS", 40)
+    assert estimate_timing(workload, [plan] * 2000, Costs()).train_s == pytest.approx(expected_s, rel=0.05)
+
+
 def test_pipeline_drains_around_the_step_that_spans_two_epochs():
     windows = plan_windows(
         build_workload([55], epochs=2).length, lambda _: WindowSchedule(2, 3), PipelineSettings()

@@ -4,6 +4,7 @@ The population, links and stall traces are those that `gpsl simulate` injects fo
 A window's participants are drawn from a multinomial. Each resource serves its work in order of arrival.
 """
 
+import dataclasses
 import heapq
 import itertools
 from collections.abc import Callable, Iterable
@@ -11,14 +12,18 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from gpsl.schedule.windows import WindowPlan
 from gpsl.simulation.workload import Workload
 from gpsl.tuning.client_timing import Clients, Floats, Indices, Resource
+from gpsl.tuning.outages import estimate_outage_wait_s
 
 MAX_SIMULATED_WINDOWS = 2000
 MIN_SERIES_ROUNDS = 16
 """Of a longer run, each series of equal windows is shortened in proportion, and its time is scaled."""
+MIN_OUTAGE_MS = 30_000
+"""A shortened run has too few stalls with this median duration or more, so those are added afterwards."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -89,6 +94,7 @@ def estimate_timing(
     workload: Workload, windows: Iterable[WindowPlan], costs: Costs, machine: SharedMachine | None = None
 ) -> Timing:
     """Without `machine`, each client and each replica has a machine of its own."""
+    windows = list(windows)
     simulated_windows: list[tuple[WindowPlan, float]] = []
     series = [
         (WindowPlan(*key), sum(1 for _ in group))
@@ -99,9 +105,25 @@ def estimate_timing(
         min_count = MIN_SERIES_ROUNDS * (plan.delay_windows + 1)
         simulated_count = min(window_count, max(round(fraction * window_count), min_count))
         simulated_windows += [(plan, window_count / simulated_count)] * simulated_count
+    is_shortened = len(simulated_windows) < len(windows)
+    is_outage = [is_shortened and table.median_ms >= MIN_OUTAGE_MS for table in workload.stalls]
+    simulated = _disable_stalls(workload, is_outage)
     if machine:
-        return _SharedMachineSimulation(workload, simulated_windows, costs, machine).run_windows()
-    return _Simulation(workload, simulated_windows, costs).run_windows()
+        timing = _SharedMachineSimulation(simulated, simulated_windows, costs, machine).run_windows()
+    else:
+        timing = _Simulation(simulated, simulated_windows, costs).run_windows()
+    if not any(is_outage):
+        return timing
+    outage_workload = _disable_stalls(workload, [not value for value in is_outage])
+    wait_s = estimate_outage_wait_s(outage_workload, windows, timing.train_s)
+    return dataclasses.replace(timing, train_s=timing.train_s + wait_s)
+
+
+def _disable_stalls(workload: Workload, is_disabled: list[bool]) -> Workload:
+    """Each table keeps its index, which seeds its traces."""
+    pairs = zip(workload.stalls, is_disabled, strict=True)
+    stalls = tuple(replace(table, fraction=0) if flag else table for table, flag in pairs)
+    return replace(workload, stalls=stalls)
 
 
 class _Simulation:
