@@ -118,6 +118,14 @@ def test_steps_beyond_a_passed_trial_get_the_ordinary_schedule(is_continued):
     assert controller.get_update_scale(TOTAL_STEPS + 1) == 1
 
 
+def test_longer_run_ends_a_passed_trial_before_its_planned_steps():
+    controller, step = ScheduleController(TRIAL, TOTAL_STEPS + 3), TOTAL_STEPS * 3 // 4
+    controller.state = run_trial(CONVERGED)[0].state
+    assert not controller.get_schedule(step).trains_client
+    controller.handle_continuation(step, TOTAL_STEPS)
+    assert controller.get_schedule(step).trains_client and controller.get_update_scale(step) == 1
+
+
 def test_prefetch_waits_for_the_final_weights():
     pipeline = PipelineSettings(10, 4, client_training_steps=1000, prefetch_depth=50)
     controller = ScheduleController(pipeline, TOTAL_STEPS)
