@@ -1,11 +1,14 @@
 """How long an evaluation waits for a client, and which results count for early stopping."""
 
+import itertools
+
 import pytest
 from msgspec.structs import replace
 
 from gpsl.coordinator.evaluation import DISCONNECTED_TIMEOUT_S, Evaluation, select_checkpoint
 from gpsl.ledger import commands
 from gpsl.ledger.early_stopping import EarlyStopping
+from gpsl.ledger.layout import RowType
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import trainer_messages as trainer
 from gpsl.settings import RunSettings, TrainingSettings
@@ -181,23 +184,74 @@ def test_evaluation_of_the_continued_step_is_not_counted_in_either_order(is_eval
     assert stopping.unimproved_count == 0
 
 
-def send_other_labels():
-    """Return the evaluation and its problems after every client has replied with another label shape."""
+def send_other_activations():
+    """Return the evaluation after every client has replied with another activation shape."""
     leader, empty = Leader(depth=1), memoryview(b"")
     evaluation = Evaluation(7, leader.run, leader.run.latest_checkpoint, leader, leader.sessions)
     evaluation.handle_trainer_reply(trainer.EvaluationBegun(7, memoryview(leader.weights)))
-    layout = replace(evaluation._layout, label=replace(evaluation._layout.label, shape=(7,)))
+    layout = replace(evaluation._layout, activation=RowType("float32", (7, 7)))
     reply = wire.ValidationReply(7, 0, 0, empty, empty, layout=layout)
-    return evaluation, [evaluation.handle_client_reply(client, reply) for client in CLIENTS]
+    assert all(evaluation.handle_client_reply(client, reply) for client in CLIENTS)
+    return evaluation
 
 
 @pytest.mark.parametrize("sample_count", [0, 1])
 def test_result_without_samples_names_a_cause(sample_count):
     result = commands.RecordEvaluation(0, sample_count, {}, [], list(CLIENTS))
-    result = send_other_labels()[0].handle_trainer_reply(trainer.EvaluationFinished(7, result))
+    result = send_other_activations().handle_trainer_reply(trainer.EvaluationFinished(7, result))
     assert "its validation samples have" in result.error if sample_count == 0 else not result.error
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run has one layout")
-def test_validation_labels_may_have_another_shape_than_training_labels():
-    assert not any(send_other_labels()[1])
+OTHER_LABEL = RowType("float32", (7,))
+
+
+def begin_evaluation(is_required=False):
+    """Return the leader and an evaluation of three clients."""
+    leader = Leader(depth=1)
+    if is_required:
+        leader.run.early_stopping = EarlyStopping("loss", 2)
+        leader.run.checkpoints.append(leader.run.latest_checkpoint)
+    evaluation = Evaluation(7, leader.run, leader.run.latest_checkpoint, leader, leader.sessions)
+    evaluation._next_rows = dict.fromkeys(range(3), 0)
+    evaluation.handle_trainer_reply(trainer.EvaluationBegun(7, memoryview(leader.weights)))
+    return leader, evaluation
+
+
+def send_row(evaluation, client, is_other_label):
+    layout = replace(evaluation._layout, label=OTHER_LABEL) if is_other_label else evaluation._layout
+    rows = [memoryview(bytes(row_type.row_bytes)) for row_type in (layout.activation, layout.label)]
+    reply = wire.ValidationReply(7, 0, 1, *rows, layout=layout)
+    assert evaluation.expects_reply(client, reply)
+    if not (problem := evaluation.handle_client_reply(client, reply)):
+        evaluation.handle_trainer_reply(trainer.RowsEvaluated(7, client))
+    return problem
+
+
+@pytest.mark.parametrize(
+    ("other_label_clients", "expected_clients"), [({0, 1, 2}, []), ({0}, [0]), ({0, 2}, [1])]
+)
+def test_most_common_label_type_is_pooled_in_any_order_of_replies(other_label_clients, expected_clients):
+    for clients in itertools.permutations(range(3)):
+        leader, evaluation = begin_evaluation()
+        for client in clients:
+            assert not evaluation.check_completion()
+            assert not send_row(evaluation, client, client in other_label_clients)
+        assert list(evaluation.check_completion()) == expected_clients
+        assert leader.trainer_requests[-1] == trainer.FinishEvaluation(7, 0, expected_clients)
+
+
+def test_training_label_type_wins_a_tie():
+    _, evaluation = begin_evaluation()
+    assert not (send_row(evaluation, 0, True) or send_row(evaluation, 1, False) or send_reply(evaluation, 2))
+    assert list(evaluation.check_completion()) == [0]
+
+
+def test_required_evaluation_waits_until_a_deviating_label_type_is_corrected():
+    leader, evaluation = begin_evaluation(is_required=True)
+    assert not any(send_row(evaluation, client, client > 0) for client in range(3))
+    assert "other clients have float32[7]" in evaluation.check_completion()[0]
+    assert send_row(evaluation, 0, False) and finish_evaluation(leader, evaluation) is None
+    assert not send_row(evaluation, 0, True)
+    request = leader.trainer_requests[-1]
+    assert (request.label_type, request.is_first) == (OTHER_LABEL, True)
+    assert finish_evaluation(leader, evaluation).missing_clients == []

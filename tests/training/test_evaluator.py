@@ -7,7 +7,7 @@ import torch
 
 import gpsl
 from gpsl.client.engine import ClientEngine
-from gpsl.model.tensors import encode_tensor
+from gpsl.model.tensors import encode_tensor, get_row_type
 from gpsl.protocol import trainer_messages as messages
 from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings
 from gpsl.trainer.core import Trainer
@@ -56,7 +56,7 @@ class RegressionTask(gpsl.Task):
         return []
 
 
-def run_evaluation(client_rows, **config):
+def run_evaluation(client_rows, further_requests=(), **config):
     """`client_rows` has each client's activations and labels."""
     settings = RunSettings(TrainingSettings(2, task=f"{__name__}:RegressionTask"), task=config)
     layout = ClientEngine(settings, CPU).measure_layout(torch.zeros(2, 1), torch.zeros(2))
@@ -66,6 +66,7 @@ def run_evaluation(client_rows, **config):
     requests = [messages.BeginEvaluation(1, layout, b"", 1)]
     for client, rows in enumerate(client_rows):
         requests.append(messages.EvaluateRows(1, client, *map(encode_tensor, torch.tensor(rows).float())))
+    requests += further_requests
     replies = [
         evaluator.handle_request(r, lambda _: state) for r in (*requests, messages.FinishEvaluation(1, 0, []))
     ]
@@ -77,6 +78,13 @@ def test_each_batch_has_its_own_auxiliary_loss_and_may_have_one_row():
     result = run_evaluation([([1, 3, 5], [1, 1, 1]), ([11], [1])])
     assert result.metrics["loss"] == pytest.approx(4 + 5)
     assert [client.metrics["loss"] for client in result.clients] == pytest.approx([2 + 3, 10 + 11])
+
+
+def test_rows_with_another_label_type_replace_the_earlier_ones():
+    activations, labels = torch.tensor([1.0, 3.0, 5.0]), torch.ones(3, dtype=torch.int64)
+    rows = map(encode_tensor, (activations, labels))
+    result = run_evaluation([([11], [1])], [messages.EvaluateRows(1, 0, *rows, get_row_type(labels), True)])
+    assert (result.sample_count, result.metrics["loss"]) == (3, pytest.approx(2 + 3))
 
 
 def test_auxiliary_loss_may_have_a_term_for_each_sample(monkeypatch):

@@ -13,7 +13,7 @@ from tests.training.reference import assert_weights_close
 from tests.training.tasks import CLASSES, CUT, VARIANTS, ConfigurableTask, Variant
 from tests.training.test_python_state import FIRST_STEP, LateStateTask, start_run
 from tests.training.test_restore import Autocast
-from tests.training.test_trainer import DIGEST, SplitRun, TrainerFailedError
+from tests.training.test_trainer import DIGEST, SplitRun, TrainerFailedError, build_batches
 
 OUTPUT_BUILDERS = {
     "tensor": lambda scores: scores,
@@ -96,6 +96,18 @@ def test_validation_equals_that_of_the_exported_model(config, options):
 def test_task_whose_validation_fails_is_refused_before_the_first_step(config, message):
     with pytest.raises(TrainerFailedError, match=message):
         train_first_step(config)
+
+
+def test_metric_may_need_class_indices_if_the_training_labels_are_soft(monkeypatch):
+    def build_soft_batches(config):
+        return [(x, nn.functional.one_hot(y, CLASSES).float()) for x, y in build_batches(config)]
+
+    def compute_metrics(self, outputs, labels):
+        return {"accuracy": (outputs.argmax(1) == labels).float().mean()}
+
+    monkeypatch.setattr("tests.training.test_trainer.build_batches", build_soft_batches)
+    monkeypatch.setattr(ValidatedTask, "compute_metrics", compute_metrics)
+    assert train_first_step({}).completed_steps == 1
 
 
 def test_metric_may_be_undefined_on_the_first_batch():

@@ -3,6 +3,7 @@
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
+import msgspec
 import typer
 
 from gpsl.cli.common import DEFAULT_TIMEOUT_S, exit_on_signals, print_lines
@@ -152,8 +153,11 @@ def _check_client(bundle: "Bundle", settings: "RunSettings", data_dir: Path | No
         validation = None if dataset is None else DatasetScan.from_dataset(dataset, engine)
     if validation:
         problems += _scan_samples("validation", validation)
-        if layout and validation.loader.layout not in (None, layout):
-            problems.append(f"validation samples have {validation.loader.layout}, expected {layout}")
+        if layout and (other := validation.loader.layout) and other != layout:
+            if msgspec.structs.replace(other, label=layout.label) != layout:
+                problems.append(f"validation samples have {other}, expected activations {layout.activation}")
+            else:
+                print_lines(f"note: validation labels have type {other.label}, which all clients must share")
     if dataset is not None and (shared_keys := find_shared_samples(engine, training_dataset, dataset)):
         problems.append(
             f"{len(shared_keys)} validation samples are training samples too, such as {shared_keys[0]}"

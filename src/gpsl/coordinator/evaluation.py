@@ -10,6 +10,9 @@ progress as missing, and its result is partial.
 As in training, a burst of unreadable samples may be an outage of the client's storage. A required evaluation
 repeats the request until `departure_timeout_s` has passed. So may an empty validation set of a client that
 had one, which the result then lists as missing. No timeout runs while the run is paused.
+
+Validation labels may have another type than the training labels, as with mixup. Only labels of one type can
+be pooled, so once all clients have replied, those that deviate from the most common type count as failed.
 """
 
 from collections import Counter
@@ -21,7 +24,7 @@ from gpsl.coordinator.drop_guard import ALLOWED_UNREADABLE_SAMPLES
 from gpsl.coordinator.environment import Environment
 from gpsl.coordinator.sessions import Sessions
 from gpsl.ledger.commands import RecordEvaluation
-from gpsl.ledger.layout import is_finite
+from gpsl.ledger.layout import Layout, RowType, is_finite
 from gpsl.ledger.run_state import Checkpoint, RunState
 from gpsl.protocol import trainer_messages as trainer
 from gpsl.protocol.client_messages import (
@@ -66,6 +69,11 @@ class Evaluation:
         self._next_rows = dict.fromkeys([*members, *run.departures], 0)  # A departed one may be admitted.
         self._failure_times: dict[int, float] = {}
         self._reply_errors: dict[int, str] = {}
+        self._label_types: dict[int, RowType] = {}
+        """Of the rows that the trainer holds for each client."""
+        self._pooled_label_type: RowType | None = None
+        self._discarded_clients: set[int] = set()
+        """The trainer must not pool their rows until new ones replace them."""
         self._burst_start_times: dict[int, float] = {}
         self._unreadable_counts: Counter[int] = Counter()
         self._emptied_clients: set[int] = set()
@@ -128,10 +136,13 @@ class Evaluation:
 
     def handle_client_reply(self, client: int, reply: ValidationReply) -> Problem | None:
         """Return what is wrong with the expected `reply`, if anything."""
-        row_count = len(reply.labels) // self._layout.label.row_bytes
+        layout = self._get_expected_layout(client, reply)
+        row_count = len(reply.labels) // layout.label.row_bytes
         unreadable_count = max(0, min(self._max_rows, reply.total_rows - reply.first_row) - row_count)
-        detail = self._check_reply(reply, row_count)
+        detail = self._check_reply(reply, layout, row_count)
         if detail:
+            if reply.layout and reply.layout.label != self._label_types.get(client, reply.layout.label):
+                self._discard_rows(client)
             self._reply_errors[client] = detail
             problem: Problem | None = Problem(detail)
         elif reply.total_rows == 0 and (reply.had_samples or client in self._run.validated_clients):
@@ -148,8 +159,11 @@ class Evaluation:
         self._unreadable_counts[client] += unreadable_count
         if row_count:
             self._clients_at_trainer.add(client)
+            rows, is_first = (reply.activations, reply.labels), client not in self._label_types
+            self._label_types[client] = layout.label
+            self._discarded_clients.discard(client)
             self._environment.send_to_trainer(
-                trainer.EvaluateRows(self.evaluation_id, client, reply.activations, reply.labels)
+                trainer.EvaluateRows(self.evaluation_id, client, *rows, layout.label, is_first)
             )
         else:
             self._continue_client(client)
@@ -198,9 +212,10 @@ class Evaluation:
             and result.missing_clients != sorted({*self._run.departures, *self._emptied_clients})
         )
 
-    def check_completion(self) -> None:
+    def check_completion(self) -> dict[int, str]:
+        """Return the problem of each client whose labels have turned out to deviate."""
         if self._weights is None or self._is_finishing:
-            return
+            return {}
         if self._run.is_paused and not self._run.is_finished:
             self._last_progress_at = self._environment.get_time()
             self._burst_start_times.clear()
@@ -211,16 +226,54 @@ class Evaluation:
             self.request_rows(min(self._queued_clients))
         if self.is_required:
             self._repeat_failed_requests()
-        if next(self._iterate_pending_clients(), None) is None or self._is_expired():
+        problems = self._select_label_type() if self._is_complete() else {}
+        if self._is_complete():
             self._is_finishing = True
             missing_clients = sorted(
-                {*self._get_departed_clients(), *self._next_rows, *self._emptied_clients}
+                {
+                    *self._get_departed_clients(),
+                    *self._next_rows,
+                    *self._emptied_clients,
+                    *self._discarded_clients,
+                }
             )
             self._omitted_clients = set(missing_clients)
             self._next_rows.clear()
             self._environment.send_to_trainer(
                 trainer.FinishEvaluation(self.evaluation_id, self.checkpoint.step, missing_clients)
             )
+        return problems
+
+    def _is_complete(self) -> bool:
+        return next(self._iterate_pending_clients(), None) is None or self._is_expired()
+
+    def _select_label_type(self) -> dict[int, str]:
+        """The type of most clients wins, then that of the training labels, then the lowest client index."""
+        clients = sorted(self._label_types.keys() - self._get_departed_clients() - self._next_rows.keys())
+        if self._pooled_label_type or not (counts := Counter(map(self._label_types.__getitem__, clients))):
+            return {}
+        pooled_type = max(counts, key=lambda label: (counts[label], label == self._layout.label))
+        self._pooled_label_type = pooled_type
+        problems = {
+            client: f"its validation labels have type {label}, but other clients have {pooled_type}"
+            for client, label in sorted(self._label_types.items())
+            if label != pooled_type
+        }
+        for client in problems:
+            self._discard_rows(client)
+            self._failure_times[client] = self._environment.get_time()
+        return problems
+
+    def _discard_rows(self, client: int) -> None:
+        del self._label_types[client], self._unreadable_counts[client]
+        self._next_rows[client] = 0
+        self._discarded_clients.add(client)
+
+    def _get_expected_layout(self, client: int, reply: ValidationReply) -> Layout:
+        label = self._pooled_label_type or self._label_types.get(client)
+        if label is None and reply.layout and not reply.layout.label.is_quantized:
+            label = reply.layout.label
+        return msgspec.structs.replace(self._layout, label=label or self._layout.label)
 
     def _has_request_capacity(self) -> bool:
         assert self._weights is not None
@@ -264,14 +317,14 @@ class Evaluation:
             del self._failure_times[client]
             self.request_rows(client)
 
-    def _check_reply(self, reply: ValidationReply, row_count: int) -> str:
+    def _check_reply(self, reply: ValidationReply, layout: Layout, row_count: int) -> str:
         if reply.error:
             return f"its validation failed with {reply.error}; see the client's log"
-        if reply.layout not in (None, self._layout):
-            return f"its validation samples have {reply.layout}, expected {self._layout}"
+        if reply.layout not in (None, layout):
+            return f"its validation samples have {reply.layout}, expected {layout}"
         if row_count > max(0, min(self._max_rows, reply.total_rows - reply.first_row)):
             return f"its validation reply has {row_count} rows, more than requested"
-        activation, label = self._layout.activation, self._layout.label
+        activation, label = layout.activation, layout.label
         if (len(reply.activations), len(reply.labels)) != (
             row_count * activation.row_bytes,
             row_count * label.row_bytes,

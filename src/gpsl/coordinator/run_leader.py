@@ -379,7 +379,8 @@ class RunLeader:
     def _advance_evaluation(self) -> None:
         run, now = self._run, self._environment.get_time()
         if self.evaluation:
-            self.evaluation.check_completion()
+            for client, detail in self.evaluation.check_completion().items():
+                self.membership.report_problem(client, detail, False)
         elif (
             self._prepared.has_validation
             and (now >= self._next_evaluation_at or run.awaits_evaluation or self.phase is LeaderPhase.IDLE)

@@ -5,7 +5,7 @@ import math
 import msgspec
 
 from gpsl.ledger.commands import Build, RecordEvaluation
-from gpsl.ledger.layout import Layout
+from gpsl.ledger.layout import Layout, RowType
 from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.protocol.window_buffer import WindowSpan
 from gpsl.schedule.memory import TensorSizes
@@ -100,6 +100,10 @@ class EvaluateRows(Message):
     client: int
     activations: memoryview
     labels: memoryview
+    label_type: RowType | None = None
+    """None: that of the training labels."""
+    is_first: bool = False
+    """Whether the rows replace the client's earlier ones."""
 
 
 class FinishEvaluation(Message):

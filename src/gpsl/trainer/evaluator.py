@@ -17,7 +17,7 @@ from torch.utils._pytree import tree_flatten, tree_leaves, tree_map, tree_unflat
 
 from gpsl.errors import TaskError
 from gpsl.ledger.commands import ClientMetrics, RecordEvaluation
-from gpsl.ledger.layout import Layout
+from gpsl.ledger.layout import Layout, RowType
 from gpsl.logs import escape_surrogates
 from gpsl.model.attributes import AttributeStore
 from gpsl.model.export import select_inference_weights
@@ -135,7 +135,9 @@ class Evaluator:
                         weights, version = self.load_state(read_blob(request.state_digest), request.layout)
                         return messages.EvaluationBegun(request.evaluation_id, weights, version)
                     case messages.EvaluateRows():
-                        self.add_rows(request.client, request.activations, request.labels)
+                        if request.is_first:
+                            self._rows.pop(request.client, None)
+                        self.add_rows(request.client, request.activations, request.labels, request.label_type)
                         return messages.RowsEvaluated(request.evaluation_id, request.client)
                     case messages.FinishEvaluation():
                         return self._finish_evaluation(request)
@@ -187,13 +189,15 @@ class Evaluator:
         return memoryview(weights), paired_client.get("version")
 
     @torch.no_grad()
-    def add_rows(self, client: int, activations: memoryview, labels: memoryview) -> None:
+    def add_rows(
+        self, client: int, activations: memoryview, labels: memoryview, label_type: RowType | None = None
+    ) -> None:
         self._load_variables()
         dtype = get_torch_dtype(self._layout.compute_dtype)
         batch_size = self._training.batch_size
         for batch, batch_labels in zip(
             decode_rows(activations, self._layout.activation).split(batch_size),
-            decode_rows(labels, self._layout.label).split(batch_size),
+            decode_rows(labels, label_type or self._layout.label).split(batch_size),
             strict=True,
         ):
             self._seed_generators(client, len(self._rows[client]))
@@ -293,7 +297,9 @@ class Evaluator:
             self._task.load_state_dict(copy.deepcopy(state_dict))
 
     def _finish_evaluation(self, request: messages.FinishEvaluation) -> messages.EvaluationFinished:
-        clients = sorted(self._rows.keys() - request.missing_clients)
+        for client in request.missing_clients:  # Their labels may have another type.
+            self._rows.pop(client, None)
+        clients = sorted(self._rows)
         try:
             sample_count, values = self._compute_values(clients)
         except Exception:

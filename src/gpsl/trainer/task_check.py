@@ -107,7 +107,11 @@ class TaskCheck:
             evaluator.add_rows(0, *self._select_rows(0, self.settings.training.batch_size))
             try:
                 evaluator.compute_metrics([0])
-            except (ValueError, ArithmeticError, IndexError) as error:  # One batch may lack a class.
+            except (ValueError, ArithmeticError, IndexError, RuntimeError) as error:
+                # One batch may lack a class, and the metrics may need class indices instead of soft labels.
+                label = self.layout.label
+                if isinstance(error, RuntimeError) and not (label.shape and "float" in label.dtype):
+                    raise
                 logger.warning("the first batch has no validation metrics: %s", describe_exception(error))
 
     def _train_plainly(

@@ -28,7 +28,7 @@ from gpsl.model.loading import (
 )
 from gpsl.model.precision import run_client_model
 from gpsl.model.quantization import dequantize_rows, quantize_rows
-from gpsl.model.tensors import WeightsCodec, encode_tensor, get_torch_dtype
+from gpsl.model.tensors import WeightsCodec, encode_tensor, get_row_type, get_torch_dtype
 from gpsl.protocol.trainer_messages import RunPlan
 from gpsl.schedule.limits import choose_pipeline_settings
 from gpsl.schedule.windows import MAX_TOTAL_STEPS, WindowPlan, plan_windows
@@ -172,7 +172,8 @@ class LocalRun:
         evaluator = self._evaluator
         weights, _ = evaluator.load_state(state, self._data.layout)
         for inputs, labels in self._data.iterate_validation_batches():
-            evaluator.add_rows(0, self._client_engine.run_validation(weights, inputs), encode_tensor(labels))
+            activations = self._client_engine.run_validation(weights, inputs)
+            evaluator.add_rows(0, activations, encode_tensor(labels), get_row_type(labels))
         return evaluator.compute_metrics([0])[1]
 
 
