@@ -153,3 +153,15 @@ def test_skipped_window_that_no_longer_fills_a_step_is_discarded(tmp_path):
     upgrade_recorded_run(run)
     assert run.state.discarded_sample_count == 3 and run.state.planned_windows[0].trains_client
     assert run.commit_windows().audit(tmp_path).passed
+
+
+@pytest.mark.parametrize("pause", [PauseRun(8, "a label is out of range"), PauseRun(16)])
+def test_drop_discards_the_inherited_windows_after_an_error_or_the_named_resumption(pause):
+    run = RecordedRun([400] * 3, batch_size=8).commit_windows(2)
+    proposer, leader = upgrade_recorded_run(run), MagicMock(pipeline=None)
+    leader.changes = RowChanges(run.state, proposer, leader, lambda: 0.0)
+    assert "--pause-at 16" in str(send_request(proposer, api.DropClients(["clinic-1"]), leader))
+    run.append(pause)
+    assert send_request(proposer, api.DropClients(["clinic-1"]), leader) is None
+    assert run.state.departures[1].dropped_samples and run.state.discarded_sample_count == 64
+    assert not run.state.sealed_windows

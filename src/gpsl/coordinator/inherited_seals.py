@@ -36,13 +36,17 @@ def has_inherited_seals(run: RunState) -> bool:
     return bool(run.sealed_windows) and run.sealed_windows[-1].attempt == UNKNOWN_ATTEMPT
 
 
+def get_last_sealed_step(run: RunState) -> int:
+    return run.step_count + sum(seal.step_count for seal in run.sealed_windows)
+
+
 def build_discard_error(run: RunState, change: str, alternative: str) -> GpslError:
     """Return the refusal of a `change` that discards nothing once the inherited windows have committed."""
-    last_step = run.step_count + sum(seal.step_count for seal in run.sealed_windows)
+    last_step = get_last_sealed_step(run)
     return GpslError(
         f"gpsl 0.3.0 may have read the gradient sums of steps {run.step_count + 1} to {last_step}, so "
         f"{change} would discard their samples; train them with `gpsl run resume --pause-at {last_step}`, "
-        f"and then repeat this command. {alternative}"
+        f"wait for the pause, and repeat this command. {alternative}"
     )
 
 

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from gpsl.coordinator.continuation import plan_continuation
-from gpsl.coordinator.inherited_seals import build_discard_error, has_inherited_seals
+from gpsl.coordinator.inherited_seals import build_discard_error, get_last_sealed_step, has_inherited_seals
 from gpsl.coordinator.membership import build_departure, is_excluded_by_operator
 from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.registration import check_registration
@@ -90,10 +90,11 @@ def _exclude_clients(
     if (
         reason == "operator"
         and has_inherited_seals(run)
+        and not (run.error or run.pause_step == get_last_sealed_step(run))  # They may be unable to commit.
         and not (run_leader and run_leader.changes.seals.guarded_loss)
         and _count_kept_windows(run, clients) < len(run.sealed_windows)
     ):
-        alternative = "If a client stays absent, training waits, and `gpsl run accept-loss` discards them"
+        alternative = "If training is blocked before that step, the repeated drop discards them"
         raise build_discard_error(run, "this drop", alternative)
     _discard_sealed_windows(clients, operator, proposer, run_leader)
     if run_leader:
