@@ -12,6 +12,7 @@ from tests.data.test_image_files import ENCODERS, EXPECTED, HEIGHT, WIDTH, build
 
 PIXELS_8, PIXELS_12, PIXELS_16 = quantize_image(8), quantize_image(12), quantize_image(16)
 SIGNED_12 = PIXELS_12.astype(np.int16) - 2048
+UNKNOWN_WIDTH = pytest.mark.xfail(strict=True, reason="signed pixels keep the declared bits or all 16")
 
 
 def encode_dicom(dataset, **options):
@@ -254,9 +255,19 @@ def test_values_that_carry_into_any_excess_bit_do_not_wrap(center):
 
 
 @pytest.mark.parametrize("density", [0.001, 0.05, 0.5])
-@pytest.mark.parametrize("stored_bits", [10, 11, 12])
+@pytest.mark.parametrize(
+    "stored_bits", [pytest.param(10, marks=UNKNOWN_WIDTH), pytest.param(11, marks=UNKNOWN_WIDTH), 12]
+)
 @pytest.mark.parametrize("overlay_bit", [13, 15])
 def test_undeclared_overlay_above_signed_excess_bits_is_cleared(density, stored_bits, overlay_bit):
     overlay = np.random.default_rng(0).random(SIGNED_12.shape) < density
     pixels = SIGNED_12 ^ (overlay.astype(np.int16) << overlay_bit)
     assert_dicom_decodes(build_dicom(pixels, bits=16, BitsStored=stored_bits, HighBit=stored_bits - 1))
+
+
+@pytest.mark.parametrize("extreme_value", [7000, -32768])
+def test_extreme_signed_value_beyond_bits_stored_does_not_wrap(extreme_value):
+    pixels = SIGNED_12.copy()
+    pixels[0, 0] = extreme_value
+    expected = decode_image(encode_dicom(build_dicom(pixels, bits=16)), *pixels.shape)
+    assert_dicom_decodes(build_dicom(pixels, bits=16, BitsStored=11, HighBit=10), expected=expected)

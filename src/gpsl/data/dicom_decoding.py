@@ -124,7 +124,7 @@ def _count_image_bits(pixels: Pixels, declared_bits: int, dataset: pydicom.Datas
     An overlay bit changes independently of them. Clearing a carry bit would turn the brightest areas black.
     """
     if pixels.dtype.kind != "u":
-        return _count_signed_bits(pixels, declared_bits, dataset)
+        return 8 * pixels.itemsize if _has_signed_overflow(pixels, declared_bits, dataset) else declared_bits
     bit_count, max_bit_count = declared_bits, int(pixels.max()).bit_length()
     while bit_count < max_bit_count and not _is_overlay_bit(bit_count, dataset):
         bit_changes = np.diff((pixels >> bit_count).astype(np.int32), axis=1)
@@ -138,29 +138,14 @@ def _count_image_bits(pixels: Pixels, declared_bits: int, dataset: pydicom.Datas
     return bit_count
 
 
-def _count_signed_bits(pixels: Pixels, declared_bits: int, dataset: pydicom.Dataset) -> int:
-    """Among the widths at which the values overflow `declared_bits`, the smoothest excludes any overlay."""
-    allocated_bits, variations = 8 * pixels.itemsize, dict[int, int]()
-    if _fits_signed_bits(pixels, declared_bits):
-        return declared_bits
-    for bit_count in range(declared_bits + 1, allocated_bits + 1):
-        if _is_overlay_bit(bit_count - 1, dataset):
-            break
-        values = pixels << (allocated_bits - bit_count) >> (allocated_bits - bit_count)
-        if not _fits_signed_bits(values, declared_bits) and _has_signed_overflow(values, declared_bits):
-            variations[bit_count] = int(np.abs(np.diff(values.astype(np.int64), axis=1)).sum())
-    return min(variations, key=variations.__getitem__, default=declared_bits)
-
-
-def _fits_signed_bits(pixels: Pixels, bit_count: int) -> bool:
-    """With or without sign extension."""
-    limit, low, high = 2 ** (bit_count - 1), int(pixels.min()), int(pixels.max())
-    return bool(-limit <= low <= high < limit or 0 <= low <= high < 2 * limit)
-
-
-def _has_signed_overflow(pixels: Pixels, declared_bits: int) -> bool:
+def _has_signed_overflow(pixels: Pixels, declared_bits: int, dataset: pydicom.Dataset) -> bool:
     """Return whether wrapping `pixels` to `declared_bits` would create jumps between similar neighbors."""
-    value_count, limit = 2**declared_bits, 2 ** (declared_bits - 1)
+    value_count, low, high = 2**declared_bits, int(pixels.min()), int(pixels.max())
+    limit = value_count // 2
+    if -limit <= low <= high < limit or 0 <= low <= high < value_count:  # With or without sign extension.
+        return False
+    if any(_is_overlay_bit(index, dataset) for index in range(declared_bits, 8 * pixels.itemsize)):
+        return False
     values = pixels.astype(np.int64)
     steps, wrapped_steps = np.diff(values, axis=1), np.diff((values + limit) % value_count, axis=1)
     is_edge = steps != wrapped_steps
