@@ -18,7 +18,7 @@ from tests.client.test_sample_identity import (
     open_epoch,
     request_rows,
 )
-from tests.client.test_worker import start_worker
+from tests.client.test_worker import run_validation, start_worker
 
 
 def build_rows(row_count):
@@ -169,3 +169,22 @@ def test_ids_that_the_task_stores_do_not_reorder_an_earlier_dataset(tmp_path):
     expected = read_epoch(worker, first)
     open_epoch(worker, 1, first, [0])
     assert read_epoch(worker, first) == expected
+
+
+def test_each_call_of_get_sample_ids_is_reported_as_loading(tmp_path):
+    def get_sample_ids(dataset):
+        events.append("call")
+        return list(dataset.numbers)
+
+    events = []
+    worker = start_worker(
+        tmp_path,
+        epochs=2,
+        load_dataset=lambda _: NumberedSamples(range(100)),
+        load_validation_dataset=lambda _: NumberedSamples(range(200, 220)),
+        get_sample_ids=get_sample_ids,
+    )
+    worker._source.on_load = lambda _: events.append("report")
+    open_epoch(worker, 1, open_epoch(worker, 0), [0])
+    assert run_validation(worker).total_rows == 20
+    assert {events[index + 1] for index, event in enumerate(events) if event == "call"} == {"report"}

@@ -1,7 +1,7 @@
-"""Two `Subset`s of one object show their overlap exactly, whatever a wrapper does to the samples."""
+"""Equal rows of two `Subset`s of one object can give the same sample or different ones."""
 
 import pytest
-from torch.utils.data import Subset
+from torch.utils.data import Dataset, StackDataset, Subset
 
 import gpsl
 from gpsl.errors import DataError
@@ -9,6 +9,7 @@ from tests.client.test_sample_identity import Augmented, NumberedSamples, open_e
 from tests.client.test_worker import run_validation
 
 
+@pytest.mark.xfail(strict=True, reason="the wrapper hides the keys and changes the content")
 @pytest.mark.parametrize("has_ids", [False, True])
 @pytest.mark.parametrize("is_wrapped", [False, True])
 def test_overlap_is_refused_beside_a_strong_augmentation(tmp_path, has_ids, is_wrapped):
@@ -50,3 +51,21 @@ def test_split_by_ids_may_grow_in_place(tmp_path):
     open_epoch(worker, 0)
     base.numbers[:0] = range(200, 207)
     assert run_validation(worker).total_rows == len(gpsl.split_dataset(base, 0.2)[1])
+
+
+class Visits(Dataset):
+    def __init__(self, patients, visit):
+        self.patients, self.visit = patients, visit
+
+    def __len__(self):
+        return len(self.patients)
+
+    def __getitem__(self, index):
+        return self.patients[index][self.visit]
+
+
+def test_wrappers_may_select_different_samples_from_equal_rows(tmp_path):
+    patients = Subset(StackDataset(NumberedSamples(range(120)), NumberedSamples(range(200, 320))), range(100))
+    worker = start_split_worker(tmp_path, lambda: (Visits(patients, 0), Visits(patients, 1)))
+    open_epoch(worker, 0)
+    assert run_validation(worker).total_rows == 100

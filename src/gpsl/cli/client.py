@@ -158,7 +158,7 @@ def _check_client(bundle: "Bundle", settings: "RunSettings", data_dir: Path | No
                 problems.append(f"validation samples have {other}, expected activations {layout.activation}")
             else:
                 print_lines(f"note: validation labels have type {other.label}, which all clients must share")
-    if dataset is not None and (shared_keys := find_shared_samples(engine, training_dataset, dataset)):
+    if dataset is not None and (shared_keys := find_shared_samples(datasets, training_dataset, dataset)):
         problems.append(
             f"{len(shared_keys)} validation samples are training samples too, such as {shared_keys[0]}"
         )

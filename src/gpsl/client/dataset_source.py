@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 from torch.utils.data import Dataset
@@ -25,7 +25,6 @@ class DatasetSource:
     """Whether the validation set depends on the random state, which every epoch must then repeat."""
     on_load: Callable[[float], None] | None = None
     """Receives the duration in seconds of each call of a dataset method that returns."""
-    last_training_dataset: Dataset[Any] | None = None
     _deterministic_epoch: int | None = None
     """The epoch that was loaded last, if loading it drew no random numbers."""
     _last_call: tuple[int, int] | None = None
@@ -95,7 +94,7 @@ class DatasetSource:
         self._last_call, self.engine.last_loaded_epoch = None, epoch
         with self._report_duration(), self.engine.forbid_weight_changes("load_dataset"):
             dataset = task.load_dataset(dataclasses.replace(self.context, epoch=epoch))
-        self._last_call, self.last_training_dataset = (epoch, seed_epoch), dataset
+        self._last_call = epoch, seed_epoch
         if any(attributes.get(name, value) is not value for name, value in vars(task).items()):
             self.engine.loaded_clients.clear()
         self.engine.loaded_clients.add(self.client_index)
@@ -115,6 +114,10 @@ class DatasetSource:
                 return self.engine.task.load_validation_dataset(self.context)
         except (SystemExit, asyncio.CancelledError) as error:
             raise convert_base_exception(error) from error
+
+    def get_sample_ids(self, dataset: Dataset[Any]) -> Sequence[str] | None:
+        with self._report_duration():
+            return self.engine.task.get_sample_ids(dataset)
 
     @contextlib.contextmanager
     def _report_duration(self) -> Iterator[None]:

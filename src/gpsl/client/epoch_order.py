@@ -8,6 +8,7 @@ from typing import Any
 
 from torch.utils.data import ConcatDataset, Subset
 
+from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.row_mapping import copy_wrappers, record_order
 from gpsl.client.row_reader import RowReader
 from gpsl.client.sample_list import SampleList
@@ -21,7 +22,6 @@ from gpsl.client.sample_search import (
 )
 from gpsl.client.transform_state import collect_settings, has_changed_setting
 from gpsl.errors import DataError
-from gpsl.model.task import Task
 
 PROBE_COUNT = 16
 """For every `MAX_SEARCHED_ROWS` rows, so that a search after a shuffle finds about as many."""
@@ -31,26 +31,26 @@ MAX_PROBED_PARTS = 64
 _OUTAGE_MESSAGE = "samples became unreadable during the check of an open epoch's order"
 
 
-def record_initial_order(reader: RowReader, samples: SampleList) -> None:
+def record_initial_order(reader: RowReader, samples: SampleList, source: DatasetSource) -> None:
     """Record a new dataset's order, because its samples may be unreadable before the next call."""
     reader.initial_probes = compute_fingerprints(reader, _list_probe_rows(reader)[:PROBE_COUNT])
     if samples.ids is not None:
-        task, dataset = reader.engine.task, copy_wrappers(reader.dataset)
-        reader.build_id_view = functools.partial(_build_id_view, task, dataset, samples)
-        reader.hash_ids = functools.partial(_hash_ids, task, dataset)
+        dataset = copy_wrappers(reader.dataset)
+        reader.build_id_view = functools.partial(_build_id_view, source, dataset, samples)
+        reader.hash_ids = functools.partial(_hash_ids, source, dataset)
 
 
-def _hash_ids(task: Task, dataset: Any) -> int | None:
+def _hash_ids(source: DatasetSource, dataset: Any) -> int | None:
     try:
-        return None if (ids := task.get_sample_ids(dataset)) is None else hash(tuple(map(str, ids)))
+        return None if (ids := source.get_sample_ids(dataset)) is None else hash(tuple(map(str, ids)))
     except Exception as error:  # The probes decide.
         raise_if_host_error(error)
         return None
 
 
-def _build_id_view(task: Task, dataset: Any, samples: SampleList) -> Any:
+def _build_id_view(source: DatasetSource, dataset: Any, samples: SampleList) -> Any:
     try:
-        if (ids := task.get_sample_ids(dataset)) is None:
+        if (ids := source.get_sample_ids(dataset)) is None:
             return None
         rows = samples.map_rows(ids)
     except Exception as error:  # A sample was removed, or the ids are unreadable. The search decides.

@@ -7,7 +7,6 @@ directory. Format 2 is `_Split` in MessagePack. Format 1 lacks its last three fi
 
 import contextlib
 import copy
-import itertools
 import math
 from collections.abc import Sized
 from pathlib import Path
@@ -19,8 +18,6 @@ from torch.overrides import TorchFunctionMode
 from torch.utils.data import ConcatDataset, Dataset, Subset
 
 from gpsl.client.dataset_source import DatasetSource
-from gpsl.client.engine import ClientEngine
-from gpsl.client.row_mapping import flatten_subset
 from gpsl.client.row_reader import RowReader
 from gpsl.client.sample_search import (
     Signature,
@@ -70,9 +67,9 @@ class CommittedSamples(NamedTuple):
     ids: list[str] | None
     """None if the samples have no ids, or if the saved list is lost."""
 
-    def matches_dataset(self, engine: ClientEngine, dataset: Dataset[Any]) -> bool:
+    def matches_dataset(self, source: DatasetSource, dataset: Dataset[Any]) -> bool:
         return len(cast(Sized, dataset)) == self.sample_count and (
-            self.ids is None or _list_keys(engine, dataset).keys() == set(self.ids)
+            self.ids is None or _list_keys(source, dataset).keys() == set(self.ids)
         )
 
 
@@ -118,7 +115,7 @@ class CheckedDatasets:
             counts = [len(cast(Sized, dataset)) for dataset in (training, validation)]
             if all(counts) and not {*sizes, sum(counts)}.isdisjoint(recorder.sizes):
                 raise SplitChangedError  # Both datasets are parts of one permutation.
-        is_trained = saved is None or committed is None or committed.matches_dataset(source.engine, training)
+        is_trained = saved is None or committed is None or committed.matches_dataset(source, training)
         self._check_split(training, validation, sizes, is_trained)
         return training
 
@@ -127,10 +124,9 @@ class CheckedDatasets:
         validation, sizes = self._load_validation_dataset()
         if validation is None:
             return None
-        saved, keys = self._file.read_value(), _list_keys(self._source.engine, validation)
+        saved, keys = self._file.read_value(), _list_keys(self._source, validation)
         if (
             saved is None
-            or _count_shared_rows(self._source.last_training_dataset, validation)  # Its rows may be outdated.
             or not (keys.keys() <= saved.validation_keys if keys else sizes == saved.permutation_sizes)
             or compute_signature(self._open_reader(validation)) != saved.validation_signature
         ):
@@ -140,9 +136,8 @@ class CheckedDatasets:
                 if saved:
                     raise
                 return validation  # No training sample is known.
-            shared_keys = self._check_split(training, validation, sizes, is_trained=saved is None)
-            if shared_count := len(shared_keys) or _count_shared_rows(training, validation):
-                raise SplitOverlapError(shared_count)
+            if shared_keys := self._check_split(training, validation, sizes, is_trained=saved is None):
+                raise SplitOverlapError(len(shared_keys))
         return validation
 
     def has_recorded_validation_samples(self) -> bool:
@@ -165,7 +160,7 @@ class CheckedDatasets:
         validation = Subset(training, []) if validation is None else validation
         saved = self._file.read_value() or _Split(2, frozenset(), frozenset(), [])
         all_training_keys, all_validation_keys = (
-            _list_keys(self._source.engine, d).keys() for d in (training, validation)
+            _list_keys(self._source, d).keys() for d in (training, validation)
         )
         training_keys = all_training_keys - all_validation_keys
         validation_keys = all_validation_keys - all_training_keys
@@ -178,7 +173,7 @@ class CheckedDatasets:
         exclusive_keys = frozenset[str]()
         if saved.training_keys and saved.validation_keys:  # Row numbers as ids leave one of them empty.
             exclusive_keys = saved.training_keys | saved.validation_keys
-        shared_keys = find_shared_samples(self._source.engine, training, validation, exclusive_keys)
+        shared_keys = find_shared_samples(self._source, training, validation, exclusive_keys)
         split = _Split(
             2,
             saved.training_keys.union(training_keys, shared_keys) if is_trained else saved.training_keys,
@@ -218,7 +213,7 @@ class CheckedDatasets:
     def _has_stable_ids(self, dataset: Dataset[Any]) -> bool:
         """The ids of a `ConcatDataset` contain the positions of its parts."""
         with contextlib.suppress(Exception):
-            has_ids = self._source.engine.task.get_sample_ids(dataset) is not None
+            has_ids = self._source.get_sample_ids(dataset) is not None
             return has_ids and not isinstance(_list_layers(dataset)[-1], ConcatDataset)
         return False
 
@@ -227,7 +222,7 @@ class CheckedDatasets:
 
 
 def find_shared_samples(
-    engine: ClientEngine,
+    source: DatasetSource,
     training: Dataset[Any],
     validation: Dataset[Any],
     exclusive_keys: frozenset[str] = frozenset(),
@@ -236,7 +231,7 @@ def find_shared_samples(
 
     `exclusive_keys` were in only one of the datasets earlier in the run. For them, equal labels suffice.
     """
-    training_rows, validation_rows = _list_keys(engine, training), _list_keys(engine, validation)
+    training_rows, validation_rows = _list_keys(source, training), _list_keys(source, validation)
     if not (shared_keys := sorted(training_rows.keys() & validation_rows.keys())):
         return []
     directory, other = (getattr(_list_layers(d)[-1], "directory", None) for d in (training, validation))
@@ -247,33 +242,14 @@ def find_shared_samples(
             return shared_keys
     row_pairs = [(training_rows[key], validation_rows[key]) for key in shared_keys]
     labels_suffice = len(shared_keys) >= MIN_MOVED_SAMPLES and exclusive_keys.issuperset(shared_keys)
-    readers = RowReader(training, engine), RowReader(validation, engine)
+    readers = RowReader(training, source.engine), RowReader(validation, source.engine)
     return shared_keys if are_same_samples(*readers, row_pairs, labels_suffice) else []
 
 
-def _count_shared_rows(training: Dataset[Any] | None, validation: Dataset[Any]) -> int:
-    """Return how many rows two `Subset`s of one object share, also inside wrappers of their length."""
-    with contextlib.suppress(Exception):  # A map-style dataset may lack a length or integer keys.
-        if training is not None:
-            (base, rows), (other_base, other_rows) = map(_resolve_subsets, (training, validation))
-            return len(set(map(int, rows)).intersection(map(int, other_rows))) if base is other_base else 0
-    return 0
-
-
-def _resolve_subsets(dataset: Any) -> tuple[object, Any]:
-    """Return the dataset below the outermost `Subset`s and their rows in it, or else no rows."""
-    layers = cast(list[Any], _list_layers(dataset))
-    for layer in itertools.takewhile(lambda layer: len(layer) == len(dataset), layers):
-        if type(layer) is Subset:
-            subset = flatten_subset(layer, layer.dataset)
-            return subset.dataset, subset.indices
-    return dataset, ()
-
-
-def _list_keys(engine: ClientEngine, dataset: Dataset[Any]) -> dict[str, int]:
+def _list_keys(source: DatasetSource, dataset: Dataset[Any]) -> dict[str, int]:
     """Map the sample ids, or the indices of a `Subset`, to rows. The inventory reports any error."""
     with contextlib.suppress(Exception):
-        keys: Any = engine.task.get_sample_ids(dataset)
+        keys: Any = source.get_sample_ids(dataset)
         if keys is None and isinstance(dataset, Subset):
             keys = map(int, dataset.indices)
         return {str(key): row for row, key in enumerate(() if keys is None else keys)}

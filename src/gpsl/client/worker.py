@@ -443,7 +443,7 @@ class ClientWorker:
                 raise
             raise DatasetLoadError(*error.args) from error.__cause__
         loader.on_load = self._source.on_load
-        record_initial_order(loader, samples)
+        record_initial_order(loader, samples, self._source)
         self._epochs = {index: data for index, data in self._epochs.items() if abs(index - epoch) == 1}
         for other in (data.loader for data in self._epochs.values()):
             if other.is_shared or collect_dataset_ids(dataset) & collect_dataset_ids(other.dataset):
@@ -514,7 +514,7 @@ class ClientWorker:
 
     def _list_samples(self, loader: SampleLoader) -> SampleList:
         with convert_task_errors("get_sample_ids"):
-            sample_ids = self._engine.task.get_sample_ids(loader.dataset)
+            sample_ids = self._source.get_sample_ids(loader.dataset)
             return SampleList.from_dataset(loader.row_count, sample_ids, self._salt)
 
     def _build_order(self, allocation: Allocation) -> Array:
