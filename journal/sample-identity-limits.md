@@ -21,7 +21,7 @@ n + v(i) - t(i). For an augmentation that crops or masks, it suffices that t(i) 
 **Attempt.** Loading all rows from one random state, and subtracting their mean, cancels additive noise and finds that overlap. It missed a
 shift by 9 values. It also refused a correct Task that passes today: two sites, with the day as the id and common daily weather.
 
-**Exact cases.** Equal ids in one directory, and [two `Subset`s of one object](subset-overlap-hides-in-wrapper.md), are refused without reading a sample.
+**Exact cases.** Equal ids in one directory are refused without reading a sample. [Equal rows below a wrapper](subset-overlap-hides-in-wrapper.md) prove nothing.
 
 ## An in-place shuffle
 

@@ -1,13 +1,13 @@
-# A signed DICOM image with excess bits kept its overlay
+# A signed DICOM image with excess bits keeps its overlay
 
-Case `signed_dicom_keeps_overlay`, a lead from an independent check of [the excess bits](dicom-values-beyond-bits-stored.md).
+Case `signed_dicom_keeps_overlay`, a lead from an independent check of [the excess bits](dicom-values-beyond-bits-stored.md). Open.
 
-**Symptom.** With a BitsStored that is too small and an undeclared overlay, the image wrapped, or the overlay set its range.
+**Symptom.** With a BitsStored that is too small and an undeclared overlay, the image wraps, or the overlay sets its range.
 
-**Cause.** Signed pixels kept either the declared bits or all 16.
+**Cause.** Signed pixels keep either the declared bits or all 16.
 
-**Fix.** Each width between them is tested for an overflow of the declared bits, and the smoothest such width is kept.
-Without an overflow, the bits above HighBit are ignored, as PS3.5 8.1.1 requires.
+**Failed attempt, undone.** The smoothest width between them was kept. An independent check showed that this wrapped a metal implant
+and the padding of a file without an overlay (`signed_dicom_wraps_extreme_values`), which needs only one wrong tag.
+No exact rule exists: a sharp extreme value and a value with an overlay bit can be the same 16 bits.
 
-**Test.** tests/data/test_dicom.py. 192 variants of a CT image with valid tags and an overlay keep exactly their 12 bits, and
-pydicom's 51 readable sample files decode as before. **Cost.** Up to one pass for each unused bit, if such a bit is in use.
+**Tests.** tests/data/test_dicom.py has the extreme values, and the overlay as an `xfail`.

@@ -1,13 +1,13 @@
-# A wrapper hid the overlap of two `Subset`s
+# A wrapper hides the overlap of two `Subset`s
 
-Case `subset_overlap_hides_in_wrapper`, from [the limits of the overlap check](sample-identity-limits.md).
+Case `subset_overlap_hides_in_wrapper`, from [the limits of the overlap check](sample-identity-limits.md). Open.
 
-**Symptom.** A client validated on training samples if a wrapper applied the augmentation to its training `Subset`.
+**Symptom.** A client validates on training samples if a wrapper applies a strong augmentation to its training `Subset`.
 
-**Cause.** Only an outermost `Subset` had keys, and equal keys needed similar content.
+**Cause.** Only an outermost `Subset` has keys, and equal keys need similar content.
 
-**Fix.** Equal rows of one base object are the same sample, also below wrappers of the `Subset`'s length. The evaluation is refused.
+**Failed attempt, undone.** Equal rows of one base object counted as the same sample, also below wrappers of the `Subset`'s length.
+An independent check showed that this refused a correct Task (`last_visit_validation_refused`): one wrapper returns each patient's
+first visit, and another the last. A client cannot distinguish such a selection from an augmentation.
 
-**Failed attempt.** Comparing with the last training dataset alone misjudged a base that had grown in place. A match now only causes a new load.
-
-**Test.** tests/client/test_subset_overlap.py. **Cost.** One set of the rows for each evaluation.
+**Tests.** tests/client/test_subset_overlap.py has the correct Task, and the overlap as an `xfail`.

@@ -22,7 +22,7 @@ its rows and settings, or discarded. A label or an image that changes across the
 
 Both rules are removed. So that plain use loses no samples, a drop and a change of the run's length are refused until
 the windows have committed, and the message names the command that trains them. A revocation and another `--lr-factor`
-cannot wait, and discard them.
+cannot wait, and discard them. So does [a drop if they cannot commit](upgrade-refuses-drop-of-faulty-client.md).
 
 **Tests.** tests/coordinator/test_inherited_seals.py. A refused continuation, a dead client and a revocation with a
 stale backup also ran on real processes, on data that 0.3.0 wrote.
