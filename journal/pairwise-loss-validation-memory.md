@@ -2,14 +2,18 @@
 
 Case `pairwise_loss_validation_memory`, found by an independent test of Tasks.
 
-**Symptom.** With 20,000 validation samples, the trainer peaked at 8.2 GiB. It now peaks at 0.3.
+**Symptom.** With 20,000 validation samples, the trainer peaked at 8.2 GiB. It now peaks at 0.8.
 
 **Cause.** `compute_loss` got all rows at once.
 
-**Fix.** If a square tensor in the loss grows from 2 to 3 copies of a batch, the result is the weighted mean of the
-batches' losses. Using that mean always [was rejected](validation-stale-auxiliary-loss.md). A loss that has its pairs only in
-one flat dimension, as from `pdist`, is still pooled.
+**Fix.** Above 4,096 rows, the loss is the mean over equal groups of shuffled rows. The shuffle has a fixed seed, and starts
+from the order of the clients' indices. An output with several rows for each sample is still pooled.
+
+**Failed attempt.** A square tensor in the loss selected the mean of the batches' losses. An independent check found three
+regressions: `pairwise_loss_of_sorted_validation` (a loss of 0), `reply_order_changes_validation_loss` (the detection used the
+first reply) and `dice_loss_taken_for_pairwise` (an image of 2B × 3B pixels). The detection is deleted.
 
 **Test.** tests/training/test_output_shapes.py.
 
-**Cost.** Two more calls of `compute_loss` in each evaluation. Such a loss has another scale than in 0.3.0.
+**Cost.** Above 4,096 rows, a weighted mean is an estimate: within 1% in the test, where 1% of the rows have half or all of
+the weight. A sum or a contrastive loss has the scale of one group.

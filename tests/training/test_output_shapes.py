@@ -1,5 +1,7 @@
 """Common models whose outputs, losses or random numbers are not simply one row for each sample."""
 
+import math
+
 import pytest
 import torch
 from torch import nn
@@ -8,13 +10,14 @@ import gpsl
 from gpsl.client.engine import ClientEngine
 from gpsl.errors import GpslError, TaskError
 from gpsl.settings import RunSettings, TrainingSettings
+from gpsl.trainer.grouped_loss import MAX_GROUP_ROWS, compute_grouped_loss
 from tests.training.tasks import CLASSES, CUT, ConfigurableTask
 from tests.training.test_late_changes import build_run
 from tests.training.test_trainer import BATCH_SIZE, CPU
 
 
 def compute_pairwise_loss(scores, labels):
-    assert len(labels) <= 3 * BATCH_SIZE, "the loss of all rows would need quadratic memory"
+    assert len(labels) <= MAX_GROUP_ROWS, "the loss of all rows would need quadratic memory"
     return ((scores @ scores.T) * (labels[:, None] == labels)).mean()
 
 
@@ -43,7 +46,7 @@ class RecipeTask(ConfigurableTask):
         return {} if self.config["recipe"] == "pairwise" else {"pooled": self.compute_loss(outputs, labels)}
 
 
-@pytest.mark.parametrize("recipe", RECIPES)
+@pytest.mark.parametrize("recipe", ["scalar", "time-major", "square", "pair"])
 def test_validation_loss_is_the_mean_of_a_plain_loop(recipe):
     run = build_run(RecipeTask, recipe=recipe)
     run.train_window(run.batches[:1])
@@ -59,6 +62,46 @@ def test_validation_loss_is_the_mean_of_a_plain_loop(recipe):
         expected += loss.item() * count / sum(row_counts)
     metrics = evaluator.compute_metrics([0])[1]
     assert metrics == pytest.approx(dict.fromkeys({"loss", *metrics}, expected), rel=1e-5)
+
+
+@pytest.mark.parametrize(
+    ("recipe", "row_count", "tolerance"),
+    [("pairwise", 128, 1e-5), ("pairwise", 2100, 1e-2), ("time-major", 2100, 1e-5), ("pair", 2100, 1e-5)],
+)
+def test_loss_of_sorted_clients_is_pooled_in_any_reply_order(recipe, row_count, tolerance):
+    run = build_run(RecipeTask, recipe=recipe)
+    run.train_window(run.batches[:1])
+    evaluator, task = run.trainer._evaluator, run.engine.task
+    model = nn.ModuleDict({"client": task.build_client_model(), "server": task.build_server_model()})
+    model.load_state_dict(run.get_weights())
+    inputs, labels = map(torch.cat, zip(*run.batches, strict=True))
+    rows = labels.argsort()[torch.arange(2 * row_count) * len(labels) // (2 * row_count)]
+    inputs, labels, losses = inputs[rows], labels[rows], set()
+    for clients in ([0, 1], [1, 0]):
+        weights, _ = evaluator.load_state(run.state, run.layout)
+        for client in clients:
+            activations = run.engine.run_validation(weights, inputs.chunk(2)[client])
+            evaluator.add_rows(client, activations, labels.chunk(2)[client].numpy().data.cast("B"))
+        losses.add(evaluator.compute_metrics([0, 1])[1]["loss"])
+    outputs = model.server(model.client(inputs))
+    if recipe == "pairwise":
+        expected = ((outputs @ outputs.T) * (labels[:, None] == labels)).mean()
+    else:
+        expected = task.compute_loss(outputs, labels)
+    assert list(losses) == [pytest.approx(expected.item(), rel=tolerance)]
+
+
+@pytest.mark.parametrize("options", [{"weight": torch.tensor([1.0, 99.0])}, {"ignore_index": 0}])
+def test_grouped_loss_is_close_to_a_weighted_mean_of_sorted_rows(options):
+    scores = torch.randn(20_000, 2, generator=torch.Generator().manual_seed(0)) + torch.tensor([2, 0])
+    labels = (torch.arange(20_000) < 200).long()
+    loss = compute_grouped_loss(lambda x: cross_entropy(scores[x], labels[x], **options).item(), 20_000)
+    assert loss == pytest.approx(cross_entropy(scores, labels, **options).item(), rel=0.01)
+
+
+def test_grouped_loss_omits_a_group_without_labels_but_not_a_divergence():
+    assert compute_grouped_loss(lambda rows: 2.0 if 7 in rows else math.nan, 20_000) == 2
+    assert math.isnan(compute_grouped_loss(lambda rows: math.nan if 7 in rows else 2.0, 20_000))
 
 
 class SizedModel(nn.Module):
@@ -114,3 +157,46 @@ def test_dropout_of_packed_sequences_is_no_mixing():
     assert engine._model.lstm.training
     with pytest.raises(TaskError, match="other samples"):
         mixing_engine.check_model(tokens[[0, 1]], tokens[[0, 2]])
+
+
+FORWARD_FUNCTIONS = {
+    "causal": lambda x, dropout: x.cumsum(0),
+    "causal with dropout": lambda x, dropout: dropout(x.cumsum(0)),
+    "swap noise": lambda x, dropout: torch.where(dropout(torch.ones_like(x)) > 0, x, x.roll(1, 0)),
+    "Poisson noise": lambda x, dropout: torch.poisson(5 * x.abs()),
+    "dropout of selected elements": lambda x, dropout: x.masked_scatter(x > 0, dropout(x[x > 0])),
+}
+
+
+class FunctionEncoder(nn.Module):
+    def __init__(self, name):
+        super().__init__()
+        self.name, self.dropout, self.linear = name, nn.Dropout(0.3), nn.Linear(8, 8)
+
+    def forward(self, inputs):
+        return self.linear(FORWARD_FUNCTIONS[self.name](inputs, self.dropout))
+
+
+class FunctionTask(ConfigurableTask):
+    def build_client_model(self):
+        return FunctionEncoder(self.config["name"])
+
+
+def check_forward_function(name):
+    inputs = torch.randn(3, 8, generator=torch.Generator().manual_seed(0))
+    settings = RunSettings(TrainingSettings(task=f"{__name__}:FunctionTask"), task={"name": name})
+    engine = ClientEngine(settings, CPU)
+    engine.check_model(inputs[[0, 1]], inputs[[0, 2]])
+    return engine._model
+
+
+@pytest.mark.parametrize("name", ["causal", "causal with dropout", "swap noise"])
+def test_causal_mixing_and_mixing_by_a_dropout_mask_are_refused(name):
+    with pytest.raises(TaskError, match="other samples"):
+        check_forward_function(name)
+
+
+@pytest.mark.parametrize("name", ["Poisson noise", "dropout of selected elements"])
+def test_previous_row_may_shift_the_random_numbers(name):
+    model = check_forward_function(name)
+    assert all(layer.training and not layer._forward_hooks for layer in model.modules())

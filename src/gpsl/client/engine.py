@@ -19,12 +19,15 @@ from gpsl.client.extreme_draws import ExtremeDraws
 from gpsl.client.graph_retention import is_graph_reusable, measure_graph_bytes
 from gpsl.client.model_check import (
     RunPass,
+    build_mixing_error,
     build_mutation_error,
     check_auxiliary_losses,
     check_gradient_hooks,
     check_repeatability,
     check_sample_independence,
-    disable_elementwise_noise,
+    disable_training_mode,
+    has_different_row,
+    replace_elementwise_noise,
 )
 from gpsl.client.pass_cache import ChunkKey, PassCache, RetainedGraph, count_input_bytes
 from gpsl.client.row_selection import has_row_count, select_rows
@@ -197,8 +200,20 @@ class ClientEngine:
         try:
             check_sample_independence(run_pass, inputs, other_inputs)
         except TaskError:
-            with disable_elementwise_noise(self._model):
-                check_sample_independence(run_pass, inputs, other_inputs)
+            for is_inverted in (False, True):
+                with replace_elementwise_noise(self._model, is_inverted):
+                    check_sample_independence(run_pass, inputs, other_inputs)
+
+    def _depends_on_previous_row(self, batches: list[Any]) -> bool:
+        """The first sample may shift the second's random numbers, so only passes without any are evidence."""
+        if not has_different_row(self._run_probe, batches, 1):
+            return False
+        if not any(map(self._draws_random_numbers, batches)):
+            return True
+        with disable_training_mode(self._model.modules()), contextlib.suppress(Exception):
+            is_random = any(map(self._draws_random_numbers, batches))
+            return not is_random and has_different_row(self._run_probe, batches, 1)
+        return False
 
     def _check_rare_branches(self, inputs: Any, other_inputs: Any) -> None:
         """Refuse a model that mixes samples if a uniform random number is very low or very high."""
@@ -222,6 +237,8 @@ class ClientEngine:
             batches = (select_rows(inputs, 2, [row, other_row]) for other_row in (0, 1))
             try:
                 self._check_independence(self._run_probe, *batches)
+                if self._depends_on_previous_row([select_rows(inputs, 2, [first, row]) for first in (0, 1)]):
+                    raise build_mixing_error()
             except TaskError:
                 raise
             except Exception:  # The step that uses such a sample reports it.

@@ -2,9 +2,10 @@
 
 import contextlib
 import dis
+import functools
 import gc
 import inspect
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from types import CodeType
 from typing import Any
 
@@ -48,17 +49,26 @@ def check_sample_independence(run_pass: RunPass, inputs: Any, other_inputs: Any)
     """Refuse a model whose first output row differs between two batches that share their first sample."""
     if not share_first_sample(inputs, other_inputs):
         return  # `load_batch` pads or mixes the samples itself.
-    row, other_row = (run_pass(batch)[0].detach().float() for batch in (inputs, other_inputs))
-    if (row - other_row).norm() > _MAX_RELATIVE_DIFFERENCE * row.norm():
-        raise TaskError(
-            "the client model's output for a sample depends on the other samples of the batch, but a "
-            "client's share of a batch is often one sample; move that layer to the server model"
-        )
+    if has_different_row(run_pass, (inputs, other_inputs), 0):
+        raise build_mixing_error()
+
+
+def has_different_row(run_pass: RunPass, batches: Iterable[Any], index: int) -> bool:
+    row, other_row = (run_pass(batch)[index].detach().float() for batch in batches)
+    return bool((row - other_row).norm() > _MAX_RELATIVE_DIFFERENCE * row.norm())
+
+
+def build_mixing_error() -> TaskError:
+    return TaskError(
+        "the client model's output for a sample depends on the other samples of the batch, but a "
+        "client's share of a batch is often one sample; move that layer to the server model"
+    )
 
 
 @contextlib.contextmanager
-def disable_elementwise_noise(model: torch.nn.Module) -> Iterator[None]:
-    layers = [layer for layer in model.modules() if type(layer) in _NOISE_TYPES and layer.training]
+def disable_training_mode(modules: Iterable[torch.nn.Module]) -> Iterator[None]:
+    """Unlike `eval()`, this merges no adapter."""
+    layers = [layer for layer in modules if layer.training]
     for layer in layers:
         layer.training = False
     try:
@@ -66,6 +76,24 @@ def disable_elementwise_noise(model: torch.nn.Module) -> Iterator[None]:
     finally:
         for layer in layers:
             layer.training = True
+
+
+@contextlib.contextmanager
+def replace_elementwise_noise(model: torch.nn.Module, is_inverted: bool) -> Iterator[None]:
+    """Give each `Dropout` one mask for all rows, or its inverse, and disable the other layers' noise."""
+    layers = [layer for layer in model.modules() if type(layer) in _NOISE_TYPES and layer.training]
+    with disable_training_mode(layers), contextlib.ExitStack() as stack:
+        for seed, layer in enumerate(layers):
+            if isinstance(layer, torch.nn.Dropout) and layer.p:
+                hook = functools.partial(_mask_features, seed, is_inverted)
+                stack.enter_context(layer.register_forward_hook(hook, prepend=True))
+        yield
+
+
+def _mask_features(seed: int, is_inverted: bool, _layer: object, _inputs: object, outputs: Any) -> Any:
+    shape = outputs.shape[-1:] if outputs.ndim > 1 else ()
+    values = torch.rand(shape, generator=torch.Generator().manual_seed(seed), device="cpu")
+    return outputs * ((values < 0.5) != is_inverted).to(outputs.device)
 
 
 def check_gradient_hooks(model: torch.nn.Module) -> None:

@@ -41,8 +41,8 @@ from gpsl.protocol import trainer_messages as messages
 from gpsl.settings import RunSettings
 from gpsl.storage.blobs import BlobError
 from gpsl.trainer.cpu.threads import set_trainer_threads
+from gpsl.trainer.grouped_loss import MAX_GROUP_ROWS, compute_grouped_loss
 from gpsl.trainer.halves import SplitModel
-from gpsl.trainer.pairwise_loss import is_pairwise_loss
 from gpsl.trainer.task_state import TaskState, create_local_objects
 from gpsl.trainer.validation_optimizers import build_validation_optimizers
 
@@ -100,7 +100,6 @@ class Evaluator:
         self._layout: Layout
         self._row_dimensions: list[int | None] = []
         """Of each output tensor, or None for one without rows."""
-        self._is_pairwise: bool | None = None
         self._generators = PrivateGenerators(())
 
     @functools.cached_property
@@ -150,7 +149,7 @@ class Evaluator:
     def load_state(self, state: bytes | memoryview, layout: Layout) -> tuple[memoryview, int | None]:
         """Begin an evaluation. Return its client-side weights, and their version unless it is the newest."""
         self._rows.clear()
-        self._row_dimensions, self._is_pairwise = [], None
+        self._row_dimensions = []
         self._layout, thread_count = layout, torch.get_num_threads()
         modes = {module: module.training for module in self._trained_model.modules()}
         trees = decode_state(state)
@@ -262,27 +261,28 @@ class Evaluator:
         first = next((batch for batch in batches if not math.isnan(batch.loss)), None)
         return first is not None and self._compute_batch_loss(first.outputs, first.labels) != first.loss
 
-    def _has_pairwise_loss(self) -> bool:
-        if self._is_pairwise is None:
-            batch = max(itertools.chain(*self._rows.values()), key=lambda batch: len(batch.labels))
-            self._is_pairwise = is_pairwise_loss(lambda count: self._compute_pooled_loss([batch] * count))
-        return self._is_pairwise
-
     def _compute_pooled_loss(self, batches: list[_Batch]) -> float:
         parts = [(batch.outputs, batch.labels) for batch in batches]
-        return float(self._task.compute_loss(*_concatenate_rows(parts)))  # It may change this copy.
+        leaves, structure = tree_flatten(pooled := _concatenate_rows(parts))
+        dimensions, row_count = list(map(_get_row_dimension, tree_leaves(parts[0]))), len(pooled[1])
+        pairs = list(zip(leaves, dimensions, strict=True))
+        if row_count <= MAX_GROUP_ROWS or any(d is not None and x.shape[d] != row_count for x, d in pairs):
+            return float(self._task.compute_loss(*pooled))  # It may change this copy.
+
+        def compute_group_loss(rows: torch.Tensor) -> float:
+            group = [copy.deepcopy(x) if d is None else x.index_select(d, rows) for x, d in pairs]
+            return float(self._task.compute_loss(*tree_unflatten(group, structure)))
+
+        return compute_grouped_loss(compute_group_loss, row_count)
 
     def _compute_loss(self, batches: list[_Batch]) -> float:
         defined = [batch for batch in batches if not math.isnan(batch.loss)]
-        undefined = [batch for batch in batches if math.isnan(batch.loss)]
         is_by_batch = bool(defined and (None in self._row_dimensions or self._has_auxiliary_loss()))
-        if (undefined or not is_by_batch) and self._has_pairwise_loss():
-            is_by_batch, groups = bool(defined), [[*defined[:1], batch] for batch in undefined]
-        else:  # A NaN may also be an error or a divergence.
-            groups = [batches] if undefined or not is_by_batch else []
         self._load_variables()
         self._seed_generators("metrics")
-        loss = sum(map(self._compute_pooled_loss, groups))
+        loss = 0.0
+        if not is_by_batch or len(defined) < len(batches):  # A NaN may also be an error or a divergence.
+            loss = self._compute_pooled_loss(batches)
         if is_by_batch and math.isfinite(loss):
             return statistics.fmean([b.loss for b in defined], [len(b.labels) for b in defined])
         return loss
@@ -380,6 +380,12 @@ def _select_rows(output: Any, dimension: int | None, row_count: int, copy_count:
         return _BatchValue(output, row_count)
     rows = output.chunk(copy_count, dimension)[0]
     return _InnerRows(rows, dimension) if dimension else rows
+
+
+def _get_row_dimension(value: object) -> int | None:
+    if isinstance(value, _InnerRows):
+        return value.dimension
+    return 0 if isinstance(value, torch.Tensor) and value.ndim else None
 
 
 def _select_finite(values: dict[str, float]) -> dict[str, float]:
