@@ -5,10 +5,12 @@ from dataclasses import replace
 import pytest
 
 from gpsl.coordinator.membership import Membership
+from gpsl.errors import TaskError
 from gpsl.ledger import commands
 from gpsl.protocol import operator_messages as api
 from gpsl.settings import ClusterSettings, RunSettings, TrainingSettings
 from tests.cluster_simulation import simulation as simulation_module
+from tests.cluster_simulation import worker
 from tests.cluster_simulation.faults import ClusterFaultInjector
 from tests.cluster_simulation.simulation import run_scenario
 from tests.cluster_simulation.test_liveness import SCENARIO, disable_logging  # noqa: F401
@@ -87,3 +89,71 @@ def test_liveness_deadline_excludes_a_raised_timeout_but_not_a_loop_of_departure
     monkeypatch.setattr(Membership, "_may_return", lambda *_: True)
     with pytest.raises(LivenessViolation):
         run_with_initial_fault(fail_and_raise_timeout, epochs=2)
+
+
+def run_with_repeated_hangs(begins_hang, ends_hang, **training_fields):
+    """Client 2 hangs from each command that matches `begins_hang`, until one that matches `ends_hang`."""
+
+    class HangInjector(ClusterFaultInjector):
+        def __init__(self, simulation):
+            super().__init__(simulation)
+            self._is_active = False
+
+        def heal(self):
+            pass
+
+        def handle_proposal(self, payload):
+            command, client = commands.decode_record(payload).command, self._simulation.clients[2]
+            if begins_hang(command):
+                client.defect, client.disturbed_until = "hang", float("inf")
+            elif ends_hang(command):
+                client.defect = None
+
+    cluster = ClusterSettings(departure_timeout_s=3.0, max_drop_fraction=0.5)
+    runs = [RunSettings(TrainingSettings(batch_size=16, max_steps=140, **training_fields), cluster)]
+    scenario = replace(
+        SCENARIO, sample_counts=[800] * 4, runs=runs, has_validation=True, max_return_fraction=100.0
+    )
+    departures = list_departures(run_scenario(1, scenario, HangInjector))
+    return [(departure.reason, departure.may_return) for departure in departures]
+
+
+def test_client_returns_after_each_timeout_if_it_has_trained_in_between():
+    departures = run_with_repeated_hangs(
+        lambda command: isinstance(command, commands.CommitWindow) and command.window in (2, 15, 30),
+        lambda command: isinstance(command, commands.DepartClients),
+    )
+    assert departures == [("no_progress", True)] * 3
+
+
+def test_client_that_returns_without_training_costs_two_timeouts_in_an_epoch():
+    departures = run_with_repeated_hangs(
+        lambda command: isinstance(command, commands.CommitWindow) and command.window == 2, lambda _: False
+    )
+    assert departures == [("no_progress", True), ("no_progress", False)]
+
+
+@pytest.mark.parametrize(
+    ("error", "expected_returns"), [(FileNotFoundError(), [True, False]), (TaskError("defect"), [False])]
+)
+def test_client_that_never_validates_costs_at_most_two_timeouts_in_an_epoch(
+    monkeypatch, error, expected_returns
+):
+    """The client trains between the evaluations, and may return once if its error is an outage."""
+    run_validation = worker.HashWorker.run_validation
+
+    def fail_validation(self, request):
+        if self._index == 2:
+            self._client.disturbed_until = float("inf")
+            raise error
+        return (yield from run_validation(self, request))
+
+    monkeypatch.setattr(worker.HashWorker, "run_validation", fail_validation)
+    departures = run_with_repeated_hangs(
+        lambda _: False,
+        lambda _: False,
+        checkpoint_interval_steps=10,
+        early_stopping_metric="hash:min",
+        early_stopping_evaluations=100,
+    )
+    assert [may_return for _, may_return in departures] == expected_returns

@@ -371,7 +371,13 @@ class ClientProtocol:
             self._environment.report_failure(error)
             empty = memoryview(b"")
             return wire.ValidationReply(
-                request.evaluation_id, request.first_row, 0, empty, empty, _describe_kind(error)
+                request.evaluation_id,
+                request.first_row,
+                0,
+                empty,
+                empty,
+                _describe_kind(error),
+                is_outage=_is_outage(error),
             )
 
     def _accept_return(self, worker: Worker, offer: wire.ReturnOffer) -> wire.ReturnRequest:
@@ -418,11 +424,7 @@ class ClientProtocol:
             if isinstance(error, ChainError | DataError | ConfigurationError | InvalidGradientError)
             else f"{_describe_kind(error)}; see the client's log"
         )
-        is_outage = any(
-            isinstance(cause, DataError | DatasetLoadError | OSError | MemoryError)
-            for cause in iterate_causes(error)
-        )
-        self._send(wire.Problem(detail[: wire.MAX_DETAIL_CHARACTERS], is_outage))
+        self._send(wire.Problem(detail[: wire.MAX_DETAIL_CHARACTERS], _is_outage(error)))
         if isinstance(error, ChainError):
             self.leader = None
 
@@ -452,6 +454,13 @@ def _defer_call(
 ) -> Generator[None, None, wire.ClientMessage]:
     yield from ()
     return function(*arguments)
+
+
+def _is_outage(error: Exception) -> bool:
+    return any(
+        isinstance(cause, DataError | DatasetLoadError | OSError | MemoryError)
+        for cause in iterate_causes(error)
+    )
 
 
 def _describe_kind(error: Exception) -> str:

@@ -144,7 +144,7 @@ class Evaluation:
             if reply.layout and reply.layout.label != self._label_types.get(client, reply.layout.label):
                 self._discard_rows(client)
             self._reply_errors[client] = detail
-            problem: Problem | None = Problem(detail)
+            problem: Problem | None = Problem(detail, bool(reply.error) and reply.is_outage)
         elif reply.total_rows == 0 and (reply.had_samples or client in self._run.validated_clients):
             problem = self._check_emptied_set(client)
         else:

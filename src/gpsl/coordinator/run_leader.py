@@ -467,7 +467,7 @@ class RunLeader:
             case wire.ValidationReply() if self.evaluation and self.evaluation.expects_reply(client, event):
                 if problem := self.evaluation.handle_client_reply(client, event):
                     self.membership.report_problem(client, problem.detail, problem.is_outage)
-                if self.evaluation.is_required and (problem is None or problem.is_outage):
+                if self.evaluation.is_required and not event.error and (problem is None or problem.is_outage):
                     self.membership.timers.record_progress(client)
 
 

@@ -20,6 +20,7 @@ class Epoch(msgspec.Struct):
     unknown_clients: set[int]
     """The absent clients that had neither."""
     returned_clients: set[int] = set()
+    """The returned clients that no committed window includes yet, or that early stopping still lacks."""
     discarded_counts: dict[int, int] = {}
     """By client, the samples of discarded sealed windows. `schedule` counts them as unreadable."""
     guarded_missed_counts: dict[int, int] = {}

@@ -547,6 +547,7 @@ class RunState(msgspec.Struct):
             self.epoch.schedule.commit_selection(selection, self._count_epoch_rows(command.planned_steps))
         assert selection and len(selection.clients) == sample_count, "every step has exactly B samples"
         assert digest_samples(selection) == command.samples_digest, "a window uses the logged slots"
+        self._confirm_returns(selection)
 
         is_checkpoint = self._passes_checkpoint(self.step_count + command.step_count)
         released = [] if self.latest_checkpoint in self.checkpoints[-1:] else [self.state_digest]
@@ -565,6 +566,14 @@ class RunState(msgspec.Struct):
             self.checkpoints.append(self.latest_checkpoint)
             released += self._expire_checkpoints()
         return Effects(tuple(released), self._extend_chain(command.attempt, payload))
+
+    def _confirm_returns(self, selection: Selection) -> None:
+        """A client that trains but never validates must not cost a timeout in each required evaluation."""
+        if self.epoch and self.epoch.returned_clients:
+            missing_clients = (
+                self.evaluation.missing_clients if self.evaluation and self.early_stopping else ()
+            )
+            self.epoch.returned_clients -= set(selection.clients.tolist()).difference(missing_clients)
 
     def _expire_checkpoints(self) -> list[bytes]:
         """Remove the checkpoints beyond `keep_checkpoints` but the best, and return their digests."""

@@ -200,6 +200,8 @@ class ValidationReply(Message):
     """As in `ForwardReply`."""
     had_samples: bool = False
     """Whether a validation set that is now empty had samples when an epoch of the run was loaded."""
+    is_outage: bool = False
+    """As in `Problem`, for `error`."""
 
 
 class Leave(Message):
