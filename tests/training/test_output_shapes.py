@@ -27,6 +27,15 @@ RECIPES = {
     "time-major": (lambda x: torch.stack([x, 2 * x]), lambda x, y: cross_entropy(x.sum(0), y)),
     "square": (lambda x: torch.stack([x] * BATCH_SIZE), lambda x, y: cross_entropy(x.sum(0), y)),
     "pair": (lambda x: (x, torch.stack([x, x])), lambda x, y: cross_entropy(x[0] + x[1][1], y)),
+    "flat time-major": (lambda x: torch.cat([x, 2 * x]), lambda x, y: cross_entropy(x, y.repeat(2))),
+    "flat batch-major": (
+        lambda x: torch.stack([x, 2 * x], 1).flatten(0, 1),
+        lambda x, y: cross_entropy(x, y.repeat_interleave(2)),
+    ),
+    "temperature": (
+        lambda x: (x, torch.tensor(2.0)),
+        lambda x, y: cross_entropy(x[0] / x[1], y, weight=10.0 ** torch.arange(CLASSES)),
+    ),
     "pairwise": (lambda x: x, compute_pairwise_loss),
 }
 
@@ -46,7 +55,9 @@ class RecipeTask(ConfigurableTask):
         return {} if self.config["recipe"] == "pairwise" else {"pooled": self.compute_loss(outputs, labels)}
 
 
-@pytest.mark.parametrize("recipe", ["scalar", "time-major", "square", "pair"])
+@pytest.mark.parametrize(
+    "recipe", ["scalar", "time-major", "square", "pair", "flat time-major", "flat batch-major"]
+)
 def test_validation_loss_is_the_mean_of_a_plain_loop(recipe):
     run = build_run(RecipeTask, recipe=recipe)
     run.train_window(run.batches[:1])
@@ -66,7 +77,15 @@ def test_validation_loss_is_the_mean_of_a_plain_loop(recipe):
 
 @pytest.mark.parametrize(
     ("recipe", "row_count", "tolerance"),
-    [("pairwise", 128, 1e-5), ("pairwise", 2100, 1e-2), ("time-major", 2100, 1e-5), ("pair", 2100, 1e-5)],
+    [
+        ("pairwise", 128, 1e-5),
+        ("pairwise", 2100, 1e-2),
+        ("time-major", 2100, 1e-5),
+        ("pair", 2100, 1e-5),
+        ("flat time-major", 2100, 1e-5),
+        ("flat batch-major", 2100, 1e-5),
+        ("temperature", 128, 1e-5),
+    ],
 )
 def test_loss_of_sorted_clients_is_pooled_in_any_reply_order(recipe, row_count, tolerance):
     run = build_run(RecipeTask, recipe=recipe)

@@ -48,6 +48,9 @@ from gpsl.trainer.validation_optimizers import build_validation_optimizers
 
 logger = logging.getLogger(__name__)
 
+_FLATTENED_TIME_MAJOR = -1
+"""The row dimension of an output of shape (T, B, ...) whose first two dimensions are flattened."""
+
 
 @dataclass(frozen=True)
 class _BatchValue:
@@ -63,6 +66,7 @@ class _InnerRows:
 
     tensor: torch.Tensor
     dimension: int
+    is_flattened: bool = False
 
 
 class _Batch(NamedTuple):
@@ -220,7 +224,7 @@ class Evaluator:
     def _find_row_dimensions(self, leaves: list[Any], row: torch.Tensor, row_count: int) -> list[int | None]:
         """Compare the shapes with those for another number of rows."""
         dimensions: list[int | None] = [None if x is not None and x.ndim == 0 else 0 for x in leaves]
-        if len(leaves) == 1 and (leaves[0] is None or row_count not in leaves[0].shape[1:]):
+        if len(leaves) == 1 and (leaves[0] is None or _has_only_leading_rows(leaves[0], row_count)):
             return dimensions
         other_count = 3 if row_count == 2 else 2
         with contextlib.suppress(Exception):  # The model may need a full batch.
@@ -232,6 +236,8 @@ class Evaluator:
                         (row_count, other_count),
                     )
                     dimensions[index] = lengths.index(counts) if counts in lengths else None
+                elif leaf is not None and _is_flattened_time_major(leaf, row_count, other, other_count):
+                    dimensions[index] = _FLATTENED_TIME_MAJOR
         return dimensions
 
     @contextlib.contextmanager
@@ -277,7 +283,7 @@ class Evaluator:
 
     def _compute_loss(self, batches: list[_Batch]) -> float:
         defined = [batch for batch in batches if not math.isnan(batch.loss)]
-        is_by_batch = bool(defined and (None in self._row_dimensions or self._has_auxiliary_loss()))
+        is_by_batch = bool(defined and (_has_varying_batch_value(batches) or self._has_auxiliary_loss()))
         self._load_variables()
         self._seed_generators("metrics")
         loss = 0.0
@@ -372,19 +378,43 @@ def _set_modes(modes: dict[torch.nn.Module, bool]) -> None:
         module.training = is_training
 
 
+def _has_only_leading_rows(output: torch.Tensor, row_count: int) -> bool:
+    return output.shape[:1] == (row_count,) and row_count not in output.shape[1:]
+
+
+def _is_flattened_time_major(
+    output: torch.Tensor, row_count: int, other: torch.Tensor, other_count: int
+) -> bool:
+    """`other` is the output for `other_count` copies of the first sample. Find that sample in `output`."""
+    length = len(output) // row_count
+    if length < 2 or (len(output), len(other)) != (length * row_count, length * other_count):
+        return False
+    strided = (output[::row_count].double() - other[::other_count].double()).nan_to_num(0, 1, 1)
+    contiguous = (output[:length].double() - other[-length:].double()).nan_to_num(0, 1, 1)
+    return bool(2 * strided.norm() < contiguous.norm())
+
+
+def _has_varying_batch_value(batches: list[_Batch]) -> bool:
+    """An auxiliary loss differs between batches. A parameter does not."""
+    values = ([x.tensor for x in tree_leaves(b.outputs) if isinstance(x, _BatchValue)] for b in batches)
+    return any(not all(map(torch.equal, *pair)) for pair in itertools.pairwise(values))
+
+
 def _select_rows(output: Any, dimension: int | None, row_count: int, copy_count: int) -> object:
     """Return the first copy of the rows, marked unless they are the first dimension."""
     if output is None:
         return None
     if dimension is None or output.ndim == 0:
         return _BatchValue(output, row_count)
+    if dimension == _FLATTENED_TIME_MAJOR:
+        return _InnerRows(output.unflatten(0, (-1, row_count * copy_count))[:, :row_count], 1, True)
     rows = output.chunk(copy_count, dimension)[0]
     return _InnerRows(rows, dimension) if dimension else rows
 
 
 def _get_row_dimension(value: object) -> int | None:
     if isinstance(value, _InnerRows):
-        return value.dimension
+        return 0 if value.is_flattened else value.dimension
     return 0 if isinstance(value, torch.Tensor) and value.ndim else None
 
 
@@ -410,7 +440,8 @@ def _concatenate_rows(parts: Sequence[Any]) -> Any:
         if isinstance(first := values[0], _BatchValue):
             return _combine_batch_values(values)
         if isinstance(first, _InnerRows):
-            return torch.cat([value.tensor for value in values], first.dimension)
+            rows = torch.cat([value.tensor for value in values], first.dimension)
+            return rows.flatten(0, 1) if first.is_flattened else rows
         return None if first is None else torch.cat(values) if first.ndim else first.clone()
 
     return tree_map(concatenate_values, *parts)
