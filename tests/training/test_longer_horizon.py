@@ -80,6 +80,13 @@ def build_scheduler(optimizer, total_steps, name, change):
             group["lr"] = max(group["lr"], 0.02)
         elif change == "base rate" and is_lowered:
             scheduler.base_lrs[0] /= 4
+        elif change == "cooldown":
+            if scheduler.last_epoch >= total_steps - 4:
+                group["lr"] = 0.003 * (total_steps - 1 - scheduler.last_epoch) ** 2
+        elif change == "reversed":
+            group["lr"] *= {2: 0.1, 8: 10.0}.get(scheduler.last_epoch, 1.0)
+        elif change == "even steps":
+            group["lr"] /= 1 if scheduler.last_epoch % 2 else 2
         elif change == "each step" or is_lowered:
             group["lr"] /= 2
 
@@ -114,7 +121,7 @@ def assert_rates_of_a_longer_run(name, change, edit_state=lambda state: state):
             assert half.optimizer.param_groups[0]["lr"] == pytest.approx(
                 factor * optimizer.param_groups[0]["lr"]
             )
-        if change == "minimum":  # Its hook both sets and reads the rate, which a factor does not allow.
+        if change in ("minimum", "cooldown"):  # Their hook assigns the rate, which a factor may not allow.
             return
         run.train_window(run.batches[:1])
         previous_total, previous_factor = total_steps, factor
@@ -122,16 +129,23 @@ def assert_rates_of_a_longer_run(name, change, edit_state=lambda state: state):
 
 @pytest.mark.parametrize(
     ("name", "change"),
-    [*((name, "twice") for name in SCHEDULERS), ("lambda", "base rate"), ("cosine", "minimum")],
+    [
+        *((name, "twice") for name in SCHEDULERS),
+        ("lambda", "base rate"),
+        ("cosine", "minimum"),
+        ("cosine", "reversed"),
+        ("step", "cooldown"),
+    ],
 )
 def test_continuations_reach_the_rate_of_a_run_that_began_with_their_horizon(name, change):
     assert_rates_of_a_longer_run(name, change)
 
 
+@pytest.mark.parametrize("change", ["each step", "even steps"])
 @pytest.mark.parametrize("name", ["step", "lambda"])
-def test_merged_changes_give_the_same_rate(monkeypatch, name):
+def test_merged_changes_give_the_same_rate(monkeypatch, name, change):
     monkeypatch.setattr(own_rate_changes, "MAX_CHANGES_PER_RATE", 3)
-    assert_rates_of_a_longer_run(name, "each step")
+    assert_rates_of_a_longer_run(name, change)
 
 
 def remove_recorded_changes(state):

@@ -106,7 +106,7 @@ class ClientUpdater:
             failure = self._integrate_window(self._integrator, window, used_gradients, rate_sums)
         elif gradients:
             self._step_with_scaled_rate(position, used_gradients)
-        self._half.advance_scheduler(1)
+        self._half.advance_scheduler(1, follows_update=True)
         completed_steps = position.completed_steps + position.step_count
         if failure := failure or self._controller.finish_window(completed_steps, rate_sums):
             return WindowSchedule(1, 1, reason=failure, abandons_run=True)

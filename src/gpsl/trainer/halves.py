@@ -227,9 +227,9 @@ class ModelHalf:
         if max_norm := self._task.training_settings.max_gradient_norm:
             torch.nn.utils.clip_grad_norm_(self._all_parameters, max_norm)
 
-    def advance_scheduler(self, step_count: int) -> None:
+    def advance_scheduler(self, step_count: int, follows_update: bool = False) -> None:
         """Stop at the last planned step's rate. Clients or samples that enter later lengthen a run."""
-        self._own_changes.record_changes(self._scheduled_steps)
+        self._own_changes.record_changes(self._scheduled_steps, follows_update)
         step_count = min(step_count, self._scheduler_steps_left)
         self._scheduler_steps_left -= step_count
         if self.scheduler and step_count:

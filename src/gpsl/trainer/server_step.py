@@ -200,7 +200,7 @@ class ServerTrainer:
                     parameter.grad = parameter.grad.clone()
             with server.wrap_optimizer_step():
                 step_optimizer(server.optimizer)
-        server.advance_scheduler(1)
+        server.advance_scheduler(1, follows_update=True)
 
 
 def _read_losses(losses: torch.Tensor, completed_steps: int) -> list[float]:
