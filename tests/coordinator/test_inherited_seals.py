@@ -165,3 +165,17 @@ def test_drop_discards_the_inherited_windows_after_an_error_or_the_named_resumpt
     assert send_request(proposer, api.DropClients(["clinic-1"]), leader) is None
     assert run.state.departures[1].dropped_samples and run.state.discarded_sample_count == 64
     assert not run.state.sealed_windows
+
+
+@pytest.mark.parametrize(
+    ("metric", "window_count", "sealed_count"),
+    [("loss:min", 1, 2), ("loss:min", 2, 1), ("loss:min", 3, 2), (None, 2, 2)],
+)
+def test_window_after_an_uncommitted_checkpoint_is_not_sealed_with_early_stopping(
+    metric, window_count, sealed_count
+):
+    """After window 2, the checkpoint has committed, and a failover may have lost its evaluation's entry."""
+    settings = {"early_stopping_metric": metric} if metric else {}
+    run = RecordedRun([400, 400], batch_size=8, checkpoint_interval_steps=12, **settings)
+    upgrade_recorded_run(run.commit_windows(window_count))
+    assert len(run.state.sealed_windows) == sealed_count

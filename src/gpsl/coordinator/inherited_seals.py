@@ -66,6 +66,8 @@ def _seal_opened_windows(proposer: Proposer, run: RunState, skipped_windows: lis
     for index, (plan, (start, stop)) in enumerate(windows, run.window_count):
         step_count = min(stop, last_step, training.max_steps or stop) - start
         may_have_sum = plan.trains_client and (run.may_open_window(start) or start < run.unpaused_step_limit)
+        if run.is_evaluation_due(start) and not run.awaits_evaluation:
+            may_have_sum = False  # It waits for the evaluation of a checkpoint that has not committed.
         if step_count <= 0 or not (may_have_sum or index <= max(skipped_windows, default=-1)):
             return
         if not run.opening:
