@@ -136,7 +136,10 @@ def test_small_subset_copies_no_list_of_its_shared_base():
     assert peak_bytes < len(numbers)
 
 
-@pytest.mark.parametrize("container", [list, deque])
+@pytest.mark.parametrize(
+    "container",
+    [list, pytest.param(deque, marks=pytest.mark.xfail(strict=True, reason="no column confirms the ids"))],
+)
 @pytest.mark.parametrize("has_new_transform", [False, True])
 @pytest.mark.parametrize("row_count", [500, 1000])
 def test_ids_undo_a_swap_that_no_probe_shows(tmp_path, container, has_new_transform, row_count):
@@ -188,3 +191,17 @@ def test_each_call_of_get_sample_ids_is_reported_as_loading(tmp_path):
     open_epoch(worker, 1, open_epoch(worker, 0), [0])
     assert run_validation(worker).total_rows == 20
     assert {events[index + 1] for index, event in enumerate(events) if event == "call"} == {"report"}
+
+
+def test_stored_ids_that_move_no_probed_row_do_not_reorder_an_earlier_dataset(tmp_path):
+    numbers = list(range(1000))
+
+    def load_dataset(client):
+        numbers[1], numbers[2] = numbers[2], numbers[1]
+        return NumberedSamples(numbers)
+
+    worker = start_worker(tmp_path, epochs=2, load_dataset=load_dataset, get_sample_ids=lambda _: numbers)
+    first = open_epoch(worker, 0)
+    expected = request_rows(worker, first, range(1000)).activations
+    open_epoch(worker, 1)
+    assert request_rows(worker, first, range(1000)).activations == expected

@@ -16,7 +16,7 @@ from tests.client.test_order_probes import SlowSamples
 from tests.client.test_sample_identity import open_epoch, request_rows
 from tests.client.test_worker import start_worker
 
-LEADER, FOLLOWER, UNREACHABLE, SILENT = range(4)
+LEADER, FOLLOWER, UNREACHABLE, SILENT, SESSION = range(5)
 
 
 def build_reporter(replicas, reports):
@@ -33,7 +33,11 @@ def build_reporter(replicas, reports):
             await asyncio.Event().wait()
         return Mock(send=send, close=lambda: on_event(None))
 
-    return LoadReporter(connect, lambda: [(replica, ("host", 1)) for replica in replicas])
+    return LoadReporter(
+        connect,
+        lambda: [(replica, ("host", 1)) for replica in replicas],
+        lambda report: reports.append((SESSION, report.duration_s)),
+    )
 
 
 def test_short_loads_are_reported_together_to_the_leader():
@@ -45,10 +49,10 @@ def test_short_loads_are_reported_together_to_the_leader():
     assert reports == [(LEADER, 60), (LEADER, 60)] and time.monotonic() - started_at < 60
 
 
-def test_report_without_a_leader_ends_after_one_interval():
+def test_report_without_a_leader_uses_the_session_after_one_interval():
     reports = []
     build_reporter([SILENT, UNREACHABLE, FOLLOWER], reports).add_load(1, interval_s=0.01)
-    assert not reports
+    assert reports == [(SESSION, 1)]
 
 
 def test_runner_passes_its_workers_loads_to_the_reporter(monkeypatch):

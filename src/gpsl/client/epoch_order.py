@@ -124,6 +124,8 @@ def _list_probe_rows(reader: RowReader, pending_rows: Sequence[int] = ()) -> lis
 
 def _follow_ids(reader: RowReader, column_view: object, probes: dict[int, bytes]) -> bool:
     """Undo a change of the ids' order that moves no probed sample. Return False for any other change."""
+    if column_view is reader.dataset:  # The ids may belong to a later dataset.
+        return False
     view = reader.build_id_view()
     base, current = copy.copy(reader), compute_fingerprints(reader, list(probes))
     base.dataset = column_view if view is None else view

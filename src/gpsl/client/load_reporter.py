@@ -2,6 +2,7 @@
 
 A report uses connections of its own, on another thread's event loop. The session may have ended during the
 load, the leader may have changed, and a bandwidth limit's relay runs on the blocked loop.
+If those connections reach no leader, the report goes over the session, which may still work.
 """
 
 import asyncio
@@ -21,8 +22,12 @@ ConnectFunction = Callable[[int, Address, Callable[[Any], None]], Awaitable[Conn
 
 class LoadReporter:
     def __init__(
-        self, connect: ConnectFunction, list_addresses: Callable[[], Iterable[tuple[int, Address]]]
+        self,
+        connect: ConnectFunction,
+        list_addresses: Callable[[], Iterable[tuple[int, Address]]],
+        send_over_session: Callable[[wire.DatasetLoaded], None],
     ) -> None:
+        self._send_over_session = send_over_session
         self._connect = connect
         self._list_addresses = list_addresses
         self._unreported_s = 0.0
@@ -36,15 +41,18 @@ class LoadReporter:
         if self._unreported_s >= interval_s:
             report, self._unreported_s = wire.DatasetLoaded(self._unreported_s), 0.0
             with ThreadPoolExecutor(1) as executor:
-                executor.submit(asyncio.run, self._send_report(report, interval_s)).result()
+                is_sent = executor.submit(asyncio.run, self._send_report(report, interval_s)).result()
+            if not is_sent:
+                self._send_over_session(report)
 
-    async def _send_report(self, report: wire.DatasetLoaded, timeout_s: float) -> None:
-        """`asyncio.run` cancels the attempts that are left."""
+    async def _send_report(self, report: wire.DatasetLoaded, timeout_s: float) -> bool:
+        """Return whether a leader has received `report`. `asyncio.run` cancels the attempts that are left."""
         attempts = [self._send_to_replica(report, *target) for target in self._list_addresses()]
         with contextlib.suppress(TimeoutError):
             for attempt in asyncio.as_completed(attempts, timeout=timeout_s):
                 if await attempt:
-                    return
+                    return True
+        return False
 
     async def _send_to_replica(self, report: wire.DatasetLoaded, replica: int, address: Address) -> bool:
         """Return True if the replica leads, once it has received `report`."""

@@ -132,6 +132,9 @@ class ClientProtocol:
         self._discard_work()
         self._send(wire.Leave("announced"))
 
+    def report_load(self, report: wire.DatasetLoaded) -> None:
+        self._send(report)
+
     def handle_connected(self, replica: int) -> None:
         self._connection_times[replica] = self._environment.get_time()
         self._environment.send(replica, wire.HELLO)

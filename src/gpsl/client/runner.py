@@ -174,7 +174,9 @@ class ClientRunner:
         self._timer = HeartbeatTimer(interval_s, self._handle_heartbeat_timer)
         ca_digest = hashlib.sha256(config.credentials.ca_path.read_bytes()).hexdigest()
         self._addresses = ReplicaAddresses(config.replicas, ca_digest, config.state_directory)
-        self._load_reporter = LoadReporter(self._connect_directly, self._list_reachable_addresses)
+        self._load_reporter = LoadReporter(
+            self._connect_directly, self._list_reachable_addresses, self.protocol.report_load
+        )
         self._is_stopped = False
         self._failure_counts: Counter[int] = Counter()
         self._tasks: dict[int, asyncio.Task[None]] = {}
