@@ -34,7 +34,7 @@ Even 1,024 probes [timed clients out](order-probes-time-out-large-client.md).
 
 **Attempt, kept.** At an epoch's end the rows that are still needed are known, so they are probed too. A swap that lists or arrays show is now
 undone there. Without ids, it can still escape during an evaluation, or if the probes' timeout ends first.
-[With ids](swap-escapes-order-probes.md), every permutation of the dataset's samples is seen.
+[With ids](swap-escapes-order-probes.md), every permutation that the dataset's lists or arrays show is seen.
 
 *A `Subset` exchanges a sample with the rest of its base, whose containers are opaque.* Its ids then change as a set. So do those of a correct
 Task whose `set_epoch` selects other samples, so the probes decide.
