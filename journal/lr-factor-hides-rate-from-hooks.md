@@ -8,8 +8,8 @@ Case `lr_factor_hides_rate_from_hooks`, found by an independent check of the tra
 
 **Fix.** Code sees the scaled rates, unless its instructions show that it sets rates and reads them only to do so. If
 any other code changes a rate, its step is refused. Refusing every change was rejected, because a `ReduceLROnPlateau` in
-the loss works in 0.3.0. A setter that also reads a rate through a computed key still gets the unscaled one, unless
-it [only multiplies](lr-factor-last-rate.md).
+the loss works in 0.3.0. A setter that also reads a rate through a computed key still gets the unscaled one, and so
+does [its `get_last_lr()`](lr-factor-last-rate.md).
 
 **Test.** tests/training/test_rate_factor.py.
 

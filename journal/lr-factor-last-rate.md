@@ -6,8 +6,11 @@ Case `lr_factor_last_rate`, found by an independent reading of the trainer.
 
 **Cause.** A scheduler steps on unscaled rates, and stores them. Code that changed a rate in any way saw unscaled ones.
 
-**Fix.** `get_last_lr()` returns scaled rates wherever the groups have them, and counts as a read. Code whose only
-assignments are `*=` and `/=` sees scaled rates, so it may read them in any way.
+**Fix.** `get_last_lr()` returns scaled rates, unless the code assigns `group["lr"]`.
+
+**Failed attempts.** Scaled rates for code whose visible assignments are all `*=` or `/=`
+[missed a rate set with `update`](lr-factor-misses-updated-rate.md). Refusing code that assigns a rate and calls
+`get_last_lr()` [paused an ordinary warm-up](lr-factor-refuses-logged-warm-up.md). Both were undone.
 
 Three designs without a search of the bytecode were rejected on paper:
 
@@ -17,9 +20,9 @@ Three designs without a search of the bytecode were rejected on paper:
 | The code always sees scaled rates, as in 0.3.0 | An assigned constant [misses the factor](own-rate-ignores-factor.md). Refusing every change instead pauses ordinary stored runs. |
 | A subclass of `float` marks the scaled rates | `float()`, which `ReduceLROnPlateau` calls, removes the mark, and the factor then applies twice. |
 
-The values before and after an assignment cannot show whether it used the old one. So code that assigns with `=` and
-reads by a computed key remains a known issue.
+The values before and after an assignment cannot show whether it used the old one. So code that assigns a rate and
+uses `get_last_lr()` or a computed key remains a known issue.
 
 **Test.** tests/training/test_rate_factor.py and test_known_issues.py.
 
-**Cost.** Code that assigns a rate with `=` or adds a group, and logs `get_last_lr()`, is now refused under a factor.
+**Cost.** Code that calls `get_last_lr()` and sets a rate only with `update` or a computed key is refused under a factor.

@@ -5,7 +5,7 @@ import io
 import pytest
 import torch
 from msgspec.structs import replace
-from torch.optim.lr_scheduler import ExponentialLR
+from torch.optim.lr_scheduler import CosineAnnealingLR, ExponentialLR, OneCycleLR
 
 from gpsl.protocol import trainer_messages as messages
 from gpsl.settings import RateChange
@@ -98,7 +98,7 @@ def test_loss_can_save_its_scheduler():
     assert_weights_close(build_scaled_run(SavingPlateauTask).train_windows(), expected)
 
 
-class GroupRateTask(CountingTask):
+class ExponentialRateTask(CountingTask):
     def build_optimizer(self, parameters):
         return torch.optim.SGD(parameters, self.config["rate"])
 
@@ -106,11 +106,13 @@ class GroupRateTask(CountingTask):
         self.scheduler = ExponentialLR(optimizer, 0.9)
         return self.scheduler
 
+
+class GroupRateTask(ExponentialRateTask):
     def change_loss(self, loss):
         return loss * self.scheduler.optimizer.param_groups[0]["lr"]
 
 
-class LastRateTask(GroupRateTask):
+class LastRateTask(ExponentialRateTask):
     def change_loss(self, loss):
         return loss * self.scheduler.get_last_lr()[0]
 
@@ -131,10 +133,19 @@ class ComputedRateKeyTask(CountingTask):
         return loss * group[self.key]
 
 
-class LoweredLastRateTask(LastRateTask):
+class UpdatedRateTask(ComputedRateKeyTask):
     def change_loss(self, loss):
-        self.scheduler.optimizer.param_groups[0]["lr"] /= 2
-        return super().change_loss(loss) * self.scheduler.optimizer.param_groups[0]["lr"]
+        (group,) = self.optimizer.param_groups
+        group.update(lr=self.config["rate"])
+        group["lr"] *= 0.5
+        return loss
+
+
+class LoggedWarmUpTask(ExponentialRateTask):
+    def change_loss(self, loss):
+        self.scheduler.optimizer.param_groups[0]["lr"] = self.config["rate"] * self.step / STEP_COUNT
+        print(self.scheduler.get_last_lr())
+        return loss
 
 
 class LoweredOptionTask(ComputedRateKeyTask):
@@ -149,7 +160,8 @@ class LoweredOptionTask(ComputedRateKeyTask):
 
 
 @pytest.mark.parametrize(
-    "task_class", [GroupRateTask, LastRateTask, LastPlateauRateTask, LoweredLastRateTask, LoweredOptionTask]
+    "task_class",
+    [GroupRateTask, LastRateTask, LastPlateauRateTask, LoweredOptionTask, UpdatedRateTask, LoggedWarmUpTask],
 )
 def test_loss_reads_the_scaled_rate_across_restores(task_class):
     def restore_state(run):
@@ -162,12 +174,44 @@ def test_loss_reads_the_scaled_rate_across_restores(task_class):
     assert_weights_close(run.train_windows(before_window=restore_state), expected)
 
 
-class AssignedLastRateTask(LastRateTask):
-    def change_loss(self, loss):
-        self.scheduler.optimizer.param_groups[0]["lr"] = 0.01
-        return super().change_loss(loss)
+class CheckpointingTask(CountingTask):
+    optimizer = scheduler = None
+
+    def build_optimizer(self, parameters):
+        self.optimizer = torch.optim.SGD(parameters, 0.1, momentum=0.9)
+        return self.optimizer
+
+    def build_scheduler(self, optimizer, total_steps):
+        is_cosine = self.config["scheduler"] == "CosineAnnealingLR"
+        self.scheduler = (
+            CosineAnnealingLR(optimizer, total_steps)
+            if is_cosine
+            else OneCycleLR(optimizer, 0.1, total_steps)
+        )
+        return self.scheduler
+
+    def state_dict(self):
+        names = self.config["saved_names"] if self.scheduler else ()
+        return {name: getattr(self, name).state_dict() for name in names}
+
+    def load_state_dict(self, state):
+        for name in state if self.scheduler else ():
+            getattr(self, name).load_state_dict(state[name])
 
 
-def test_code_that_assigns_a_rate_and_uses_the_last_one_is_refused():
-    with pytest.raises(TrainerFailedError, match="changed the 'lr' of parameter group 0"):
-        build_scaled_run(AssignedLastRateTask).train_windows()
+@pytest.mark.parametrize("scheduler", ["CosineAnnealingLR", "OneCycleLR"])
+@pytest.mark.parametrize("saved_names", [["scheduler"], ["optimizer", "scheduler"]])
+def test_task_state_dict_does_not_undo_a_continuation(scheduler, saved_names):
+    def continue_run(run):
+        if run.completed_steps == 4:
+            change = RateChange(4, STEP_COUNT, 1.0)
+            plan = messages.RunPlan(run.pipeline, 2 * STEP_COUNT, run.layout, 0.5, change)
+            run.send_request(messages.Restore(run.attempt, plan, DIGEST))
+
+    expected, weights = (
+        build_run(CheckpointingTask, scheduler=scheduler, saved_names=names).train_windows(
+            before_window=continue_run
+        )
+        for names in ([], saved_names)
+    )
+    assert_weights_close(weights, expected, 0)

@@ -340,6 +340,22 @@ class ModelHalf:
         self.other_attributes.load_attributes(tree)
         self._own_changes.record_rates()
 
+    @contextlib.contextmanager
+    def preserve_replanned_schedule(self, tree: dict[str, Any]) -> Iterator[None]:
+        """`Task.load_state_dict` in the block may load the scheduler or optimizer of the previous plan."""
+        if self.optimizer is None or "replanned_groups" not in tree:
+            yield
+            return
+        groups = [dict(group) for group in self.optimizer.param_groups]
+        scheduler_state = self._scheduler_codec.save_state({}) if self._scheduler_codec else None
+        aliases = dict.fromkeys(self._scheduler_aliases.save_aliases(), False)
+        yield
+        for group, values in zip(self.optimizer.param_groups, groups, strict=False):
+            group.update(values)
+        if self._scheduler_codec:
+            self._scheduler_codec.load_state(scheduler_state)
+            self._scheduler_aliases.restore_aliases(aliases)
+
     def _load_own_changes(self, tree: dict[str, Any]) -> OwnRateChanges:
         return OwnRateChanges(self.optimizer, self.scheduler, self._rate_factor, tree.get("own_rate_changes"))
 
@@ -544,7 +560,8 @@ class SplitModel:
             self._find_generators()
         self.client.load_weights(trees["client"])  # A server-side attribute may be an alias of them.
         self.server.load_state(trees["server"], rate_factor)
-        self.task_state.load_state(trees)
+        with self.server.preserve_replanned_schedule(trees["server"]):
+            self.task_state.load_state(trees)
         self.client.load_state(trees["client"], rate_factor)
         for half in (self.server, self.client):
             half.advance_scheduler(trees[half.name].get("deferred_steps", 0))

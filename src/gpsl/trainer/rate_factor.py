@@ -1,15 +1,13 @@
 """Applies the factor of `gpsl run continue --lr-factor` to the rates that a Task's own code sets.
 
 An optimizer's groups hold the scaled rates, which code that uses a rate, as for weight decay, must see. Code
-that only multiplies a rate in place is right with those too. Code that assigns one is right only if it sees
-unscaled rates, so that applies if it has no other use for them. Any other change of a rate is refused.
+that assigns a rate or derives it from the last one is right only if it sees unscaled rates. So that applies
+to code that sets rates and has no other use for them. If any other code changes a rate, its step is refused.
 """
 
 import contextlib
-import dis
-import enum
 import types
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from torch import nn
@@ -25,18 +23,12 @@ from gpsl.trainer.scheduler_reads import list_loaded_objects
 _GET_LAST_LR = LRScheduler.get_last_lr
 
 
-class _RateAccess(enum.Enum):
-    READS = enum.auto()
-    MULTIPLIES = enum.auto()
-    ASSIGNS = enum.auto()
-
-
 class RateScopes:
     """Selects the rates that each part of the Task's code sees. Each restore needs a new instance."""
 
     def __init__(self, optimizer: Optimizer | None, factor: float) -> None:
         self._optimizer, self._factor = optimizer, factor
-        self._accesses: dict[str, _RateAccess] = {}
+        self._is_setter: dict[str, bool] = {}
         self._scheduler_classes: dict[str, set[type[LRScheduler]]] = {}
 
     def wrap_loss(self, task: Task, server: nn.Module) -> contextlib.AbstractContextManager[None]:
@@ -73,19 +65,21 @@ class RateScopes:
     ) -> contextlib.AbstractContextManager[None]:
         if self._optimizer is None or self._factor == 1:
             return contextlib.nullcontext()
-        if name not in self._accesses:
-            self._accesses[name] = _classify_access(code := search_code())
+        if name not in self._is_setter:
+            self._is_setter[name] = _is_rate_setter(code := search_code())
             objects = code.reached_objects.values()
             self._scheduler_classes[name] = {type(x) for x in objects if isinstance(x, LRScheduler)}
-        if self._accesses[name] is _RateAccess.ASSIGNS:
+        if self._is_setter[name]:
             return _unscale_rates(self._optimizer, self._factor)
-        refused_name = name if self._accesses[name] is _RateAccess.READS else None
-        return _keep_rates_scaled(self._optimizer, self._factor, refused_name, self._scheduler_classes[name])
+        return _keep_rates_scaled(self._optimizer, self._factor, name, self._scheduler_classes[name])
 
 
-def _classify_access(code: ReadValues) -> _RateAccess:
-    """`ASSIGNS` applies if `code` assigns "lr" or has a scheduler, and reads a rate only in an assignment."""
-    has_scheduler = multiplies_rate = assigns_rate = uses_rate = False
+def _is_rate_setter(code: ReadValues) -> bool:
+    """Return whether `code` sets rates, and reads "lr" only in an assignment of it.
+
+    Code that has a scheduler counts as setting them, unless it calls `get_last_lr`.
+    """
+    has_scheduler = assigns_rate = reads_last_rate = False
     for value in code.reached_objects.values():
         has_scheduler |= isinstance(value, LRScheduler)
         if type(value) is not types.FunctionType:
@@ -93,61 +87,39 @@ def _classify_access(code: ReadValues) -> _RateAccess:
         instructions = list(list_instructions(value.__code__))
         read_lines, assignment_lines = set(), set()
         for index, instruction in enumerate(instructions):
-            line = instruction.positions and instruction.positions.lineno
-            if instruction.argval == "add_param_group":
-                assigns_rate = True
-            elif instruction.argval == "get_last_lr":
-                read_lines.add(line)
-            elif (instruction.opname, instruction.argval) != ("LOAD_CONST", "lr"):
+            assigns_rate |= instruction.argval == "add_param_group"
+            reads_last_rate |= instruction.argval == "get_last_lr"
+            if (instruction.opname, instruction.argval) != ("LOAD_CONST", "lr"):
                 continue
-            elif instructions[index + 1].opname in ("STORE_SUBSCR", "COPY"):  # `*=` has the latter.
+            line = instruction.positions and instruction.positions.lineno
+            if instructions[index + 1].opname in ("STORE_SUBSCR", "COPY"):  # `*=` has the latter.
                 assignment_lines.add(line)
-                is_group = _may_load_group(code, value, instructions[index - 1])
-                is_multiplication = is_group and _is_multiplication(instructions[index + 1 :])
-                multiplies_rate |= is_multiplication
-                assigns_rate |= not is_multiplication
-            elif is_key_read(instructions, index) and _may_load_group(code, value, instructions[index - 1]):
-                read_lines.add(line)
-        uses_rate |= bool(read_lines - assignment_lines)
-    if multiplies_rate and not assigns_rate:
-        return _RateAccess.MULTIPLIES
-    return _RateAccess.ASSIGNS if (assigns_rate or has_scheduler) and not uses_rate else _RateAccess.READS
-
-
-def _may_load_group(code: ReadValues, function: types.FunctionType, instruction: dis.Instruction) -> bool:
-    if instruction.argval == "config":
-        return False
-    owners = list_loaded_objects(code, function, instruction)
-    return not owners or any(x is None or (isinstance(x, dict) and "params" in x) for x in owners)
-
-
-def _is_multiplication(instructions: Sequence[dis.Instruction]) -> bool:
-    """Return whether the assignment that `instructions` complete has the operator `*=` or `/=`."""
-    names = [instruction.opname for instruction in instructions]
-    index = names.index("STORE_SUBSCR") if "STORE_SUBSCR" in names else 0
-    return index >= 3 and instructions[index - 3].argrepr in ("*=", "/=")  # Two swaps follow the operator.
+            elif is_key_read(instructions, index) and instructions[index - 1].argval != "config":
+                owners = list_loaded_objects(code, value, instructions[index - 1])
+                if not owners or any(x is None or (isinstance(x, dict) and "params" in x) for x in owners):
+                    read_lines.add(line)
+        if read_lines - assignment_lines:
+            return False
+        assigns_rate |= bool(assignment_lines)
+    return assigns_rate or (has_scheduler and not reads_last_rate)
 
 
 @contextlib.contextmanager
 def _keep_rates_scaled(
-    optimizer: Optimizer, factor: float, refused_name: str | None, scheduler_classes: set[type[LRScheduler]]
+    optimizer: Optimizer, factor: float, code_name: str, scheduler_classes: set[type[LRScheduler]]
 ) -> Iterator[None]:
-    """Only the `step` of `scheduler_classes` sees unscaled rates. With `refused_name`, only it may set them.
+    """Only the `step` of `scheduler_classes` may change the rates, and sees unscaled ones.
 
     The wrappers belong to the classes, because a scheduler's `state_dict` has all of its attributes.
     """
     rates, is_stepping = _read_rates(optimizer), False
-
-    def check_rates() -> None:
-        if refused_name:
-            _check_rates(optimizer, rates, factor, refused_name)
 
     def wrap_step(step: Callable[..., Any]) -> Callable[..., Any]:
         def run_step(*arguments: Any, **keywords: Any) -> Any:
             nonlocal rates, is_stepping
             if is_stepping:
                 return step(*arguments, **keywords)
-            check_rates()
+            _check_rates(optimizer, rates, factor, code_name)
             is_stepping = True
             try:
                 with _unscale_rates(optimizer, factor):
@@ -166,7 +138,7 @@ def _keep_rates_scaled(
         for scheduler_class in scheduler_classes:
             stack.enter_context(_replace_method(scheduler_class, "step", wrap_step(scheduler_class.step)))
         yield
-    check_rates()
+    _check_rates(optimizer, rates, factor, code_name)
 
 
 @contextlib.contextmanager
