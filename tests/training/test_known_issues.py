@@ -6,6 +6,7 @@ import pytest
 from tests.training.reference import assert_weights_close
 from tests.training.test_late_changes import CHANGE_STEP, CountingTask, assert_same_weights, build_run
 from tests.training.test_rate_factor import ComputedRateKeyTask, LastRateTask, build_scaled_run
+from tests.training.test_trainer import TrainerFailedError
 
 pytestmark = pytest.mark.filterwarnings("ignore:Detected call of")
 
@@ -25,6 +26,20 @@ class AssignedRateKeyTask(ComputedRateKeyTask):
         (group,) = self.optimizer.param_groups
         group["lr"] = group["lr"] * 0.9
         return loss * group[self.key]
+
+
+class LoggedReductionTask(ComputedRateKeyTask):
+    def change_loss(self, loss):
+        (group,) = self.optimizer.param_groups
+        group["lr"] *= 0.5
+        print(group["lr"])
+        return loss
+
+
+@pytest.mark.xfail(strict=True, raises=TrainerFailedError, reason="the loss may use the rate that it reads")
+def test_loss_can_log_the_rate_that_it_lowers():
+    expected = build_run(LoggedReductionTask, rate=0.3).train_windows()
+    assert_weights_close(build_scaled_run(LoggedReductionTask).train_windows(), expected)
 
 
 @pytest.mark.parametrize(
