@@ -227,3 +227,25 @@ def test_shared_probability_of_a_rare_augmentation_keeps_its_epoch(tmp_path):
     expected = request_rows(worker, first, range(200)).activations
     open_epoch(worker, 1, first, [199])
     assert request_rows(worker, first, range(200)).activations == expected
+
+
+def test_shared_transform_that_rarely_stores_its_parameters_causes_no_further_call(tmp_path):
+    class RecordingSamples(NumberedSamples):
+        def __getitem__(self, index):
+            if self.epoch:  # The probes of epoch 0 do not restore the parameters.
+                self.state["parameters"] = torch.rand(()).item()
+            return super().__getitem__(index)
+
+    def load_dataset(client):
+        epochs.append(client.epoch)
+        dataset = RecordingSamples(range(100))
+        dataset.state, dataset.epoch = state, client.epoch
+        return dataset
+
+    epochs, state = [], {"parameters": None}
+    worker = start_worker(tmp_path, 2, load_dataset=load_dataset)
+    first = open_epoch(worker, 0)
+    second = open_epoch(worker, 1, first, range(96, 100), head_count=4)
+    epochs.clear()
+    request_boundary_rows(worker, first, second)
+    assert not epochs

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import time
+import weakref
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
@@ -12,6 +13,7 @@ from torch.utils.data import Dataset
 from gpsl.client.engine import ClientEngine
 from gpsl.client.row_reader import RowReader, convert_base_exception
 from gpsl.client.sample_search import compute_signature
+from gpsl.client.transform_state import collect_settings, has_changed_setting
 from gpsl.model.randomness import encode_generator_states, seed_generators
 from gpsl.model.task import ClientContext, Task
 
@@ -25,6 +27,8 @@ class DatasetSource:
     """Whether the validation set depends on the random state, which every epoch must then repeat."""
     on_load: Callable[[float], None] | None = None
     """Receives the duration in seconds of each call of a dataset method that returns."""
+    open_readers: weakref.WeakSet[RowReader] = dataclasses.field(default_factory=weakref.WeakSet)
+    """Those whose `has_new_setting` a call of a dataset method may set."""
     _deterministic_epoch: int | None = None
     """The epoch that was loaded last, if loading it drew no random numbers."""
     _last_call: tuple[int, int] | None = None
@@ -92,7 +96,11 @@ class DatasetSource:
         task, initial_states = self.engine.task, self._seed_construction(seed_epoch)
         attributes = dict(vars(task))
         self._last_call, self.engine.last_loaded_epoch = None, epoch
-        with self._report_duration(), self.engine.forbid_weight_changes("load_dataset"):
+        with (
+            self._detect_new_settings(),
+            self._report_duration(),
+            self.engine.forbid_weight_changes("load_dataset"),
+        ):
             dataset = task.load_dataset(dataclasses.replace(self.context, epoch=epoch))
         self._last_call = epoch, seed_epoch
         if any(attributes.get(name, value) is not value for name, value in vars(task).items()):
@@ -110,7 +118,7 @@ class DatasetSource:
 
     def _call_load_validation_dataset(self) -> Dataset[Any] | None:
         try:
-            with self._report_duration():
+            with self._detect_new_settings(), self._report_duration():
                 return self.engine.task.load_validation_dataset(self.context)
         except (SystemExit, asyncio.CancelledError) as error:
             raise convert_base_exception(error) from error
@@ -125,6 +133,16 @@ class DatasetSource:
         yield
         if self.on_load:
             self.on_load(time.monotonic() - started_at)
+
+    @contextlib.contextmanager
+    def _detect_new_settings(self) -> Iterator[None]:
+        """The block must exclude the client's own reads of samples: a transform may store its parameters."""
+        settings = {reader: collect_settings(reader.dataset) for reader in self.open_readers}
+        try:
+            yield
+        finally:
+            for reader, former in settings.items():
+                reader.has_new_setting |= has_changed_setting(reader.dataset, former)
 
     def _get_seed_epoch(self, epoch: int) -> int:
         return 0 if self.is_split_random else epoch

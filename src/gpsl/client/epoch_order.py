@@ -34,6 +34,7 @@ _OUTAGE_MESSAGE = "samples became unreadable during the check of an open epoch's
 def record_initial_order(reader: RowReader, samples: SampleList, source: DatasetSource) -> None:
     """Record a new dataset's order, because its samples may be unreadable before the next call."""
     reader.initial_probes = compute_fingerprints(reader, _list_probe_rows(reader)[:PROBE_COUNT])
+    source.open_readers.add(reader)
     if samples.ids is not None:
         dataset = copy_wrappers(reader.dataset)
         reader.build_id_view = functools.partial(_build_id_view, source, dataset, samples)
@@ -85,17 +86,17 @@ def _preserve_order(reader: RowReader, pending_rows: Sequence[int]) -> Iterator[
         probes = initial | probes
     build_view, ids_hash = record_order(reader.dataset), reader.hash_ids()
     dataset, settings = reader.dataset, collect_settings(reader.dataset)
+    reader.has_new_setting = False
     try:
         yield
     finally:
-        has_new_setting = has_changed_setting(dataset, settings)
         reader.pending_order_check = functools.partial(
             _find_order_error, reader, build_view, probes, ids_hash
         )
         with contextlib.suppress(DataError):  # The next use of `reader` reports the outage.
             reader.complete_order_check()
-        # The repeated probes have restored what a transform stores about its last call.
-        reader.is_shared |= has_new_setting and has_changed_setting(dataset, settings)
+        # A dataset method may read samples too. The repeated probes can restore what a transform then stores.
+        reader.is_shared |= reader.has_new_setting and has_changed_setting(dataset, settings)
 
 
 def _find_order_error(

@@ -33,6 +33,8 @@ class RowReader:
         """`preserve_orders` may replace it with a view."""
         self.is_shared = False
         """Whether the dataset's samples may depend on which epoch `load_dataset` was last called for."""
+        self.has_new_setting = False
+        """Whether a dataset method of the Task has changed a value that the dataset's transforms can read."""
         self.is_shuffled_in_place = False
         self.initial_probes: dict[int, bytes] = {}
         """The fingerprints of some rows right after the epoch's `load_dataset` call."""
