@@ -3,6 +3,7 @@
 import pytest
 import torch
 
+from gpsl.errors import TaskError
 from gpsl.settings import PipelineSettings
 from gpsl.trainer.engine import Window
 from tests.training.reference import assert_weights_close
@@ -49,9 +50,9 @@ class SharedValueTask(CountingTask):
         return optimizer
 
 
-def train_windows(hook, lead_steps):
+def train_windows(hook, lead_steps, task_class=SharedValueTask):
     """Run the server half up to `lead_steps` beyond each window before its update."""
-    run = build_run(SharedValueTask, PipelineSettings(WINDOW_STEPS, 3), hook=hook)
+    run = build_run(task_class, PipelineSettings(WINDOW_STEPS, 3), hook=hook)
     engine, trained_windows = run.trainer._engine, []
     row_count = WINDOW_STEPS * run.settings.training.batch_size
     activations, labels = (
@@ -89,3 +90,47 @@ def test_hook_is_independent_of_timing(hook, lead_steps):
     (weights, values), (expected_weights, expected_values) = (train_windows(hook, n) for n in (lead_steps, 0))
     assert_weights_close(weights, expected_weights, 0)
     assert values == expected_values
+
+
+@pytest.mark.parametrize("lead_steps", [0, 1, 4])
+def test_hook_matches_a_plain_loop(lead_steps):
+    run = build_run(SharedValueTask, PipelineSettings(WINDOW_STEPS, 3), hook="set_rate")
+    model = run.trainer._engine.model.client.model
+    optimizer = torch.optim.SGD(model.parameters(), 0.02)
+    for step in range(WINDOW_STEPS, (WINDOW_COUNT + 1) * WINDOW_STEPS, WINDOW_STEPS):
+        optimizer.param_groups[0]["lr"] = 0.001 if step > CHANGE_STEP else 0.02
+        for parameter in model.parameters():
+            parameter.grad = torch.ones_like(parameter)
+        optimizer.step()
+    assert_weights_close(train_windows("set_rate", lead_steps)[0], model.state_dict(), 1e-6)
+
+
+class FactorLoggingTask(SharedValueTask):
+    last_factor = 0.0
+
+    def log_factor(self, *_):
+        print(self.last_factor)
+
+    def store_factor(self, step):
+        self.last_factor = 1 / (1 + step)
+        return self.last_factor
+
+    def build_scheduler(self, optimizer, total_steps):
+        return torch.optim.lr_scheduler.LambdaLR(optimizer, self.store_factor)
+
+
+@pytest.mark.parametrize("lead_steps", [1, 2, 4])
+def test_hook_may_log_a_value_that_both_schedulers_assign(lead_steps):
+    weights, expected = (train_windows("log_factor", n, FactorLoggingTask)[0] for n in (lead_steps, 0))
+    assert_weights_close(weights, expected, 0)
+
+
+class FactorDecayingTask(FactorLoggingTask):
+    def store_factor(self, step):
+        self.last_factor += 1
+        return 1 / self.last_factor
+
+
+def test_value_that_both_schedulers_increment_is_refused():
+    with pytest.raises(TaskError, match="change 'last_factor'"):
+        train_windows("log_factor", 2, FactorDecayingTask)

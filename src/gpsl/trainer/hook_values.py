@@ -69,7 +69,7 @@ class HookValues:
             yield
         finally:
             final_values = self._swap_values(newest_values)
-        if names := [name for key, name in values if final_values[key, name] is not values[key, name]]:
+        if names := [key[1] for key, value in values.items() if not _is_equal(final_values[key], value)]:
             raise TaskError(
                 f"both a server-side step and the client-side update change {min(names)!r}, which a "
                 "client-side hook or scheduler reads, so the result would depend on timing; give each half "
@@ -93,6 +93,13 @@ class HookValues:
             else:
                 namespace[name] = value
         return replaced_values
+
+
+def _is_equal(first: object, second: object) -> bool:
+    """The schedulers of both halves may assign equal values, such as the factor of the same step."""
+    if isinstance(first, Tensor) and isinstance(second, Tensor):
+        return first is second or first.equal(second.to(first.device))
+    return first is second or (is_scalar(first) and repr(first) == repr(second))
 
 
 def _list_hooks(optimizer: Optimizer) -> list[Any]:
