@@ -181,6 +181,9 @@ def test_dropout_of_packed_sequences_is_no_mixing():
 FORWARD_FUNCTIONS = {
     "causal": lambda x, dropout: x.cumsum(0),
     "causal with dropout": lambda x, dropout: dropout(x.cumsum(0)),
+    "causal with constant noise": lambda x, dropout: x.cumsum(0) + torch.randn_like(x),
+    "causal in training": lambda x, dropout: dropout(x.cumsum(0) if dropout.training else x),
+    "causal indices with noise": lambda x, dropout: (x > 0).cumsum(0) + torch.randn_like(x),
     "swap noise": lambda x, dropout: torch.where(dropout(torch.ones_like(x)) > 0, x, x.roll(1, 0)),
     "Poisson noise": lambda x, dropout: torch.poisson(5 * x.abs()),
     "dropout of selected elements": lambda x, dropout: x.masked_scatter(x > 0, dropout(x[x > 0])),
@@ -209,7 +212,20 @@ def check_forward_function(name):
     return engine._model
 
 
-@pytest.mark.parametrize("name", ["causal", "causal with dropout", "swap noise"])
+@pytest.mark.parametrize(
+    "name",
+    [
+        "causal",
+        "causal with dropout",
+        "causal with constant noise",
+        "causal in training",
+        "swap noise",
+        pytest.param(
+            "causal indices with noise",
+            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no input gradient"),
+        ),
+    ],
+)
 def test_causal_mixing_and_mixing_by_a_dropout_mask_are_refused(name):
     with pytest.raises(TaskError, match="other samples"):
         check_forward_function(name)
@@ -219,3 +235,51 @@ def test_causal_mixing_and_mixing_by_a_dropout_mask_are_refused(name):
 def test_previous_row_may_shift_the_random_numbers(name):
     model = check_forward_function(name)
     assert all(layer.training and not layer._forward_hooks for layer in model.modules())
+
+
+class RecurrentEncoder(nn.Module):
+    def __init__(self, batch_first, has_tokens):
+        super().__init__()
+        self.embedding = nn.Embedding(9, 4) if has_tokens else nn.Identity()
+        self.lstm = nn.LSTM(4, 8, num_layers=2, batch_first=batch_first, dropout=0.3)
+
+    def forward(self, inputs):
+        states = self.lstm(self.embedding(inputs))[0][:, -1]
+        return nn.functional.dropout(states, 0.3, self.training or inputs.is_floating_point())
+
+
+class RecurrentTask(ConfigurableTask):
+    def build_client_model(self):
+        return RecurrentEncoder(self.config["batch_first"], self.config["has_tokens"])
+
+
+@pytest.mark.parametrize("has_tokens", [False, True])
+def test_lstm_with_dropout_needs_batch_first(has_tokens):
+    inputs = torch.arange(15).view(3, 5) % 9 if has_tokens else torch.arange(60.0).view(3, 5, 4).sin()
+    training = TrainingSettings(task=f"{__name__}:RecurrentTask")
+    engine, mixing_engine = (
+        ClientEngine(RunSettings(training, task={"batch_first": x, "has_tokens": has_tokens}), CPU)
+        for x in (True, False)
+    )
+    engine.check_model(inputs[[0, 1]], inputs[[0, 2]])
+    with pytest.raises(TaskError, match="other samples"):
+        mixing_engine.check_model(inputs[[0, 1]], inputs[[0, 2]])
+
+
+@pytest.mark.xfail(strict=True, raises=MemoryError, reason="the sample of each output row is unknown")
+def test_pairwise_loss_of_several_rows_for_each_sample_is_grouped(monkeypatch):
+    def compute_loss(outputs, labels):
+        if len(labels) > MAX_GROUP_ROWS:
+            raise MemoryError
+        return outputs.mean()
+
+    run = build_run(RecipeTask, recipe="flat batch-major")
+    run.train_window(run.batches[:1])
+    evaluator, (inputs, labels) = run.trainer._evaluator, run.batches[0]
+    weights, _ = evaluator.load_state(run.state, run.layout)
+    rows = torch.arange(MAX_GROUP_ROWS + 1) % len(labels)
+    evaluator.add_rows(
+        0, run.engine.run_validation(weights, inputs[rows]), labels[rows].numpy().data.cast("B")
+    )
+    monkeypatch.setattr(evaluator._task, "compute_loss", compute_loss)
+    assert math.isfinite(evaluator._compute_pooled_loss(evaluator._rows[0]))

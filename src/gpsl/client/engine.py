@@ -27,6 +27,7 @@ from gpsl.client.model_check import (
     check_sample_independence,
     disable_training_mode,
     has_different_row,
+    has_previous_row_gradient,
     replace_elementwise_noise,
 )
 from gpsl.client.pass_cache import ChunkKey, PassCache, RetainedGraph, count_input_bytes
@@ -205,10 +206,13 @@ class ClientEngine:
                     check_sample_independence(run_pass, inputs, other_inputs)
 
     def _depends_on_previous_row(self, batches: list[Any]) -> bool:
-        """The first sample may shift the second's random numbers, so only passes without any are evidence."""
+        """The first sample may shift the second's random numbers, so a random pass needs other evidence."""
         if not has_different_row(self._run_probe, batches, 1):
             return False
         if not any(map(self._draws_random_numbers, batches)):
+            return True
+        run_pass = functools.partial(self._run_model, self._initial_weights, key=(0, 0, 0))
+        if any(has_previous_row_gradient(run_pass, batch) for batch in batches):
             return True
         with disable_training_mode(self._model.modules()), contextlib.suppress(Exception):
             is_random = any(map(self._draws_random_numbers, batches))

@@ -10,7 +10,7 @@ from types import CodeType
 from typing import Any
 
 import torch
-from torch.utils._pytree import tree_leaves
+from torch.utils._pytree import tree_leaves, tree_map_only
 
 from gpsl.errors import TaskError
 from gpsl.model.gradients import compute_gradient
@@ -56,6 +56,24 @@ def check_sample_independence(run_pass: RunPass, inputs: Any, other_inputs: Any)
 def has_different_row(run_pass: RunPass, batches: Iterable[Any], index: int) -> bool:
     row, other_row = (run_pass(batch)[index].detach().float() for batch in batches)
     return bool((row - other_row).norm() > _MAX_RELATIVE_DIFFERENCE * row.norm())
+
+
+def has_previous_row_gradient(run_pass: RunPass, inputs: Any) -> bool:
+    """Return whether the second of two output rows has a gradient for the first floating-point input row."""
+    leaves: list[torch.Tensor] = []
+
+    def track_gradient(tensor: torch.Tensor) -> torch.Tensor:
+        if tensor.is_floating_point() and tensor.shape[:1] == (2,):
+            leaves.append(tensor := tensor.detach().requires_grad_())
+        return tensor
+
+    with contextlib.suppress(Exception), torch.enable_grad():  # The model need not be differentiable there.
+        row = run_pass(tree_map_only(torch.Tensor, track_gradient, inputs))[1]
+        weights = torch.randn(row.shape, generator=torch.Generator().manual_seed(0), device="cpu")
+        gradients = torch.autograd.grad(row, leaves, weights.to(row), materialize_grads=True)
+        first, second = torch.cat([x.reshape(2, -1).double().cpu() for x in gradients], 1).norm(dim=1)
+        return bool(first > _MAX_RELATIVE_DIFFERENCE * second)
+    return False
 
 
 def build_mixing_error() -> TaskError:
