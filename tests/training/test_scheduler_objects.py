@@ -403,3 +403,77 @@ class RateLoggingTask(CountingTask):
 def test_loss_reads_the_rate_from_an_object_of_its_own_class(kind):
     weights = build_run(RateLoggingTask, kind=kind).train_windows(before_window=fail_over)
     assert_weights_close(weights, build_run(RateLoggingTask, kind="stock").train_windows())
+
+
+@pytest.mark.parametrize("kind", DICT_READS)
+def test_scheduler_may_read_an_unchanged_dict_by_a_computed_key_in_a_pipeline(kind):
+    first, second = (
+        train_client_window(build_run(ComputedKeyTask, PipelineSettings(1, 2), kind=kind), CHANGE_STEP - 3, x)
+        for x in (False, True)
+    )
+    assert first["client"]["optimizer"]["param_groups"] == second["client"]["optimizer"]["param_groups"]
+
+
+class PartialScheduler(ExponentialLR):
+    weight = 1.0
+
+    def step(self):
+        super().step()
+        self.weight *= 0.9
+
+    def get_weight(self):
+        return self.weight
+
+    def state_dict(self):
+        return {name: value for name, value in super().state_dict().items() if name != "weight"}
+
+
+class CountingOptimizer(torch.optim.SGD):
+    weight = 1.0
+
+    def step(self):
+        super().step()
+        self.weight *= 0.9
+
+
+class OmittedAttributeTask(CountingTask):
+    def build_optimizer(self, parameters):
+        self.optimizer = CountingOptimizer(parameters, 0.1)
+        return self.optimizer
+
+    def build_scheduler(self, optimizer, total_steps):
+        self.scheduler = PartialScheduler(optimizer, 0.9)
+        return self.scheduler
+
+
+class SchedulerAttributeTask(OmittedAttributeTask):
+    def change_loss(self, loss):
+        return loss * self.scheduler.weight
+
+
+class SchedulerMethodTask(OmittedAttributeTask):
+    def change_loss(self, loss):
+        return loss * self.scheduler.get_weight()
+
+
+class OptimizerAttributeTask(OmittedAttributeTask):
+    def change_loss(self, loss):
+        return loss * self.optimizer.weight
+
+
+class SavedAttributeTask(OmittedAttributeTask):
+    def change_loss(self, loss):
+        rates = self.scheduler.get_last_lr()[0] + self.optimizer.param_groups[0]["lr"]
+        return loss * rates / self.scheduler.last_epoch
+
+
+@pytest.mark.parametrize("task_class", [SchedulerAttributeTask, SchedulerMethodTask])
+def test_loss_that_reads_what_a_state_dict_omits_is_refused(task_class):
+    with pytest.raises(TrainerFailedError, match="its state has changed"):
+        build_run(task_class).train_windows()
+
+
+@pytest.mark.parametrize("task_class", [SavedAttributeTask, OptimizerAttributeTask])
+def test_loss_may_read_saved_attributes_beside_a_partial_state_dict(task_class):
+    weights = build_run(task_class).train_windows(before_window=fail_over)
+    assert_weights_close(weights, build_run(task_class).train_windows(), 0)

@@ -68,7 +68,7 @@ def has_hidden_state(value: object, members: Set[str], task: object, is_searched
     if value is task or isinstance(value, (*_IGNORED_TYPES, *_SEARCHED_TYPES)) or _is_internal(value):
         return False
     if isinstance(value, Optimizer | LRScheduler) and not is_additional_object(value):
-        return False  # A half saves its `state_dict`.
+        return bool(_list_omitted_attributes(value, members))
     if is_searched:
         return _is_extension_object(value)
     return bool(_list_input_members(value, members)) or not is_process_local(value, task)
@@ -77,7 +77,9 @@ def has_hidden_state(value: object, members: Set[str], task: object, is_searched
 def encode_hidden_state(value: object, members: Set[str], task: object) -> bytes | None:
     """Return bytes that change with what `members` can return, or None if `value` does not reveal that."""
     attributes, names = getattr(value, "__dict__", {}), _list_input_members(value, members)
-    if names and all(name in attributes for name in names):
+    if isinstance(value, LRScheduler) and not is_additional_object(value):
+        value = [attributes[name] for name in _list_omitted_attributes(value, members)]
+    elif names and all(name in attributes for name in names):
         value = [attributes[name] for name in names]
     try:
         _StatePickler(content := io.BytesIO(), task).dump(value)
@@ -110,6 +112,16 @@ class _StatePickler(pickle.Pickler):
         if is_searched_module(type(value).__module__):
             raise pickle.PicklingError(type(value).__name__)
         return int, (value.qsize() if isinstance(value, queue.SimpleQueue) else 0,)  # A lock, for example.
+
+
+def _list_omitted_attributes(value: Optimizer | LRScheduler, members: Set[str]) -> list[str]:
+    """Return those of a half's scheduler that `members` can return, and that its `state_dict` omits."""
+    if isinstance(value, Optimizer):  # A half saves its attributes too.
+        return []
+    names = {"_last_lr" if x == "get_last_lr" else x for x in _list_input_members(value, members)}
+    if any(isinstance(getattr(type(value), name, None), types.FunctionType | property) for name in names):
+        names |= vars(value).keys()
+    return sorted((names & vars(value).keys()) - value.state_dict().keys() - {"optimizer"})
 
 
 def _list_input_members(value: object, members: Set[str]) -> list[str]:
