@@ -10,6 +10,7 @@ import pytest
 
 from gpsl.client import content_probes, runner, sample_search
 from gpsl.client.load_reporter import LoadReporter
+from gpsl.coordinator.timeouts import MAX_LOAD_TIMEOUTS
 from gpsl.protocol import client_messages as wire
 from gpsl.settings import RunSettings
 from tests.client.test_order_probes import SlowSamples
@@ -65,17 +66,30 @@ def test_runner_passes_its_workers_loads_to_the_reporter(monkeypatch):
     client._load_reporter.add_load.assert_called_once_with(40, client._timer.interval_s)
 
 
-@pytest.mark.parametrize("is_continued", [False, True])
-def test_search_for_boundary_samples_is_reported_and_not_repeated(tmp_path, monkeypatch, is_continued):
+@pytest.mark.parametrize(
+    ("is_continued", "row_count"),
+    [
+        (False, 4000),
+        (True, 4000),
+        pytest.param(
+            False,
+            10_000,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="over 6 timeouts"),
+        ),
+    ],
+)
+def test_search_for_boundary_samples_is_reported_and_not_repeated(
+    tmp_path, monkeypatch, is_continued, row_count
+):
     def load_dataset(client):
-        return SlowSamples(random.Random(len(allocations)).sample(range(4000), 4000))
+        return SlowSamples(random.Random(len(allocations)).sample(range(row_count), row_count))
 
     for module in (content_probes, sample_search):
         monkeypatch.setattr(module, "time", Mock(monotonic=lambda: SlowSamples.elapsed_s))
     allocations, durations = [], []
     worker = start_worker(tmp_path, 2, load_dataset=load_dataset)
     worker._source.on_load = durations.append
-    worker._engine.training = msgspec.structs.replace(worker._engine.training, batch_size=2000)
+    worker._engine.training = msgspec.structs.replace(worker._engine.training, batch_size=row_count // 2)
     allocations.append(open_epoch(worker, 2 if is_continued else 1, head_count=100 * is_continued))
     if is_continued:
         request_rows(worker, allocations[0], range(100), is_head=True)
@@ -84,5 +98,6 @@ def test_search_for_boundary_samples_is_reported_and_not_repeated(tmp_path, monk
         started_at, durations[:] = SlowSamples.elapsed_s, []
         inventories.append(worker.take_inventory(wire.InventoryRequest(1, 2, allocations[0], [*range(100)])))
         elapsed_s = SlowSamples.elapsed_s - started_at
-        assert elapsed_s - sum(durations) < timeout_s and (elapsed_s < timeout_s) == is_repeated
+        assert (elapsed_s < timeout_s) == is_repeated
+        assert elapsed_s - min(sum(durations), MAX_LOAD_TIMEOUTS * timeout_s) < timeout_s
     assert inventories[0] == inventories[1]

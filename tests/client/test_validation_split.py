@@ -83,3 +83,21 @@ def test_split_dataset_keeps_the_role_of_an_index():
     training, grown_validation = gpsl.split_dataset(range(2000), 0.2)
     assert 160 < len(validation) < 240 and grown_validation.indices[: len(validation)] == validation.indices
     assert sorted(training.indices + grown_validation.indices) == list(range(2000))
+
+
+@pytest.mark.parametrize(
+    "is_state_lost",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=DataError, reason="no record"))],
+)
+def test_restored_labels_file_is_accepted_after_one_that_listed_validation_rows(tmp_path, is_state_lost):
+    rows = write_clinic(tmp_path, 24, 1, seed=0)
+    write_labels(tmp_path / "validation.csv", rows[16:])
+    write_labels(tmp_path / "labels.csv", rows[:16])
+    allocation = commit_allocation(start_worker(tmp_path))
+    if is_state_lost:
+        shutil.rmtree(tmp_path / SPLITS_DIRECTORY_NAME)
+    write_labels(tmp_path / "labels.csv", rows)
+    (worker := start_worker(tmp_path)).check_allocation(allocation)
+    write_labels(tmp_path / "labels.csv", rows[:16])
+    assert worker.take_inventory(wire.InventoryRequest(2, 1, allocation, [])).digest == allocation.digest
+    assert run_validation(worker).total_rows == 8

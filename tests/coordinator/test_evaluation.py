@@ -255,3 +255,19 @@ def test_required_evaluation_waits_until_a_deviating_label_type_is_corrected():
     request = leader.trainer_requests[-1]
     assert (request.label_type, request.is_first) == (OTHER_LABEL, True)
     assert finish_evaluation(leader, evaluation).missing_clients == []
+
+
+@pytest.mark.parametrize(
+    "extra_label_bytes",
+    [128, pytest.param(1024, marks=pytest.mark.xfail(strict=True, reason="training labels size a reply"))],
+)
+def test_reply_with_larger_validation_labels_fits_the_frame_limit(monkeypatch, extra_label_bytes):
+    leader, requests = Leader(depth=1), []
+    monkeypatch.setattr(
+        type(leader.sessions), "send_request", lambda _, *arguments: requests.append(arguments)
+    )
+    evaluation = Evaluation(7, leader.run, leader.run.latest_checkpoint, leader, leader.sessions)
+    evaluation.handle_trainer_reply(trainer.EvaluationBegun(7, memoryview(leader.weights)))
+    _, request, reply_bytes = requests[0]
+    row_bytes = evaluation._row_bytes + extra_label_bytes
+    assert request.max_rows * row_bytes <= reply_bytes + wire.MAX_CONTROL_FRAME_BYTES

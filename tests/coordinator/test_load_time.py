@@ -8,8 +8,11 @@ from gpsl.coordinator.run_leader import RunLeader
 from gpsl.coordinator.timeouts import MAX_LOAD_TIMEOUTS, ClientTimers
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.gateway_messages import FromClient
+from gpsl.transport.tls import Identity
 from tests.coordinator.test_gateway import (  # noqa: F401
     BEGIN_ATTEMPT,
+    EXPIRES_AT,
+    RecordingChannel,
     build_join,
     connect_client,
     events,
@@ -67,5 +70,11 @@ def test_report_of_a_slow_load_reaches_the_leader(gateway, events, has_new_attem
         gateway.handle_heartbeat_timer()
     if has_new_attempt:
         gateway.handle_command(BEGIN_ATTEMPT)
+        assert peer.channel.state == "aborted"
+        identity = Identity("client", "0", 1)
+        peer = gateway.add_peer(identity, b"certificate", EXPIRES_AT, RecordingChannel())
+        gateway.handle_peer_message(peer, wire.HELLO)  # As `LoadReporter` does, without a `Join`.
+        assert any(isinstance(message, wire.Announcement) for message in peer.channel.messages)
+    assert peer.channel.state == "open"
     gateway.handle_peer_message(peer, wire.DatasetLoaded(40))
     assert events[-1] == FromClient(0, wire.DatasetLoaded(40))
