@@ -11,4 +11,4 @@ Case `upgrade_early_stop_discards_samples`, found by an independent check of [th
 **Test.** tests/coordinator/test_inherited_seals.py.
 
 **Cost.** If the upgrade falls between a checkpoint's commit and its evaluation's, the next windows may have a sum, and stay sealed.
-After an early stop at that checkpoint, a longer run still discards them, on record.
+After an early stop at that checkpoint, a longer run is [refused until they have committed](upgrade-evaluation-never-times-out.md).

@@ -5,11 +5,16 @@ from unittest.mock import MagicMock, Mock
 import pytest
 from msgspec.structs import replace
 
+from gpsl.client.daemon import _describe_unconfirmed_leave
+from gpsl.client.protocol import ClientProtocol
 from gpsl.coordinator.inherited_seals import seal_inherited_windows
+from gpsl.coordinator.membership import Membership
 from gpsl.coordinator.operations import propose_change
 from gpsl.coordinator.row_changes import RowChanges
 from gpsl.coordinator.seals import Seals, may_discard_changed_rows, plan_discard
+from gpsl.coordinator.timeouts import ClientTimers
 from gpsl.ledger.commands import Build, ContinueRun, PauseRun, SealWindow, SkipBackward
+from gpsl.protocol import client_messages as wire
 from gpsl.protocol import operator_messages as api
 from tests.audit.recorded_run import RecordedRun
 from tests.coordinator.test_pipeline import Leader
@@ -179,3 +184,48 @@ def test_window_after_an_uncommitted_checkpoint_is_not_sealed_with_early_stoppin
     run = RecordedRun([400, 400], batch_size=8, checkpoint_interval_steps=12, **settings)
     upgrade_recorded_run(run.commit_windows(window_count))
     assert len(run.state.sealed_windows) == sealed_count
+
+
+def build_run_before_evaluation():
+    run = RecordedRun(
+        [400, 400], batch_size=8, checkpoint_interval_steps=12, early_stopping_metric="loss:min"
+    )
+    proposer = upgrade_recorded_run(run.commit_windows(3))
+    assert run.state.awaits_evaluation and run.state.sealed_windows
+    return run, proposer
+
+
+def test_client_that_blocks_the_evaluation_before_inherited_windows_is_named_and_can_be_dropped():
+    run, proposer = build_run_before_evaluation()
+    leader, timers = MagicMock(pipeline=None), ClientTimers(0.0)
+    leader.changes = RowChanges(run.state, proposer, leader, lambda: 0.0)
+    seals, timeout_s = leader.changes.seals, run.state.settings.cluster.departure_timeout_s
+    for now in range(2 * int(timeout_s)):
+        timers.advance_time(now, {1}, timeout_s)
+        seals.update_guarded_loss(None, timers, {1})
+        assert now > timeout_s or seals.guarded_loss is None
+    assert "no answer from 'clinic-1'" in seals.guarded_loss.reason
+    assert send_request(proposer, api.DropClients(["clinic-1"]), leader) is None
+    assert 1 in run.state.departures and not run.state.sealed_windows
+
+
+def test_longer_run_after_an_early_stop_is_refused_until_the_inherited_windows_have_committed():
+    run, proposer = build_run_before_evaluation()
+    run.state.early_stopping = MagicMock(is_triggered=True)
+    assert run.state.is_finished
+    assert "`gpsl run continue` without options" in str(send_request(proposer, api.ContinueRun(b"1", 2)))
+    assert send_request(proposer, api.ContinueRun(b"2")) is None
+    assert run.state.matches_seal(SealWindow(3, 7, 4, b"inputs", b"gradients"))
+
+
+def test_client_that_leaves_a_paused_run_is_told_which_steps_must_commit():
+    run = RecordedRun([400, 400], batch_size=8).commit_windows(2)
+    run.append(PauseRun(8))
+    proposer, leader = upgrade_recorded_run(run), MagicMock(pipeline=None)
+    changes = RowChanges(run.state, proposer, leader, lambda: 0.0)
+    client = ClientProtocol("clinic-1", Mock(), Mock())
+    client.leader, client._worker = 0, Mock()
+    leader.sessions.send_request = lambda _, message: client.handle_message(0, message)
+    Membership(run.state, proposer, leader.sessions, changes, 0.0).handle_leave(1, wire.Leave("announced"))
+    assert run.state.is_present(1) and not run.state.discarded_sample_count
+    assert "`gpsl run resume --pause-at 16`" in _describe_unconfirmed_leave(client)

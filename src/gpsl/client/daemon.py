@@ -10,6 +10,7 @@ from datetime import datetime
 
 import torch
 
+from gpsl.client.protocol import ClientProtocol
 from gpsl.client.records import read_client_names
 from gpsl.client.runner import ClientConfig, ClientRunner, ComputeResources, Dialer
 from gpsl.errors import ConfigurationError, GpslError
@@ -101,12 +102,19 @@ async def leave_run(config: ClientConfig, device: torch.device, timeout_s: float
         try:
             await asyncio.wait_for(runner.has_left.wait(), timeout_s)
         except TimeoutError:
-            cause = (
-                "the leader did not confirm it"
-                if runner.protocol.announcement
-                else "no leader announced a run"
-            )
+            cause = _describe_unconfirmed_leave(runner.protocol)
             raise GpslError(f"the departure is not confirmed after {timeout_s:g} s: {cause}") from None
+
+
+def _describe_unconfirmed_leave(protocol: ClientProtocol) -> str:
+    if (step := protocol.leave_step) is not None:
+        return (
+            f"the sealed steps up to {step} must commit first, as their gradient sums may have been read. "
+            "Without this client, all clients lose their samples in them. Start the client's service again, "
+            f"and repeat this command after step {step}. If the run is paused, its operator trains them with "
+            f"`gpsl run resume --pause-at {step}`"
+        )
+    return "the leader did not confirm it" if protocol.announcement else "no leader announced a run"
 
 
 def _reset_signal_handlers() -> None:

@@ -104,6 +104,8 @@ class ClientProtocol:
         self.announcement: wire.Announcement | None = None
         """The announcement behind the current or the last session."""
         self.has_left = False
+        self.leave_step: int | None = None
+        """The step until whose commit the leader has postponed the announced departure."""
         self.uploads = UploadQueue()
         self._environment = environment
         self._process_id = process_id
@@ -237,6 +239,8 @@ class ClientProtocol:
             case wire.Departed():
                 logger.warning("client %s has departed: %s", self.name, message.detail)
                 self.has_left = self._is_leaving
+            case wire.LeavePostponed():
+                self.leave_step = message.last_step
             case wire.RowsWithdrawn():
                 worker.record_withdrawal(message.withdrawal)
             case wire.ForwardRequest():

@@ -43,9 +43,12 @@ def get_last_sealed_step(run: RunState) -> int:
 def build_discard_error(run: RunState, change: str, alternative: str) -> GpslError:
     """Return the refusal of a `change` that discards nothing once the inherited windows have committed."""
     last_step = get_last_sealed_step(run)
+    command = f"`gpsl run resume --pause-at {last_step}`"
+    if run.is_finished:  # It has stopped early.
+        command = f"`gpsl run continue` without options and then {command}"
     return GpslError(
         f"gpsl 0.3.0 may have read the gradient sums of steps {run.step_count + 1} to {last_step}, so "
-        f"{change} would discard their samples; train them with `gpsl run resume --pause-at {last_step}`, "
+        f"{change} would discard their samples; train them with {command}, "
         f"wait for the pause, and repeat this command. {alternative}"
     )
 

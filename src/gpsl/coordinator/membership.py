@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from gpsl.coordinator.blocks import propose_block
 from gpsl.coordinator.continuation import compute_return_horizon
 from gpsl.coordinator.drop_guard import GuardedLoss, check_departures
+from gpsl.coordinator.inherited_seals import get_last_sealed_step
 from gpsl.coordinator.presence import Presence
 from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.readmission import plan_keeping_return, plan_missed_drop, plan_reselecting_return
@@ -144,6 +145,8 @@ class Membership:
             self.presence.offline_clients.add(client)
         if needs_departure():
             self._changes.submit_change(depart_client)
+            if leave.reason == "announced" and self._changes.repeats_sealed_windows:
+                self._sessions.send_request(client, wire.LeavePostponed(get_last_sealed_step(self._run)))
 
     def offer_return(self, client: int) -> None:
         """A client that the pending epoch counts on gets no offer, whose failure would discard its work."""

@@ -157,9 +157,9 @@ def _propose_commands(
         case api.ContinueRun():
             revoked_clients = [client for client, entry in enumerate(state.clients) if not entry.serials]
             continuation = plan_continuation(state.run, request, revoked_clients)
-            if run and has_inherited_seals(run) and _changes_only_length(run, continuation):
+            if state.run and has_inherited_seals(state.run) and _changes_only_length(state.run, continuation):
                 alternative = "With another --lr-factor, it applies at once and discards them"
-                raise build_discard_error(run, "another --epochs or --max-steps", alternative)
+                raise build_discard_error(state.run, "another --epochs or --max-steps", alternative)
             _propose_row_change(continuation, operator, proposer, run_leader)
             exclude_revoked_clients(proposer, run_leader)
             depart_leaving_clients(proposer, run_leader)

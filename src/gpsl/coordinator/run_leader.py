@@ -266,7 +266,9 @@ class RunLeader:
         if self._hours.find_next_start(self._environment.get_wall_time()) != self.resumes_at:
             self.changes.submit_change(self._apply_training_hours, is_from_operator=True)
         self.changes.handle_tick()
-        self.changes.seals.update_guarded_loss(self.pipeline, self.membership.timers)
+        evaluation = self._get_blocking_evaluation()
+        evaluation_clients = evaluation.get_awaited_clients() if evaluation else set()
+        self.changes.seals.update_guarded_loss(self.pipeline, self.membership.timers, evaluation_clients)
         if self.resumes_at:
             self.membership.presence.expect_all_clients()
         windows = self.pipeline.windows.values() if self.pipeline else ()
@@ -289,7 +291,8 @@ class RunLeader:
             ]
             client_sets[0] = self.pipeline.get_awaited_clients(indices) if indices else set()
         if self.pipeline and (indices := self.changes.seals.list_repeated_windows(self.pipeline)):
-            client_sets = [self.pipeline.get_awaited_clients(indices)]  # Others may await a change of rows.
+            # Others may await a change of rows.
+            client_sets = [self.pipeline.get_awaited_clients(indices), evaluation_clients]
         deferred_clients = self._get_last_deferred_clients()
         is_waiting = (client_sets or deferred_clients) and not self.changes.is_delaying_requests()
         awaited_clients = deferred_clients.union(*client_sets) if is_waiting else None

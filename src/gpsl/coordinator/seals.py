@@ -138,11 +138,17 @@ class Seals:
         is_exposed = window is not None and self.is_exposed(window.spec.window)
         return window if window and is_exposed and not self._run.matches_seal(window.seal) else None
 
-    def update_guarded_loss(self, pipeline: Pipeline | None, timers: ClientTimers) -> None:
+    def update_guarded_loss(
+        self, pipeline: Pipeline | None, timers: ClientTimers, evaluation_clients: set[int]
+    ) -> None:
+        """An inherited window may follow a required evaluation, which awaits `evaluation_clients`."""
         run, loss = self._run, None
-        if pipeline and (indices := self.list_repeated_windows(pipeline)):
+        if (pipeline or evaluation_clients) and (indices := self.list_repeated_windows(pipeline)):
             limit_s = get_departure_limit_s(run.settings.cluster.departure_timeout_s)
-            if clients := timers.find_timeouts(pipeline.get_awaited_clients(indices), limit_s):
+            awaited_clients = evaluation_clients.union(
+                pipeline.get_awaited_clients(indices) if pipeline else ()
+            )
+            if clients := timers.find_timeouts(awaited_clients, limit_s):
                 names = [repr(self._proposer.proposed.clients[client].name) for client in sorted(clients)]
                 loss = self.build_loss(f"they get no answer from {', '.join(names[:MAX_LISTED_CLIENTS])}")
             elif self._changed_window in indices:

@@ -386,6 +386,12 @@ class Departed(Message):
     detail: str
 
 
+class LeavePostponed(Message):
+    """The announced departure waits for the commit of the sealed windows, which end with `last_step`."""
+
+    last_step: int
+
+
 ClientEvent = (
     SumKey | Inventory | InputOutlier | ValidationReply | Leave | ReturnRequest | DatasetLoaded | Problem
 )
@@ -393,7 +399,14 @@ WindowReply = ActivationRows | ForwardReply | BackwardReply | UnreadableSamples
 PacedReply = ActivationRows | ForwardReply | BackwardReply | ValidationReply
 ClientMessage = Hello | Heartbeat | Join | Pong | UploadOffer | CancelUploads | WindowReply | ClientEvent
 ControlRequest = (
-    Heartbeat | SumKeyRequest | InventoryRequest | ValidationRequest | ReturnOffer | RowsWithdrawn | Departed
+    Heartbeat
+    | SumKeyRequest
+    | InventoryRequest
+    | ValidationRequest
+    | ReturnOffer
+    | RowsWithdrawn
+    | Departed
+    | LeavePostponed
 )
 GatewayMessage = (
     Heartbeat
