@@ -40,6 +40,9 @@ class Client:
     def send(self, replica, message):
         self.sent_messages.append(message)
 
+    def get_time(self):
+        return 0.0
+
     def schedule_job(self, priority, job):
         self.jobs.append(job)
 

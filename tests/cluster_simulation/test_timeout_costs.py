@@ -11,6 +11,7 @@ from gpsl.protocol import operator_messages as api
 from gpsl.settings import ClusterSettings, RunSettings, TrainingSettings
 from tests.cluster_simulation import simulation as simulation_module
 from tests.cluster_simulation import worker
+from tests.cluster_simulation.client import ClientProcess
 from tests.cluster_simulation.faults import ClusterFaultInjector
 from tests.cluster_simulation.simulation import run_scenario
 from tests.cluster_simulation.test_liveness import SCENARIO, disable_logging  # noqa: F401
@@ -157,3 +158,30 @@ def test_client_that_never_validates_costs_at_most_two_timeouts_in_an_epoch(
         early_stopping_evaluations=100,
     )
     assert [may_return for _, may_return in departures] == expected_returns
+
+
+@pytest.mark.parametrize(
+    ("is_blocked_by_pass", "expected_returns"), [(True, [True, False]), (False, [True] * 4)]
+)
+def test_silent_client_stops_returning_only_if_its_own_pass_blocks_it(
+    monkeypatch, is_blocked_by_pass, expected_returns
+):
+    """Client 2 is silent for 4.5 s from its first forward pass after each of 4 returns."""
+    run_forward, pause_times = worker.HashWorker.run_forward, []
+
+    def pause_in_forward(self, job):
+        if self._index == 2 and len(pause_times) < 4:
+            process = self._client.process
+            pause_times.append(process.get_time())
+            process.paused_until, self._client.disturbed_until = pause_times[-1] + 4.5, float("inf")
+            while True:
+                yield  # Its departure cancels the pass.
+        return (yield from run_forward(self, job))
+
+    monkeypatch.setattr(worker.HashWorker, "run_forward", pause_in_forward)
+    if is_blocked_by_pass:
+        monkeypatch.setattr(
+            ClientProcess, "get_time", lambda self: max(self._scheduler.now, self.paused_until)
+        )
+    departures = run_with_repeated_hangs(lambda _: False, lambda _: False)
+    assert departures == [("no_contact", may_return) for may_return in expected_returns]

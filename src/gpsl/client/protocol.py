@@ -125,6 +125,7 @@ class ClientProtocol:
         """The last ones that the session was sent. The gateway does not repeat them."""
         self._window_weights: dict[int, tuple[memoryview, bytes]] = {}
         """Nor those of each uncommitted window."""
+        self._blocked_s = 0.0
         self._is_leaving = False
         self._has_failed = False
 
@@ -394,7 +395,8 @@ class ClientProtocol:
             # A late `Leave` would void the next epoch's opening, again and again. The client has departed
             # already, or it is deferred and the leader departs it on this problem.
             raise DataError(SAMPLE_LIST_CHANGED) from error
-        return wire.ReturnRequest()
+        blocked_s, self._blocked_s = self._blocked_s, 0.0
+        return wire.ReturnRequest(blocked_s)
 
     def _schedule(
         self,
@@ -409,7 +411,12 @@ class ClientProtocol:
         def run_job() -> Iterator[None]:
             try:
                 while self.announcement is announcement and is_current():
-                    next(computation)
+                    started_at = self._environment.get_time()
+                    try:
+                        next(computation)
+                    finally:
+                        if priority != _CONTROL_PRIORITY:
+                            self._blocked_s = max(self._blocked_s, self._environment.get_time() - started_at)
                     yield
             except StopIteration as result:
                 self._send_reply(result.value, is_paced, omitted_rows)

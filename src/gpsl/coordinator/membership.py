@@ -44,6 +44,8 @@ class Membership:
         choose the client again, so it waits for the epoch after."""
         self.outage_clients: set[int] = set()
         """The clients whose last problem was an outage."""
+        self.blocked_clients: set[int] = set()
+        """The clients whose own pass, and not an outage, has kept them silent before their last return."""
         self.presence = Presence(run, proposer, sessions)
         self._unrecorded_counts: dict[int, int] = {}
         self._run = run
@@ -98,6 +100,7 @@ class Membership:
             departures.append(
                 build_departure(run, client, reason, may_return, detail, sample_counts.get(client))
             )
+            self.blocked_clients.discard(client)
             if reason in ("no_contact", "accepted"):
                 self.presence.offline_clients.add(client)
         self._changes.propose_change(
@@ -243,6 +246,8 @@ class Membership:
         run = self._run
         if reason in ("accepted", "announced") and not run.is_present(client):
             return run.departures[client].may_return
+        if reason in ("no_contact", "accepted") and client in self.blocked_clients:
+            reason = "no_progress"
         if reason == "no_progress" or (reason == "accepted" and client in self._sessions):
             has_defect = client in self.problems and client not in self.outage_clients
             return not (has_defect or (run.epoch and client in run.epoch.returned_clients))

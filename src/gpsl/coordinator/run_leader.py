@@ -459,6 +459,8 @@ class RunLeader:
                 timeout_s = self._run.settings.cluster.departure_timeout_s
                 self.membership.timers.record_load(client, event.duration_s, timeout_s)
             case wire.ReturnRequest():
+                if event.blocked_s >= self._run.settings.cluster.departure_timeout_s:
+                    self.membership.blocked_clients.add(client)
                 self.membership.request_return(client)
             case wire.Problem() if event.detail == SAMPLE_LIST_CHANGED and client in self._run.deferrals:
                 self._handle_client_event(client, wire.Leave("sample_list_changed"))

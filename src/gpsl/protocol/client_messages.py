@@ -211,6 +211,9 @@ class Leave(Message):
 class ReturnRequest(Message):
     """The answer to `ReturnOffer`: the client has the sample list and can serve again."""
 
+    blocked_s: float = 0.0
+    """The longest time that a pass has blocked the client's event loop since its last `ReturnRequest`."""
+
 
 class DatasetLoaded(Message):
     """Loads of datasets or samples have returned. They block the heartbeats. This needs no session."""
