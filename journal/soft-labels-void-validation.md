@@ -7,13 +7,16 @@ samples and no error.
 
 **Cause.** A run had one layout of labels, and every client's validation reply differed from it.
 
-**Fix.** The trainer decodes each client's validation labels with their own type. Once all clients have replied, the type of most
-clients is pooled, so the order of the replies does not matter. Any other client is named, and counts as failed. The check before
-the first step has only training labels, so it tolerates a metric's `RuntimeError` if they may be soft. A result without samples records a client's error.
+**Fix.** If the training labels are floating-point vectors, validation labels may be int64 class indices. Once all clients have replied,
+one type is pooled: that of the training labels if any client has it. Any other client is named, and counts as failed. The check before
+the first step tolerates a metric's `RuntimeError` only if the labels are distributions and the metric works on their argmax.
+A result without samples records a client's error.
+
+**Failed attempt.** Accepting any type, and pooling that of most clients. An independent check found three regressions:
+`broadcast_labels_change_loss` (`mse_loss` broadcast [N] against [N, 1]), `unusable_label_type_wins` (two clients with float64
+displaced the one with int64) and `multilabel_metric_error_accepted` (a metric that always raises passed the check).
 
 **Test.** The `label_type` tests in tests/coordinator/test_evaluation.py and tests/training/test_evaluator.py, and
-`test_metric_may_need_class_indices_*` in tests/training/test_validation_check.py.
+`test_metric_may_need_class_indices_*` and `test_metric_that_always_raises_*` in tests/training/test_validation_check.py.
 
-**Cost.** A deviating client is named at the end of the evaluation, and `gpsl client --check` prints only a note. With floating-point
-label vectors, a metric's `RuntimeError` is a warning until the first evaluation. The training labels still determine the size of a reply,
-so labels that add more than 1 MiB to one exceed its frame limit.
+**Cost.** A client with class indices among clients with soft labels is named only at the end of the evaluation.

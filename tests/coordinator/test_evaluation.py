@@ -202,7 +202,7 @@ def test_result_without_samples_names_a_cause(sample_count):
     assert "its validation samples have" in result.error if sample_count == 0 else not result.error
 
 
-OTHER_LABEL = RowType("float32", (7,))
+SOFT_LABEL, OTHER_LABEL = RowType("float32", (7,)), RowType("int64", ())
 
 
 def begin_evaluation(is_required=False):
@@ -213,6 +213,7 @@ def begin_evaluation(is_required=False):
         leader.run.checkpoints.append(leader.run.latest_checkpoint)
     evaluation = Evaluation(7, leader.run, leader.run.latest_checkpoint, leader, leader.sessions)
     evaluation._next_rows = dict.fromkeys(range(3), 0)
+    evaluation._layout = replace(evaluation._layout, label=SOFT_LABEL)
     evaluation.handle_trainer_reply(trainer.EvaluationBegun(7, memoryview(leader.weights)))
     return leader, evaluation
 
@@ -228,9 +229,9 @@ def send_row(evaluation, client, is_other_label):
 
 
 @pytest.mark.parametrize(
-    ("other_label_clients", "expected_clients"), [({0, 1, 2}, []), ({0}, [0]), ({0, 2}, [1])]
+    ("other_label_clients", "expected_clients"), [({0, 1, 2}, []), ({0}, [0]), ({0, 2}, [0, 2])]
 )
-def test_most_common_label_type_is_pooled_in_any_order_of_replies(other_label_clients, expected_clients):
+def test_one_label_type_is_pooled_in_any_order_of_replies(other_label_clients, expected_clients):
     for clients in itertools.permutations(range(3)):
         leader, evaluation = begin_evaluation()
         for client in clients:
@@ -238,6 +239,24 @@ def test_most_common_label_type_is_pooled_in_any_order_of_replies(other_label_cl
             assert not send_row(evaluation, client, client in other_label_clients)
         assert list(evaluation.check_completion()) == expected_clients
         assert leader.trainer_requests[-1] == trainer.FinishEvaluation(7, 0, expected_clients)
+
+
+@pytest.mark.parametrize(
+    ("training_label", "validation_label"),
+    [
+        (RowType("float32", ()), RowType("float32", (1,))),
+        (RowType("float32", (1,)), RowType("int64", ())),
+        (RowType("int64", ()), RowType("float64", ())),
+        (SOFT_LABEL, RowType("float32", ())),
+        (SOFT_LABEL, RowType("int64", (1,))),
+    ],
+)
+def test_other_label_type_than_class_indices_for_soft_labels_is_refused(training_label, validation_label):
+    _, evaluation = begin_evaluation()
+    evaluation._layout = replace(evaluation._layout, label=training_label)
+    layout = replace(evaluation._layout, label=validation_label)
+    rows = [memoryview(bytes(row_type.row_bytes)) for row_type in (layout.activation, layout.label)]
+    assert evaluation.handle_client_reply(0, wire.ValidationReply(7, 0, 1, *rows, layout=layout))
 
 
 def test_training_label_type_wins_a_tie():
@@ -248,12 +267,12 @@ def test_training_label_type_wins_a_tie():
 
 def test_required_evaluation_waits_until_a_deviating_label_type_is_corrected():
     leader, evaluation = begin_evaluation(is_required=True)
-    assert not any(send_row(evaluation, client, client > 0) for client in range(3))
+    assert not any(send_row(evaluation, client, client == 0) for client in range(3))
     assert "other clients have float32[7]" in evaluation.check_completion()[0]
-    assert send_row(evaluation, 0, False) and finish_evaluation(leader, evaluation) is None
-    assert not send_row(evaluation, 0, True)
+    assert send_row(evaluation, 0, True) and finish_evaluation(leader, evaluation) is None
+    assert not send_row(evaluation, 0, False)
     request = leader.trainer_requests[-1]
-    assert (request.label_type, request.is_first) == (OTHER_LABEL, True)
+    assert (request.label_type, request.is_first) == (SOFT_LABEL, True)
     assert finish_evaluation(leader, evaluation).missing_clients == []
 
 

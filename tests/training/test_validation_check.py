@@ -110,6 +110,17 @@ def test_metric_may_need_class_indices_if_the_training_labels_are_soft(monkeypat
     assert train_first_step({}).completed_steps == 1
 
 
+@pytest.mark.parametrize("row_sum", [1, 2])
+def test_metric_that_always_raises_is_refused_for_label_vectors(monkeypatch, row_sum):
+    def build_vector_batches(config):
+        return [(x, row_sum * nn.functional.one_hot(y, CLASSES).float()) for x, y in build_batches(config)]
+
+    monkeypatch.setattr("tests.training.test_trainer.build_batches", build_vector_batches)
+    monkeypatch.setattr(ValidatedTask, "compute_metrics", lambda _, outputs, __: {"x": (outputs > 0).mean()})
+    with pytest.raises(TrainerFailedError, match="validation on the first batch"):
+        train_first_step({})
+
+
 def test_metric_may_be_undefined_on_the_first_batch():
     assert train_first_step({"metric": "undefined"}).completed_steps == 1
 

@@ -154,8 +154,9 @@ def _check_client(bundle: "Bundle", settings: "RunSettings", data_dir: Path | No
     if validation:
         problems += _scan_samples("validation", validation)
         if layout and (other := validation.loader.layout) and other != layout:
-            if msgspec.structs.replace(other, label=layout.label) != layout:
-                problems.append(f"validation samples have {other}, expected activations {layout.activation}")
+            has_same_activations = msgspec.structs.replace(other, label=layout.label) == layout
+            if not (has_same_activations and layout.accepts_validation_label(other.label)):
+                problems.append(f"validation samples have {other}, expected {layout}")
             else:
                 print_lines(f"note: validation labels have type {other.label}, which all clients must share")
     if dataset is not None and (shared_keys := find_shared_samples(datasets, training_dataset, dataset)):

@@ -11,8 +11,8 @@ As in training, a burst of unreadable samples may be an outage of the client's s
 repeats the request until `departure_timeout_s` has passed. So may an empty validation set of a client that
 had one, which the result then lists as missing. No timeout runs while the run is paused.
 
-Validation labels may have another type than the training labels, as with mixup. Only labels of one type can
-be pooled, so once all clients have replied, those that deviate from the most common type count as failed.
+Validation labels may be class indices if the training labels are soft, as with mixup. Only labels of one type
+can be pooled, so once all clients have replied, those that deviate from the selected type count as failed.
 """
 
 from collections import Counter
@@ -248,11 +248,11 @@ class Evaluation:
         return next(self._iterate_pending_clients(), None) is None or self._is_expired()
 
     def _select_label_type(self) -> dict[int, str]:
-        """The type of most clients wins, then that of the training labels, then the lowest client index."""
+        """The type of the training labels wins, then that of most clients, then the lowest client index."""
         clients = sorted(self._label_types.keys() - self._get_departed_clients() - self._next_rows.keys())
         if self._pooled_label_type or not (counts := Counter(map(self._label_types.__getitem__, clients))):
             return {}
-        pooled_type = max(counts, key=lambda label: (counts[label], label == self._layout.label))
+        pooled_type = max(counts, key=lambda label: (label == self._layout.label, counts[label]))
         self._pooled_label_type = pooled_type
         problems = {
             client: f"its validation labels have type {label}, but other clients have {pooled_type}"
@@ -271,7 +271,7 @@ class Evaluation:
 
     def _get_expected_layout(self, client: int, reply: ValidationReply) -> Layout:
         label = self._pooled_label_type or self._label_types.get(client)
-        if label is None and reply.layout and not reply.layout.label.is_quantized:
+        if label is None and reply.layout and self._layout.accepts_validation_label(reply.layout.label):
             label = reply.layout.label
         return msgspec.structs.replace(self._layout, label=label or self._layout.label)
 

@@ -57,6 +57,13 @@ class Layout(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     def __str__(self) -> str:
         return f"activations {self.activation} and labels {self.label}"
 
+    def accepts_validation_label(self, label: RowType) -> bool:
+        """Return whether `label` is the training labels' type, or that of class indices for soft labels."""
+        shape = self.label.shape
+        if not (shape and "float" in self.label.dtype and label.dtype == "int64"):
+            return label == self.label
+        return (shape[0] > 1 and label.shape == shape[1:]) or (shape[-1] > 1 and label.shape == shape[:-1])
+
     @property
     def activation_gradient(self) -> RowType:
         """By default the activations' type, but gradients are too small for float16's exponent range."""

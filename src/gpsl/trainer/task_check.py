@@ -5,8 +5,9 @@ restores that instance's state of the middle step, as a new leader would, and mu
 Validation then runs on the first batch. The clients check their own passes, in `client/model_check.py`.
 """
 
+import contextlib
 import logging
-from collections.abc import Generator
+from collections.abc import Generator, Iterator
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -20,7 +21,7 @@ from gpsl.model.module_state import load_model_state
 from gpsl.model.precision import select_precision
 from gpsl.model.randomness import derive_seed, seed_generators, seed_torch
 from gpsl.model.state_codec import Snapshot, decode_state
-from gpsl.model.tensors import decode_rows, get_state_tensors, get_torch_dtype
+from gpsl.model.tensors import decode_rows, encode_tensor, get_row_type, get_state_tensors, get_torch_dtype
 from gpsl.settings import RunSettings
 from gpsl.trainer.client_guard import ClientGradientGuard, ClientParameterError
 from gpsl.trainer.cpu.fused_step import step_optimizer
@@ -36,6 +37,8 @@ STEP_COUNT = 4
 ROW_COUNT = 4
 """Few rows keep the check short for a large model. A Task that fails on them gets the whole batch."""
 _CLIENT_GRADIENT_SCALE = 0.01
+_LABEL_SUM_TOLERANCE = 0.02
+"""It covers the rounding of bfloat16."""
 
 _Results = dict[str, torch.Tensor]
 """Each step's loss and the final weights, by a description."""
@@ -103,16 +106,20 @@ class TaskCheck:
             model.preserve_shared_state(),
             convert_task_errors("validation on the first batch"),
         ):
+            activations, labels = self._select_rows(0, self.settings.training.batch_size)
             evaluator.load_state(state, self.layout)
-            evaluator.add_rows(0, *self._select_rows(0, self.settings.training.batch_size))
+            evaluator.add_rows(0, activations, labels)
             try:
-                evaluator.compute_metrics([0])
-            except (ValueError, ArithmeticError, IndexError, RuntimeError) as error:
-                # One batch may lack a class, and the metrics may need class indices instead of soft labels.
-                label = self.layout.label
-                if isinstance(error, RuntimeError) and not (label.shape and "float" in label.dtype):
-                    raise
-                logger.warning("the first batch has no validation metrics: %s", describe_exception(error))
+                _check_metrics(evaluator)
+            except RuntimeError as error:  # The metrics may need class indices instead of soft labels.
+                for indices in _iterate_class_indices(decode_rows(labels, self.layout.label)):
+                    with contextlib.suppress(Exception):
+                        evaluator.load_state(state, self.layout)
+                        evaluator.add_rows(0, activations, encode_tensor(indices), get_row_type(indices))
+                        _check_metrics(evaluator)
+                        logger.warning("the metrics need class indices: %s", describe_exception(error))
+                        return
+                raise
 
     def _train_plainly(
         self, source: SplitModel, initial_state: memoryview, row_count: int, losses: _Results
@@ -205,6 +212,22 @@ class TaskCheck:
             )
         )
         return activations.ravel().data, labels.ravel().data
+
+
+def _check_metrics(evaluator: Evaluator) -> None:
+    try:
+        evaluator.compute_metrics([0])
+    except (ValueError, ArithmeticError, IndexError) as error:  # One batch may lack a class.
+        logger.warning("the first batch has no validation metrics: %s", describe_exception(error))
+
+
+def _iterate_class_indices(labels: torch.Tensor) -> Iterator[torch.Tensor]:
+    """Yield the argmax of `labels` in their first and last dimension, if they are distributions in it."""
+    if labels.ndim > 1 and labels.is_floating_point() and labels.min() >= 0:
+        for dimension in sorted({1, labels.ndim - 1}):
+            sums = labels.double().sum(dimension)
+            if labels.shape[dimension] > 1 and (sums - 1).abs().max() <= _LABEL_SUM_TOLERANCE:
+                yield labels.argmax(dimension)
 
 
 def _copy_weights(model: SplitModel) -> _Results:

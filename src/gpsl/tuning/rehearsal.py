@@ -173,7 +173,9 @@ class LocalRun:
         weights, _ = evaluator.load_state(state, self._data.layout)
         for inputs, labels in self._data.iterate_validation_batches():
             activations = self._client_engine.run_validation(weights, inputs)
-            evaluator.add_rows(0, activations, encode_tensor(labels), get_row_type(labels))
+            if not self._data.layout.accepts_validation_label(label_type := get_row_type(labels)):
+                label_type = self._data.layout.label
+            evaluator.add_rows(0, activations, encode_tensor(labels), label_type)
         return evaluator.compute_metrics([0])[1]
 
 
