@@ -11,9 +11,12 @@ rate of 0 until its own cooldown. A division by 10 that the Task had later rever
 **Fix.** Changes by different factors in consecutive updates count as the Task's own schedule, and are not repeated. An
 increase first reverses the earlier reductions.
 
+A first version also discarded an exponential decay whose last factor a minimum had changed
+(`continuation_discards_bounded_decay`, found by the next check), and took a slow cooldown's factors as equal.
+
 The values alone cannot show whether a single reduction, or one by a constant factor, follows from `total_steps`. Those
 stay, as they do in a checkpoint of plain PyTorch.
 
-**Test.** The `cooldown` and `reversed` changes in tests/training/test_longer_horizon.py.
+**Test.** The `cooldown`, `bounded decay` and `reversed` changes in tests/training/test_longer_horizon.py.
 
 **Cost.** None.

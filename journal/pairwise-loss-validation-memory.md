@@ -15,5 +15,4 @@ first reply) and `dice_loss_taken_for_pairwise` (an image of 2B × 3B pixels). T
 
 **Test.** tests/training/test_output_shapes.py.
 
-**Cost.** Above 4,096 rows, a weighted mean is an estimate: within 1% in the test, where 1% of the rows have half or all of
-the weight. A sum or a contrastive loss has the scale of one group.
+**Cost.** Above 4,096 rows, a contrastive loss has the scale of one group. Other losses [stay pooled](grouped-loss-biases-rmse.md).

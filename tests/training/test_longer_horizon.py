@@ -60,6 +60,7 @@ SCHEDULERS = {
     "cosine": lambda optimizer, total: lr_scheduler.CosineAnnealingLR(optimizer, total, 0.001),
     "linear": lambda optimizer, total: lr_scheduler.LinearLR(optimizer, 1.0, 0.0, total - 1),
     "step": lambda optimizer, _: lr_scheduler.StepLR(optimizer, 5, 0.5),
+    "constant": lambda optimizer, _: lr_scheduler.ExponentialLR(optimizer, 1.0),
     "lambda": lambda optimizer, total: lr_scheduler.LambdaLR(optimizer, lambda step: 1 - step / total),
     "one cycle": lambda optimizer, total: lr_scheduler.OneCycleLR(optimizer, 0.1, total),
     "sequential": lambda optimizer, total: lr_scheduler.SequentialLR(
@@ -83,6 +84,8 @@ def build_scheduler(optimizer, total_steps, name, change):
         elif change == "cooldown":
             if scheduler.last_epoch >= total_steps - 4:
                 group["lr"] = 0.003 * (total_steps - 1 - scheduler.last_epoch) ** 2
+        elif change == "bounded decay":
+            group["lr"] = max(group["lr"] * 0.3, 0.001)
         elif change == "reversed":
             group["lr"] *= {2: 0.1, 8: 10.0}.get(scheduler.last_epoch, 1.0)
         elif change == "even steps":
@@ -121,7 +124,7 @@ def assert_rates_of_a_longer_run(name, change, edit_state=lambda state: state):
             assert half.optimizer.param_groups[0]["lr"] == pytest.approx(
                 factor * optimizer.param_groups[0]["lr"]
             )
-        if change in ("minimum", "cooldown"):  # Their hook assigns the rate, which a factor may not allow.
+        if change in ("minimum", "cooldown", "bounded decay"):  # A factor may refuse their assignments.
             return
         run.train_window(run.batches[:1])
         previous_total, previous_factor = total_steps, factor
@@ -135,6 +138,7 @@ def assert_rates_of_a_longer_run(name, change, edit_state=lambda state: state):
         ("cosine", "minimum"),
         ("cosine", "reversed"),
         ("step", "cooldown"),
+        ("constant", "bounded decay"),
     ],
 )
 def test_continuations_reach_the_rate_of_a_run_that_began_with_their_horizon(name, change):
@@ -146,6 +150,19 @@ def test_continuations_reach_the_rate_of_a_run_that_began_with_their_horizon(nam
 def test_merged_changes_give_the_same_rate(monkeypatch, name, change):
     monkeypatch.setattr(own_rate_changes, "MAX_CHANGES_PER_RATE", 3)
     assert_rates_of_a_longer_run(name, change)
+
+
+def test_long_linear_cooldown_is_not_repeated():
+    optimizer = torch.optim.SGD([torch.zeros(1)], 0.1)
+    changes, (group,) = own_rate_changes.OwnRateChanges(optimizer, object()), optimizer.param_groups
+    for step in range(100):
+        changes.record_rates()
+        group["lr"] = 0.1 * (1 - step / 100_000)
+        changes.record_changes(step, True)
+    group["lr"] = 0.1
+    for step in changes.list_steps():
+        changes.repeat_changes(step)
+    assert group["lr"] == 0.1
 
 
 def remove_recorded_changes(state):

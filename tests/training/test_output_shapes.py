@@ -37,6 +37,7 @@ RECIPES = {
         lambda x, y: cross_entropy(x[0] / x[1], y, weight=10.0 ** torch.arange(CLASSES)),
     ),
     "pairwise": (lambda x: x, compute_pairwise_loss),
+    "sum": (lambda x: x, lambda x, y: cross_entropy(x, y, reduction="sum")),
 }
 
 
@@ -85,6 +86,8 @@ def test_validation_loss_is_the_mean_of_a_plain_loop(recipe):
         ("flat time-major", 2100, 1e-5),
         ("flat batch-major", 2100, 1e-5),
         ("temperature", 128, 1e-5),
+        ("temperature", 2100, 1e-5),
+        ("sum", 2100, 1e-5),
     ],
 )
 def test_loss_of_sorted_clients_is_pooled_in_any_reply_order(recipe, row_count, tolerance):

@@ -41,7 +41,7 @@ from gpsl.protocol import trainer_messages as messages
 from gpsl.settings import RunSettings
 from gpsl.storage.blobs import BlobError
 from gpsl.trainer.cpu.threads import set_trainer_threads
-from gpsl.trainer.grouped_loss import MAX_GROUP_ROWS, compute_grouped_loss
+from gpsl.trainer.grouped_loss import MAX_GROUP_ROWS, compute_grouped_loss, has_superlinear_memory
 from gpsl.trainer.halves import SplitModel
 from gpsl.trainer.task_state import TaskState, create_local_objects
 from gpsl.trainer.validation_optimizers import build_validation_optimizers
@@ -272,14 +272,17 @@ class Evaluator:
         leaves, structure = tree_flatten(pooled := _concatenate_rows(parts))
         dimensions, row_count = list(map(_get_row_dimension, tree_leaves(parts[0]))), len(pooled[1])
         pairs = list(zip(leaves, dimensions, strict=True))
-        if row_count <= MAX_GROUP_ROWS or any(d is not None and x.shape[d] != row_count for x, d in pairs):
-            return float(self._task.compute_loss(*pooled))  # It may change this copy.
 
         def compute_group_loss(rows: torch.Tensor) -> float:
             group = [copy.deepcopy(x) if d is None else x.index_select(d, rows) for x, d in pairs]
             return float(self._task.compute_loss(*tree_unflatten(group, structure)))
 
-        return compute_grouped_loss(compute_group_loss, row_count)
+        if row_count > MAX_GROUP_ROWS and all(d is None or x.shape[d] == row_count for x, d in pairs):
+            if has_superlinear_memory(compute_group_loss, row_count):
+                return compute_grouped_loss(compute_group_loss, row_count)
+            self._load_variables()
+            self._seed_generators("metrics")
+        return float(self._task.compute_loss(*pooled))  # It may change this copy.
 
     def _compute_loss(self, batches: list[_Batch]) -> float:
         defined = [batch for batch in batches if not math.isnan(batch.loss)]

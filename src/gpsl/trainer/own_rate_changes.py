@@ -105,11 +105,13 @@ def _is_number(value: object) -> bool:
 
 
 def _append_change(changes: list[_Change], change: _Change) -> None:
-    if changes and changes[-1].is_of_last_update:
-        last = changes.pop()
-        has_same_factor = math.isclose(last.last_factor, change.factor, rel_tol=1e-5)
-        is_assigned_schedule = last.is_assigned_schedule or not has_same_factor
-        change = _merge_changes(last, change)._replace(is_assigned_schedule=is_assigned_schedule)
+    if changes and (last := changes[-1]).is_of_last_update:
+        # The factors of a linear cooldown over n steps differ by only 1 / n**2.
+        has_same_factor = math.isclose(last.last_factor, change.factor, rel_tol=1e-13)
+        is_exponential = not last.is_assigned_schedule and last.factor != last.last_factor
+        if has_same_factor or not is_exponential:  # An exponential decay stays if a minimum ends it.
+            is_assigned_schedule = last.is_assigned_schedule or not has_same_factor
+            change = _merge_changes(changes.pop(), change)._replace(is_assigned_schedule=is_assigned_schedule)
     elif changes and changes[-1].is_assigned_schedule:
         changes.pop()
     if len(changes) >= MAX_CHANGES_PER_RATE:
