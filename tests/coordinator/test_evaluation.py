@@ -36,6 +36,17 @@ def test_only_a_disconnected_client_of_a_finished_run_gets_a_shorter_timeout(is_
 DEPARTURE = commands.DepartClients([commands.Departure(1, "no_contact", 0, STEP_COUNT, True)])
 
 
+def test_disconnected_client_that_departs_during_an_evaluation_gets_a_shorter_timeout():
+    leader = Leader(depth=1)
+    evaluation = Evaluation(7, leader.run, leader.run.latest_checkpoint, leader, leader.sessions)
+    evaluation.handle_trainer_reply(trainer.EvaluationBegun(7, memoryview(leader.weights)))
+    send_reply(evaluation, 0)
+    leader.now = DISCONNECTED_TIMEOUT_S + 1
+    assert finish_evaluation(leader, evaluation) is None
+    leader.run.apply_command(DEPARTURE, b"")
+    assert finish_evaluation(leader, evaluation).missing_clients == [1]
+
+
 def begin_required_evaluation():
     """Return the leader and an evaluation that client 0 has completed."""
     leader = Leader(depth=1)

@@ -110,6 +110,27 @@ def test_exclusion_of_an_absent_client_discards_the_inherited_windows(change):
     assert run.state.departures[1].dropped_samples and run.state.discarded_sample_count == 64
 
 
+@pytest.mark.parametrize("has_run_leader", [False, True])
+def test_revocation_applies_at_once_and_discards_the_inherited_windows(has_run_leader):
+    run = RecordedRun([400] * 3, batch_size=8).commit_windows(2)
+    proposer, leader = upgrade_recorded_run(run), MagicMock(pipeline=None)
+    leader.changes = RowChanges(run.state, proposer, leader, lambda: 0.0)
+    assert send_request(proposer, api.RevokeClient("clinic-1"), leader if has_run_leader else None) is None
+    assert run.state.departures[1].reason == "revoked" and not run.cluster.clients[1].serials
+    assert run.state.discarded_sample_count == 64 and not run.state.sealed_windows
+
+
+@pytest.mark.parametrize(("max_steps", "is_repeatable"), [(12, False), (16, False), (17, True)])
+def test_refusal_advises_a_repetition_only_if_max_steps_exceeds_the_inherited_windows(
+    max_steps, is_repeatable
+):
+    run = RecordedRun([400, 400], batch_size=8).commit_windows(2)
+    run.append(PauseRun(8))
+    message = str(send_request(upgrade_recorded_run(run), api.ContinueRun(b"id", None, max_steps)))
+    assert ("repeat this command" in message) == is_repeatable
+    assert ("only if it trains to step 16" in message) != is_repeatable
+
+
 def test_skip_is_reverted_before_the_end_of_client_training():
     run = RecordedRun([400, 400], batch_size=8)
     run.schedules[1] = replace(run.state.schedule, trains_client=False)

@@ -43,14 +43,29 @@ def get_last_sealed_step(run: RunState) -> int:
 def build_discard_error(run: RunState, change: str, alternative: str) -> GpslError:
     """Return the refusal of a `change` that discards nothing once the inherited windows have committed."""
     last_step = get_last_sealed_step(run)
-    command = f"`gpsl run resume --pause-at {last_step}`"
-    if run.is_finished:  # It has stopped early.
-        command = f"`gpsl run continue` without options and then {command}"
     return GpslError(
         f"gpsl 0.3.0 may have read the gradient sums of steps {run.step_count + 1} to {last_step}, so "
-        f"{change} would discard their samples; train them with {command}, "
+        f"{change} would discard their samples; train them with {_format_resume_command(run)}, "
         f"wait for the pause, and repeat this command. {alternative}"
     )
+
+
+def build_max_steps_error(run: RunState, max_steps: int, alternative: str) -> GpslError:
+    """Return the refusal of a `max_steps` that leaves no step after the inherited windows."""
+    last_step = get_last_sealed_step(run)
+    return GpslError(
+        f"gpsl 0.3.0 may have read the gradient sums of steps {run.step_count + 1} to {last_step}, so "
+        f"max_steps = {max_steps} would discard their samples; the run keeps them only if it trains to "
+        f"step {last_step}. To end it there, train with {_format_resume_command(run)}, wait for the pause, "
+        f"and use `gpsl run stop`. {alternative}"
+    )
+
+
+def _format_resume_command(run: RunState) -> str:
+    command = f"`gpsl run resume --pause-at {get_last_sealed_step(run)}`"
+    if run.is_finished:  # It has stopped early.
+        return f"`gpsl run continue` without options and then {command}"
+    return command
 
 
 def _list_skipped_windows(run: RunState) -> list[int]:
