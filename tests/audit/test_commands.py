@@ -12,6 +12,7 @@ import typer
 from typer.testing import CliRunner
 
 from gpsl.cli.audit import run_audit, write_report
+from gpsl.client.records import write_previous_run_id
 from gpsl.client.sample_list import SampleList
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
@@ -191,3 +192,48 @@ def test_live_ledger_must_have_the_commits_that_clients_saw_before_the_audit(tmp
         outcome = invoke_command("audit", "--bundle", tmp_path, "--records", tmp_path / "records")
     assert outcome.exit_code == is_ledger_restored, outcome.output
     assert ("saw 2 commits that the cluster's ledger lacks" in outcome.output) == is_ledger_restored
+
+
+def audit_live_ledger(directory, entries, during_read=lambda: None, options=()):
+    async def read_ledger():
+        during_read()
+        return entries
+
+    with mock.patch("gpsl.cli.audit.load_operator", return_value=mock.Mock(read_ledger=read_ledger)):
+        return invoke_command("audit", "--bundle", directory, "--records", directory / "records", *options)
+
+
+@pytest.mark.parametrize("case", ["lost", "in ledger", "other cluster", "started during audit"])
+def test_live_ledger_must_have_the_next_run_that_clients_saw_before_the_audit(tmp_path, case):
+    first = RecordedRun(COUNTS, 16).commit_windows()
+    first.write_files(tmp_path)
+    second = RecordedRun(COUNTS, 16, previous=first).commit_windows(1)
+
+    def write_second_run():
+        second.write_files(tmp_path)
+        previous_run_id = bytes(16) if case == "other cluster" else first.run_id
+        write_previous_run_id(second.get_run_directory(tmp_path, 0), previous_run_id)
+
+    if case != "started during audit":
+        write_second_run()
+    entries, options = (
+        (second.entries, ["--run-id", first.run_id.hex()]) if case == "in ledger" else (first.entries, [])
+    )
+    outcome = audit_live_ledger(tmp_path, entries, write_second_run, options)
+    assert outcome.exit_code == (case == "lost"), outcome.output
+    assert (f"the next run {second.run_id.hex()}" in outcome.output) == (case == "lost")
+
+
+@pytest.mark.parametrize("is_continuation_lost", [True, False])
+def test_finished_run_may_be_continued_during_the_audit(tmp_path, is_continuation_lost):
+    run = RecordedRun(COUNTS, 16, max_steps=8).commit_windows()
+    entries = list(run.entries)
+    run.write_files(tmp_path)
+    run.append(commands.ContinueRun(b"id", 1, 16, 16, 1.0, False))
+    run.training = run.state.settings.training
+    run.commit_windows()
+    if is_continuation_lost:
+        run.write_files(tmp_path)
+    outcome = audit_live_ledger(tmp_path, entries, lambda: run.write_files(tmp_path))
+    assert outcome.exit_code == is_continuation_lost, outcome.output
+    assert ("saw 2 commits that the cluster's ledger lacks" in outcome.output) == is_continuation_lost

@@ -66,9 +66,14 @@ def start_worker(directory, epochs=1, syncs_records=False, salt=b"secret", **tas
     settings = RunSettings(training, task={"classes": CLASSES})
     engine = ClientEngine(settings, torch.device("cpu"))
     vars(engine.task).update(task_methods)
-    announcement = SimpleNamespace(run_id=bytes(16), client_index=0)
+    announcement = SimpleNamespace(run_id=bytes(16), client_index=0, previous_run_id=b"\x01")
     context = ClientContext("North", 0, directory)
     return ClientWorker(engine, announcement, context, directory, directory / "records", salt, syncs_records)
+
+
+def test_records_name_the_previous_run(tmp_path):
+    start_worker(tmp_path)
+    assert (tmp_path / "records" / bytes(16).hex() / "previous-run-01").is_file()
 
 
 def commit_allocation(worker):

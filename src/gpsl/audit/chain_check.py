@@ -1,6 +1,7 @@
 """Checks P3: each client's chain against the ledger's, and the weights that the client received."""
 
 import contextlib
+import os
 from collections.abc import Mapping
 from pathlib import Path
 
@@ -8,7 +9,7 @@ import numpy as np
 
 from gpsl.audit.history import History
 from gpsl.audit.result import Findings
-from gpsl.client.records import CHAIN_FILE_NAME, SampleRecord
+from gpsl.client.records import CHAIN_FILE_NAME, SampleRecord, get_previous_run_path
 from gpsl.ledger.chain import LINK_BYTES, MAGIC, count_valid_links, decode_links
 
 
@@ -22,9 +23,18 @@ def measure_chain_sizes(records_directory: Path) -> dict[Path, int]:
 
 
 class ChainCheck:
-    def __init__(self, history: History, findings: Findings, earlier_chain_sizes: Mapping[Path, int]) -> None:
-        """`earlier_chain_sizes` were measured before the ledger was read, so it must have those links."""
-        self._earlier_chain_sizes = earlier_chain_sizes
+    def __init__(
+        self, history: History, findings: Findings, earlier_chain_sizes: Mapping[Path, int] | None
+    ) -> None:
+        """`earlier_chain_sizes` were measured before the ledger was read, so it must have those links.
+
+        They are None unless the ledger is a live cluster's, whose run may be continued during the audit.
+        """
+        self._earlier_chain_sizes = earlier_chain_sizes or {}
+        self._may_continue = earlier_chain_sizes is not None and not (
+            history.is_stopped or history.abandonment
+        )
+        self._is_final = history.is_finished and not self._may_continue
         self.chain_count = 0
         self._findings = findings
         self._history = history
@@ -42,13 +52,26 @@ class ChainCheck:
             self._findings.add_missing_evidence(f"cannot read the records of client {name!r}: {error}")
             return 0
 
+    def check_lost_runs(self) -> None:
+        """Report each run with commits that follows this one, which must be the ledger's last."""
+        lost_runs: dict[str, str] = {}
+        for path, size in sorted(self._earlier_chain_sizes.items()):
+            marker_path = get_previous_run_path(path.parent, self._history.run_id)
+            if size >= len(MAGIC) + 2 * LINK_BYTES and os.path.exists(marker_path):
+                lost_runs.setdefault(path.parent.name, path.parent.parent.name)
+        for run_id, name in lost_runs.items():
+            self._findings.add_violation(
+                "P3",
+                f"client {name!r} saw commits of the next run {run_id}, which the cluster's ledger lacks",
+            )
+
     def _check_chain(self, name: str, path: Path) -> int:
         content = path.read_bytes() if path.is_file() else b""
         if not content.startswith(MAGIC):
             return 0
         self.chain_count += 1
         links = content[len(MAGIC) : len(content) - (len(content) - len(MAGIC)) % LINK_BYTES]
-        if not self._history.is_finished:
+        if not self._is_final:
             self._check_lost_commits(name, content[len(MAGIC) : self._earlier_chain_sizes.get(path, 0)])
         if not self._links.startswith(links[: len(self._links)]):
             self._report_difference(name, links)
@@ -61,16 +84,19 @@ class ChainCheck:
         digests, planned = self._weights_digests, self._planned_versions
         for record in records:
             version = record.weights_version
-            if version >= record.link_count or (version >= len(digests) and self._history.is_finished):
+            has_known_plan = not self._may_be_replanned(record)
+            if version >= record.link_count or (version >= len(digests) and self._is_final):
                 problem = "before its commit"
             elif (
-                record.window < len(planned)
+                has_known_plan
+                and record.window < len(planned)
                 and version != planned[record.window]
                 and not self._was_discarded(record)
             ):
                 problem = f"instead of version {planned[record.window]}"
             elif (
-                record.window >= len(planned) > 0
+                has_known_plan
+                and record.window >= len(planned) > 0
                 and version <= len(self._history.commits)
                 and not self._was_discarded(record)
             ):
@@ -82,6 +108,11 @@ class ChainCheck:
             findings.add_violation(
                 "P3", f"for window {record.window}, client {name!r} received version {version} {problem}"
             )
+
+    def _may_be_replanned(self, record: SampleRecord) -> bool:
+        """Return whether a continuation after the ledger's last commit may have planned `record`."""
+        commit_count = len(self._history.commits)
+        return self._may_continue and record.window >= commit_count and record.link_count > commit_count
 
     def _was_discarded(self, record: SampleRecord) -> bool:
         """Return whether `record` is of an obsolete attempt on a plan that a continuation replaced."""
@@ -113,7 +144,7 @@ class ChainCheck:
 
     def _extend_chain(self, name: str, links: bytes) -> None:
         valid_count = count_valid_links(self._links[-32:] or self._history.run_id, links)
-        if valid_count and self._history.is_finished:
+        if valid_count and self._is_final:
             self._findings.add_violation(
                 "P3", f"client {name!r} saw {valid_count} commits after the last one of the finished run"
             )

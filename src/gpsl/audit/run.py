@@ -48,10 +48,14 @@ def audit_entries(
     `earlier_chain_sizes` is the result of `measure_chain_sizes` from before `entries` were read.
     """
     findings = Findings()
-    history = replay_run(extract_run(entries, run_id, findings), findings)
+    log = extract_run(entries, run_id, findings)
+    history, is_last_run = replay_run(log, findings), log.successor is None
+    del log  # The decoded commands of a long run take much memory.
     if not (history.commits or history.abandonment):
         findings.add_missing_evidence("no step has committed")
-    chains, samples = ChainCheck(history, findings, earlier_chain_sizes or {}), SampleCheck(history, findings)
+    chains, samples = ChainCheck(history, findings, earlier_chain_sizes), SampleCheck(history, findings)
+    if is_last_run:
+        chains.check_lost_runs()
     names, directories = history.client_names, None
     link_counts = [0] * len(names)
     if records_directory:

@@ -4,6 +4,7 @@ A records directory has one subdirectory for each run, named by the run id in he
 - `chain`: the commits that the client saw (`gpsl.ledger.chain`).
 - `samples-NNNNNN`: one file for each start of the client, with a `RecordsHeader` and then `SampleRecord`s,
   framed by `gpsl.storage.records`. Format 1 lacks the last three fields of a record.
+- `previous-run-ID`: an empty file that names the run before this one in the ledger, if any.
 - `gradient-windows`, of 0.3.0 only: ignored.
 - `withdrawal-STEP-PLANNED_STEPS-ATTEMPT`: an empty file for each `Withdrawal` that the client was told of.
 
@@ -136,6 +137,15 @@ def merge_revisions(records: Iterable[SampleRecord], withdrawals: Sequence[Withd
         for _, kinds in sorted(parts.items())
     )
     return [record for record in merged if record.offsets or not record.revision]
+
+
+def get_previous_run_path(run_directory: Path, previous_run_id: bytes) -> Path:
+    return run_directory / f"previous-run-{previous_run_id.hex()}"
+
+
+def write_previous_run_id(run_directory: Path, previous_run_id: bytes) -> None:
+    if previous_run_id and not (path := get_previous_run_path(run_directory, previous_run_id)).exists():
+        path.touch()
 
 
 def write_withdrawal(run_directory: Path, withdrawal: Withdrawal) -> None:

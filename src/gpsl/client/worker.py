@@ -31,6 +31,7 @@ from gpsl.client.records import (
     RecordWriter,
     SampleRecord,
     restore_run_directory,
+    write_previous_run_id,
     write_withdrawal,
 )
 from gpsl.client.row_mapping import collect_dataset_ids
@@ -160,6 +161,8 @@ class ClientWorker:
     ) -> None:
         self._run_directory = run_directory = records_directory / announcement.run_id.hex()
         run_directory.mkdir(parents=True, exist_ok=True)
+        self._previous_run_id = announcement.previous_run_id
+        write_previous_run_id(run_directory, self._previous_run_id)  # Opening the chain syncs the directory.
         self.fingerprint = engine.fingerprint
         self.chain = ChainFile(run_directory / CHAIN_FILE_NAME, is_writable=True, is_synced=syncs_records)
         self.chain.truncate_invalid_suffix(announcement.run_id)
@@ -259,6 +262,7 @@ class ClientWorker:
     def _restore_records(self) -> None:
         if not (self._run_directory / CHAIN_FILE_NAME).exists():
             self.chain = restore_run_directory(self._run_directory, self.chain, self._syncs_records)
+            write_previous_run_id(self._run_directory, self._previous_run_id)
 
     def run_forward(self, job: WindowJob) -> Generator[None, None, _ForwardOutcome]:
         """Decoding may start at once. The rest runs when the generator does."""

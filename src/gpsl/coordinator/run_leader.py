@@ -100,10 +100,17 @@ class RunLeader:
         environment.write_links(run.run_id, 0, b"")  # The gateways open the chain, and cannot create it.
         fingerprint = prepared.definition_digest or prepared.fingerprint
         settings = msgspec.structs.replace(run.settings, has_first_read_order=prepared.has_first_read_order)
+        past_runs = proposer.proposed.past_runs
         broadcast_command(
             environment,
             local.Leadership(
-                proposer.term, run.run_id, settings, fingerprint, run.link_count, prepared.task_digest
+                proposer.term,
+                run.run_id,
+                settings,
+                fingerprint,
+                run.link_count,
+                prepared.task_digest,
+                past_runs[-1].run_id if past_runs else b"",
             ),
         )
 

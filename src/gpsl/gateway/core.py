@@ -296,6 +296,7 @@ class Gateway:
                     peer.client,
                     self._chain.link_count,
                     task_digest=leadership.task_digest,
+                    previous_run_id=leadership.previous_run_id,
                 )
             )
 

@@ -250,6 +250,8 @@ class Announcement(Message):
     link_count: int
     task_digest: str = ""
     """See `Build`. A client's own files need not have it."""
+    previous_run_id: bytes = b""
+    """The run before this one in the ledger, if any. The client records it for the audit."""
 
     @property
     def task_key(self) -> object:

@@ -32,6 +32,7 @@ class Leadership(Message):
     fingerprint: bytes
     link_count: int
     task_digest: str = ""
+    previous_run_id: bytes = b""
 
 
 class SettingsChanged(Message):
