@@ -7,7 +7,7 @@ Case `flattened_time_major_loss`, found by an independent check of validation.
 **Cause.** The batches were concatenated along dimension 0, so outputs met other samples' labels.
 
 **Fix.** A pass on copies of the first sample shows whether its rows are strided. If so, the batches are joined for each time
-step. An output whose noise in evaluation mode hides that sample still counts as batch-major.
+step. [Random outputs](random-flattened-output-loss.md) needed another comparison.
 
 **Test.** tests/training/test_output_shapes.py.
 

@@ -32,6 +32,10 @@ RECIPES = {
         lambda x: torch.stack([x, 2 * x], 1).flatten(0, 1),
         lambda x, y: cross_entropy(x, y.repeat_interleave(2)),
     ),
+    "noisy flat time-major": (
+        lambda x: torch.cat([x.repeat(8, 1), 100 * torch.randn(8 * len(x), 1)], 1),
+        lambda x, y: cross_entropy(x[:, :-1], y.repeat(8)),
+    ),
     "temperature": (
         lambda x: (x, torch.tensor(2.0)),
         lambda x, y: cross_entropy(x[0] / x[1], y, weight=10.0 ** torch.arange(CLASSES)),
@@ -85,6 +89,7 @@ def test_validation_loss_is_the_mean_of_a_plain_loop(recipe):
         ("pair", 2100, 1e-5),
         ("flat time-major", 2100, 1e-5),
         ("flat batch-major", 2100, 1e-5),
+        ("noisy flat time-major", 128, 1e-5),
         ("temperature", 128, 1e-5),
         ("temperature", 2100, 1e-5),
         ("sum", 2100, 1e-5),
@@ -188,6 +193,7 @@ FORWARD_FUNCTIONS = {
     "causal in training": lambda x, dropout: dropout(x.cumsum(0) if dropout.training else x),
     "causal indices with noise": lambda x, dropout: (x > 0).cumsum(0) + torch.randn_like(x),
     "swap noise": lambda x, dropout: torch.where(dropout(torch.ones_like(x)) > 0, x, x.roll(1, 0)),
+    "bfloat16 rounding": lambda x, dropout: (x.bfloat16() + x.max() - x.max()).float(),
     "Poisson noise": lambda x, dropout: torch.poisson(5 * x.abs()),
     "dropout of selected elements": lambda x, dropout: x.masked_scatter(x > 0, dropout(x[x > 0])),
 }
@@ -238,6 +244,11 @@ def test_causal_mixing_and_mixing_by_a_dropout_mask_are_refused(name):
 def test_previous_row_may_shift_the_random_numbers(name):
     model = check_forward_function(name)
     assert all(layer.training and not layer._forward_hooks for layer in model.modules())
+
+
+@pytest.mark.xfail(strict=True, raises=TaskError, reason="the tolerance is below the rounding of bfloat16")
+def test_rounding_that_depends_on_the_batch_is_no_mixing():
+    assert check_forward_function("bfloat16 rounding").training
 
 
 class RecurrentEncoder(nn.Module):

@@ -228,15 +228,25 @@ class Evaluator:
             return dimensions
         other_count = 3 if row_count == 2 else 2
         with contextlib.suppress(Exception):  # The model may need a full batch.
-            other_leaves = tree_leaves(self._run_model(torch.cat([row] * other_count)))
-            for index, (leaf, other) in enumerate(list(zip(leaves, other_leaves, strict=True))):
+            noise = torch.randn(row.shape, generator=torch.Generator().manual_seed(0), device="cpu").to(row)
+            results = []
+            for later_row in (row, row + noise * (1 + row.abs())):
+                self._seed_generators("layout")
+                results.append(
+                    tree_leaves(self._run_model(torch.cat([row] + [later_row] * (other_count - 1))))
+                )
+            for index, (leaf, other, changed) in enumerate(list(zip(leaves, *results, strict=True))):
                 if leaf is not None and leaf.shape[:1] == other.shape[:1]:
                     lengths, counts = (
                         list(zip(leaf.shape, other.shape, strict=False)),
                         (row_count, other_count),
                     )
                     dimensions[index] = lengths.index(counts) if counts in lengths else None
-                elif leaf is not None and _is_flattened_time_major(leaf, row_count, other, other_count):
+                elif (
+                    leaf is not None
+                    and len(leaf) * other_count == len(other) * row_count
+                    and _is_flattened_time_major(other, changed, other_count)
+                ):
                     dimensions[index] = _FLATTENED_TIME_MAJOR
         return dimensions
 
@@ -385,16 +395,13 @@ def _has_only_leading_rows(output: torch.Tensor, row_count: int) -> bool:
     return output.shape[:1] == (row_count,) and row_count not in output.shape[1:]
 
 
-def _is_flattened_time_major(
-    output: torch.Tensor, row_count: int, other: torch.Tensor, other_count: int
-) -> bool:
-    """`other` is the output for `other_count` copies of the first sample. Find that sample in `output`."""
-    length = len(output) // row_count
-    if length < 2 or (len(output), len(other)) != (length * row_count, length * other_count):
+def _is_flattened_time_major(output: torch.Tensor, changed: torch.Tensor, row_count: int) -> bool:
+    """The passes share their random numbers and only their first sample. Find its rows, which are equal."""
+    length, remainder = divmod(len(output), row_count)
+    if length < 2 or remainder or output.shape != changed.shape:
         return False
-    strided = (output[::row_count].double() - other[::other_count].double()).nan_to_num(0, 1, 1)
-    contiguous = (output[:length].double() - other[-length:].double()).nan_to_num(0, 1, 1)
-    return bool(2 * strided.norm() < contiguous.norm())
+    difference = (output.double() - changed.double()).nan_to_num(0, 1, 1)
+    return bool(2 * difference[::row_count].norm() < difference[:length].norm())
 
 
 def _has_varying_batch_value(batches: list[_Batch]) -> bool:
