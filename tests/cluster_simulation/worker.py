@@ -98,6 +98,9 @@ class HashWorker:
             gradient = math.nan
         return wire.BackwardReply(job.request_key, model.encode_values(gradient))
 
+    def check_validation_dataset(self):
+        """The simulated validation set always loads. A defect fails only its pass."""
+
     def run_validation(self, request):
         yield
         if self._client.defect == "exception":

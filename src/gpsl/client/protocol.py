@@ -80,6 +80,7 @@ class Worker(Protocol):
     def run_backward(
         self, job: WindowJob, gradient_parts: deque[memoryview]
     ) -> Generator[None, None, wire.ClientMessage]: ...
+    def check_validation_dataset(self) -> None: ...
     def run_validation(
         self, request: wire.ValidationRequest
     ) -> Generator[None, None, wire.ClientMessage]: ...
@@ -395,6 +396,8 @@ class ClientProtocol:
             # A late `Leave` would void the next epoch's opening, again and again. The client has departed
             # already, or it is deferred and the leader departs it on this problem.
             raise DataError(SAMPLE_LIST_CHANGED) from error
+        if offer.requires_validation:
+            worker.check_validation_dataset()
         blocked_s, self._blocked_s = self._blocked_s, 0.0
         return wire.ReturnRequest(blocked_s)
 

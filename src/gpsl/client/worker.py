@@ -366,6 +366,10 @@ class ClientWorker:
         assert total is not None
         return wire.BackwardReply(job.request_key, encode_tensor(total), self._get_checksums(request, chunks))
 
+    def check_validation_dataset(self) -> None:
+        """Raise if it does not load. A loaded one is kept, so a repeated offer repeats no slow load."""
+        _ = self._validation_loader
+
     def run_validation(self, request: wire.ValidationRequest) -> Generator[None, None, wire.ValidationReply]:
         if request.first_row == 0:
             self.__dict__.pop("_validation_loader", None)

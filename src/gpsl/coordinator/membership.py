@@ -155,7 +155,12 @@ class Membership:
         """A client that the pending epoch counts on gets no offer, whose failure would discard its work."""
         is_absent = client in self._run.deferrals or not self._run.is_present(client)
         if is_absent and (allocation := self._get_returnable_allocation(client)):
-            self._sessions.send_request(client, wire.ReturnOffer(allocation))
+            # An accepted client that returns without its validation set would hold the run again.
+            departure = self._run.departures.get(client)
+            requires_validation = bool(
+                self._run.early_stopping and departure and departure.reason == "accepted"
+            )
+            self._sessions.send_request(client, wire.ReturnOffer(allocation, requires_validation))
 
     def may_refuse_return(self, client: int) -> bool:
         departure = self._run.departures.get(client)

@@ -377,6 +377,8 @@ class ValidationRequest(Message):
 
 class ReturnOffer(Message):
     allocation: Allocation
+    requires_validation: bool = False
+    """Whether the client may return only if its validation set loads."""
 
 
 class RowsWithdrawn(Message):
