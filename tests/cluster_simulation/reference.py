@@ -326,6 +326,11 @@ class ReferenceModel:
         if replans_windows:
             del self._plan[len(self.states) :]
 
+    def extend_horizon(self):
+        """After a passed trial, the client layers train in the added steps from the second window on."""
+        if not self._plan[-1][0].trains_client:
+            del self._plan[len(self.states) :]
+
     def _extend_plan(self):
         self._schedule = model.choose_schedule(self._training.seed, *self.states[-1]) or self._schedule
         version = len(self.states) - 1

@@ -61,7 +61,7 @@ class RunChecker:
         self._coverage = coverage
         self._pause_step = start.pause_step
         self.is_stopped = False
-        self._failing_window = None
+        self._failing_window, self._has_trial, self._extended_total_steps = None, False, None
         self.used_samples = {}
         """A dict, to keep the order of use."""
         self._recorded_drops = Counter()
@@ -119,7 +119,8 @@ class RunChecker:
             self.opening, self._has_membership_events = None, True
         match command:
             case commands.InitializeRun():
-                self._failing_window = get_failing_window(self._training) if command.pipeline.trial else None
+                self._has_trial = command.pipeline.trial
+                self._failing_window = get_failing_window(self._training) if self._has_trial else None
                 self._add_link(command, entry)
             case commands.RecordHoldings():
                 reports = command.sample_counts.items()
@@ -152,6 +153,7 @@ class RunChecker:
                 self._discard_samples(command.positions)
             case commands.AdmitClient():
                 self._check_admission(command)
+                self._extend_horizon(command.total_steps)
             case commands.DropMissedSamples():
                 require(
                     not self.epoch.can_restore_slots(command.client, self._scenario)
@@ -159,6 +161,7 @@ class RunChecker:
                     f"P4: {command} drops samples that could come back, or miscounts them",
                 )
             case commands.ReadmitClient():
+                self._extend_horizon(command.total_steps)
                 self._check_return(command)
             case commands.DropSamples():
                 self._check_unreadable_samples(command)
@@ -280,8 +283,10 @@ class RunChecker:
             self._check_loss(counts, {c: d for c, d in self.departures.items() if c not in counts}, {})
         self._first_sample_counts = self._first_sample_counts or self.opening.sample_counts
         self._has_membership_events |= self.opening.sample_counts != self._first_sample_counts
+        self._extended_total_steps = command.extended_total_steps
         if tail_count == 0:
             self._begin_epoch()
+            self._extend_horizon(command.extended_total_steps)
 
     def _begin_epoch(self):
         if self.epoch:
@@ -355,7 +360,7 @@ class RunChecker:
             require(distinct_count == batch_size, f"P1: a step of window {command.window} repeats a sample")
 
         remaining_count = self.epoch.count_remaining_samples()
-        if self.opening:
+        if is_boundary := bool(self.opening):
             self._coverage["boundary steps"] += 1
             expected = self.epoch.take_samples(remaining_count)
             expected += self.opening.take_samples(batch_size - remaining_count)
@@ -370,6 +375,8 @@ class RunChecker:
         has_sum = command.window in self._replies.summed_windows or not self.reference.trains_client
         require(has_sum, f"P1: window {command.window} commits without the gradients of all its clients")
         self.reference.train_window(samples, self.epoch.chunks)
+        if is_boundary:
+            self._extend_horizon(self._extended_total_steps)
         self._check_deferral_limits()
         self._add_link(command, entry)
 
@@ -440,6 +447,10 @@ class RunChecker:
     def _check_loss(self, *loss):
         violation = self._guard.find_violation(*loss)
         require(violation is None, f"drop guard: {violation}")
+
+    def _extend_horizon(self, total_steps):
+        if total_steps and self._has_trial:
+            self.reference.extend_horizon()
 
     def _check_admission(self, command):
         client, count = command.client, command.allocation.sample_count
