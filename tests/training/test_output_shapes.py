@@ -9,6 +9,7 @@ from torch import nn
 import gpsl
 from gpsl.client.engine import ClientEngine
 from gpsl.errors import GpslError, TaskError
+from gpsl.model.tensors import decode_rows
 from gpsl.settings import RunSettings, TrainingSettings
 from gpsl.trainer.grouped_loss import MAX_GROUP_ROWS, compute_grouped_loss
 from tests.training.tasks import CLASSES, CUT, ConfigurableTask
@@ -297,3 +298,28 @@ def test_pairwise_loss_of_several_rows_for_each_sample_is_grouped(monkeypatch):
     )
     monkeypatch.setattr(evaluator._task, "compute_loss", compute_loss)
     assert math.isfinite(evaluator._compute_pooled_loss(evaluator._rows[0]))
+
+
+@pytest.mark.parametrize("row_counts", [[4, 3], [1, 4, 1], [1, 1, 1], [1]])
+@pytest.mark.parametrize(
+    "recipe", ["time-major", "flat time-major", "flat batch-major", "noisy flat time-major"]
+)
+def test_layout_is_found_with_real_activations_only(recipe, row_counts):
+    def check_activations(_, arguments):
+        assert torch.isin(arguments[0], known_values).all()
+
+    run = build_run(RecipeTask, recipe=recipe)
+    run.train_window(run.batches[:1])
+    evaluator, task = run.trainer._evaluator, run.engine.task
+    model = nn.ModuleDict({"client": task.build_client_model(), "server": task.build_server_model()})
+    model.load_state_dict(run.get_weights())
+    weights, _ = evaluator.load_state(run.state, run.layout)
+    evaluator._model.register_forward_pre_hook(check_activations)
+    known_values, expected = torch.empty(0), 0
+    for (inputs, labels), count in zip(run.batches, row_counts, strict=False):
+        activations = run.engine.run_validation(weights, inputs[:count])
+        known_values = torch.cat([known_values, decode_rows(activations, run.layout.activation).flatten()])
+        evaluator.add_rows(0, activations, labels[:count].numpy().data.cast("B"))
+        loss = task.compute_loss(model.server(model.client(inputs[:count])), labels[:count])
+        expected += loss.item() * count / sum(row_counts)
+    assert evaluator.compute_metrics([0])[1]["loss"] == pytest.approx(expected, rel=1e-5)

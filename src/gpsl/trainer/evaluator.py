@@ -74,6 +74,16 @@ class _Batch(NamedTuple):
     """A tensor or a container of tensors."""
     labels: torch.Tensor
     loss: float
+
+
+class _ProvisionalBatch(NamedTuple):
+    """The model's unchanged `outputs` for `batches[position]`, whose activations all equal `row`."""
+
+    batches: list[_Batch]
+    position: int
+    row: torch.Tensor
+    outputs: Any
+    copy_count: int
     """Directly after the forward pass, or NaN if `compute_loss` raised."""
 
 
@@ -104,6 +114,8 @@ class Evaluator:
         self._layout: Layout
         self._row_dimensions: list[int | None] = []
         """Of each output tensor, or None for one without rows."""
+        self._provisional_batches: list[_ProvisionalBatch] = []
+        """While all activations are equal, `_row_dimensions` may still change."""
         self._generators = PrivateGenerators(())
 
     @functools.cached_property
@@ -153,7 +165,7 @@ class Evaluator:
     def load_state(self, state: bytes | memoryview, layout: Layout) -> tuple[memoryview, int | None]:
         """Begin an evaluation. Return its client-side weights, and their version unless it is the newest."""
         self._rows.clear()
-        self._row_dimensions = []
+        self._row_dimensions, self._provisional_batches = [], []
         self._layout, thread_count = layout, torch.get_num_threads()
         modes = {module: module.training for module in self._trained_model.modules()}
         trees = decode_state(state)
@@ -208,34 +220,55 @@ class Evaluator:
             inputs = torch.cat([batch] * copy_count).to(self._device, dtype)
             outputs = self._run_model(inputs)
             loss = self._compute_batch_loss(outputs, torch.cat([batch_labels] * copy_count))
-            leaves, structure = tree_flatten(outputs)
-            if not self._row_dimensions:
-                self._row_dimensions = self._find_row_dimensions(leaves, batch[:1].to(inputs), len(inputs))
-            pairs = itertools.zip_longest(leaves, self._row_dimensions[: len(leaves)], fillvalue=0)
-            outputs = tree_unflatten(
-                [_select_rows(*pair, len(batch), copy_count) for pair in pairs], structure
-            )
-            self._rows[client].append(_Batch(outputs, batch_labels, loss))
+            batches = self._rows[client]
+            if not self._row_dimensions or self._provisional_batches:
+                row = batch[:1].to(inputs, copy=True)
+                self._update_layout(_ProvisionalBatch(batches, len(batches), row, outputs, copy_count), batch)
+            batches.append(_Batch(self._select_outputs(outputs, len(batch), copy_count), batch_labels, loss))
+
+    def _select_outputs(self, outputs: Any, row_count: int, copy_count: int) -> Any:
+        leaves, structure = tree_flatten(outputs)
+        pairs = itertools.zip_longest(leaves, self._row_dimensions[: len(leaves)], fillvalue=0)
+        return tree_unflatten([_select_rows(*pair, row_count, copy_count) for pair in pairs], structure)
+
+    def _update_layout(self, current: _ProvisionalBatch, activations: torch.Tensor) -> None:
+        """The probe uses real activations, because other values may be outside the model's domain."""
+        earlier, row = self._provisional_batches, current.row
+        rows = torch.cat([activations.to(row), *(batch.row for batch in earlier[:1])])
+        distances = (rows - row).nan_to_num(0, 1, 1).abs().reshape(len(rows), -1).sum(1)
+        other_row = rows[int(distances.argmax())][None] if distances.any() else None
+        if other_row is not None or not earlier:
+            leaves, row_count = tree_leaves(current.outputs), len(activations) * current.copy_count
+            self._row_dimensions = self._find_row_dimensions(leaves, row, other_row, row_count)
+        if other_row is None:
+            earlier.append(current)
+            return
+        for batches, position, _, outputs, copy_count in earlier:
+            selected = self._select_outputs(outputs, len(batches[position].labels), copy_count)
+            batches[position] = batches[position]._replace(outputs=selected)
+        earlier.clear()
 
     def _run_model(self, inputs: torch.Tensor) -> Any:
         with self._evaluate_shared_modules(), select_precision(self._training, self._device):
             return tree_map(functools.partial(_convert_output, len(inputs)), self._model(inputs))
 
-    def _find_row_dimensions(self, leaves: list[Any], row: torch.Tensor, row_count: int) -> list[int | None]:
+    def _find_row_dimensions(
+        self, leaves: list[Any], row: torch.Tensor, other_row: torch.Tensor | None, row_count: int
+    ) -> list[int | None]:
         """Compare the shapes with those for another number of rows."""
         dimensions: list[int | None] = [None if x is not None and x.ndim == 0 else 0 for x in leaves]
         if len(leaves) == 1 and (leaves[0] is None or _has_only_leading_rows(leaves[0], row_count)):
             return dimensions
         other_count = 3 if row_count == 2 else 2
+
+        @functools.cache
+        def run_probe(has_other_row: bool) -> list[Any]:
+            later_row = other_row if has_other_row and other_row is not None else row
+            self._seed_generators("layout")
+            return tree_leaves(self._run_model(torch.cat([row] + [later_row] * (other_count - 1))))
+
         with contextlib.suppress(Exception):  # The model may need a full batch.
-            noise = torch.randn(row.shape, generator=torch.Generator().manual_seed(0), device="cpu").to(row)
-            results = []
-            for later_row in (row, row + noise * (1 + row.abs())):
-                self._seed_generators("layout")
-                results.append(
-                    tree_leaves(self._run_model(torch.cat([row] + [later_row] * (other_count - 1))))
-                )
-            for index, (leaf, other, changed) in enumerate(list(zip(leaves, *results, strict=True))):
+            for index, (leaf, other) in enumerate(list(zip(leaves, run_probe(False), strict=True))):
                 if leaf is not None and leaf.shape[:1] == other.shape[:1]:
                     lengths, counts = (
                         list(zip(leaf.shape, other.shape, strict=False)),
@@ -245,7 +278,9 @@ class Evaluator:
                 elif (
                     leaf is not None
                     and len(leaf) * other_count == len(other) * row_count
-                    and _is_flattened_time_major(other, changed, other_count)
+                    and _is_flattened_time_major(
+                        other, None if other_row is None else run_probe(True)[index], other_count
+                    )
                 ):
                     dimensions[index] = _FLATTENED_TIME_MAJOR
         return dimensions
@@ -395,11 +430,18 @@ def _has_only_leading_rows(output: torch.Tensor, row_count: int) -> bool:
     return output.shape[:1] == (row_count,) and row_count not in output.shape[1:]
 
 
-def _is_flattened_time_major(output: torch.Tensor, changed: torch.Tensor, row_count: int) -> bool:
-    """The passes share their random numbers and only their first sample. Find its rows, which are equal."""
+def _is_flattened_time_major(output: torch.Tensor, changed: torch.Tensor | None, row_count: int) -> bool:
+    """The passes share their random numbers and only their first sample. Find its rows, which are equal.
+
+    `output` is for `row_count` copies of one sample. If `changed` is None, compare the first two copies.
+    """
     length, remainder = divmod(len(output), row_count)
-    if length < 2 or remainder or output.shape != changed.shape:
+    if length < 2 or remainder or (changed is not None and output.shape != changed.shape):
         return False
+    if changed is None:
+        strided = (output[::row_count].double() - output[1::row_count].double()).nan_to_num(0, 1, 1)
+        contiguous = (output[:length].double() - output[length : 2 * length].double()).nan_to_num(0, 1, 1)
+        return bool(2 * strided.norm() < contiguous.norm())
     difference = (output.double() - changed.double()).nan_to_num(0, 1, 1)
     return bool(2 * difference[::row_count].norm() < difference[:length].norm())
 
