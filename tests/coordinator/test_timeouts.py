@@ -1,4 +1,5 @@
 from gpsl.coordinator.timeouts import ClientTimers
+from gpsl.ledger.commands import RecordTimers
 
 TIMEOUT_S = 30
 
@@ -40,3 +41,12 @@ def test_wait_for_the_leaders_budget_suspends_the_progress_timer():
         timers.exclude_wait(0, 1.0)
         timers.exclude_wait(1, 0.5)
     assert list(timers.find_timeouts([0, 1], 299.0)) == [1]
+
+
+def test_completed_load_reduces_the_inherited_wait_by_its_part_before_the_term():
+    for duration_s, remaining_s in [(2, 15), (12, 25), (27, 30)]:
+        timers = ClientTimers(0, RecordTimers({}, {0: 15.0}))
+        run_ticks(timers, 0, 2)
+        timers.record_load(0, duration_s, TIMEOUT_S)
+        assert not run_ticks(timers, 2, 1 + remaining_s)
+        assert run_ticks(timers, 1 + remaining_s, 3 + remaining_s)

@@ -51,6 +51,10 @@ class _TimerSet:
         self._inherited_s.pop(client, None)
         self._reset_clients.add(client)
 
+    def reduce_inherited_time(self, client: int, duration_s: float) -> None:
+        if duration_s > 0 and client in self._inherited_s:
+            self._inherited_s[client] = max(0.0, self._inherited_s[client] - duration_s)
+
     def get_elapsed_s(self, client: int, now: float) -> float:
         return now - self.start_times.get(client, now) + self._inherited_s.get(client, 0.0)
 
@@ -90,6 +94,7 @@ class ClientTimers:
         self.record_contact(client)
         excluded_s = self._excluded_load_s.get(client, 0.0)
         duration_s = min(MAX_LOAD_TIMEOUTS * timeout_s - excluded_s, duration_s)
+        self._waits.reduce_inherited_time(client, duration_s - self._elapsed_s)  # The part before this term.
         if duration_s > 0 and client in self._waits.start_times:
             self._excluded_load_s[client] = excluded_s + duration_s
             if client in self._revocable_load_s:
