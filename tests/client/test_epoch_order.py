@@ -138,7 +138,13 @@ def test_small_subset_copies_no_list_of_its_shared_base():
 
 @pytest.mark.parametrize(
     "container",
-    [list, pytest.param(deque, marks=pytest.mark.xfail(strict=True, reason="no column confirms the ids"))],
+    [
+        list,
+        pytest.param(
+            deque,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no column confirms the ids"),
+        ),
+    ],
 )
 @pytest.mark.parametrize("has_new_transform", [False, True])
 @pytest.mark.parametrize("row_count", [500, 1000])

@@ -9,7 +9,9 @@ from tests.client.test_sample_identity import Augmented, NumberedSamples, open_e
 from tests.client.test_worker import run_validation
 
 
-@pytest.mark.xfail(strict=True, reason="the wrapper hides the keys and changes the content")
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the wrapper hides the keys and changes the content"
+)
 @pytest.mark.parametrize("has_ids", [False, True])
 @pytest.mark.parametrize("is_wrapped", [False, True])
 def test_overlap_is_refused_beside_a_strong_augmentation(tmp_path, has_ids, is_wrapped):
