@@ -165,6 +165,20 @@ def test_long_linear_cooldown_is_not_repeated():
     assert group["lr"] == 0.1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="float32 rounding makes the factors differ")
+def test_exponential_decay_of_a_tensor_rate_is_repeated():
+    optimizer = torch.optim.SGD([torch.zeros(1)], torch.tensor(0.1))
+    changes, (group,) = own_rate_changes.OwnRateChanges(optimizer, object()), optimizer.param_groups
+    for step in range(70):
+        changes.record_rates()
+        group["lr"] *= 0.97
+        changes.record_changes(step, True)
+    group["lr"] = torch.tensor(0.1)
+    for step in changes.list_steps():
+        changes.repeat_changes(step)
+    assert float(group["lr"]) == pytest.approx(0.1 * 0.97**70, rel=1e-4)
+
+
 def remove_recorded_changes(state):
     snapshot = Snapshot()
     for name, tree in decode_state(state).items():

@@ -11,6 +11,7 @@ from gpsl.client.engine import ClientEngine
 from gpsl.errors import GpslError, TaskError
 from gpsl.model.tensors import decode_rows
 from gpsl.settings import RunSettings, TrainingSettings
+from gpsl.trainer.evaluator import _is_flattened_time_major
 from gpsl.trainer.grouped_loss import MAX_GROUP_ROWS, compute_grouped_loss
 from tests.training.tasks import CLASSES, CUT, ConfigurableTask
 from tests.training.test_late_changes import build_run
@@ -323,3 +324,13 @@ def test_layout_is_found_with_real_activations_only(recipe, row_counts):
         loss = task.compute_loss(model.server(model.client(inputs[:count])), labels[:count])
         expected += loss.item() * count / sum(row_counts)
     assert evaluator.compute_metrics([0])[1]["loss"] == pytest.approx(expected, rel=1e-5)
+
+
+@pytest.mark.parametrize(
+    "padding_length",
+    [2, pytest.param(10, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="half is read"))],
+)
+def test_flattened_layout_is_found_after_left_padding(padding_length):
+    output, changed = torch.zeros(2, 16, 2, 4)
+    changed[padding_length:, 1] = 1
+    assert _is_flattened_time_major(output.flatten(0, 1), changed.flatten(0, 1), 2)
