@@ -2,6 +2,7 @@
 
 import hashlib
 from dataclasses import replace
+from functools import partial
 from itertools import count
 from pathlib import Path
 from random import Random
@@ -72,6 +73,35 @@ def test_a_power_loss_at_each_operation_of_a_pack_expiry_loses_no_blob():
         cluster.check_disks()
         assert [load_blob(node.file_system, digest) for digest in digests] == [b"weights", b"state"]
     assert operation_count == 8  # Four for each blob. The pack stays.
+
+
+def test_a_power_loss_at_each_operation_of_a_pack_deletion_loses_no_blob():
+    """A pack is deleted once its blobs are released. The next pack expires in the same sweep."""
+    interrupted_paths = []
+
+    def delete_file(delete, path):
+        interrupted_paths.append(path)
+        delete(path)  # A power loss raises an exception.
+        interrupted_paths.pop()
+
+    for operation_count in count():
+        cluster = Scenario(1)
+        released_digests = cluster.commit(b"first", [b"old weights", b"old state"])
+        digests = cluster.commit(b"second", [b"weights", b"state"], released_digests)
+        node = cluster.nodes[0]
+        assert sorted(list_packs(node.file_system)) == [0, 1]
+        node.file_system.delete = partial(delete_file, node.file_system.delete)
+        node.crash_and_restart = lambda node=node: node.kill(loses_power=True)
+        node.file_system.operations_before_crash = operation_count
+        cluster.run_for(3 + 2 * SMALL_LIMITS.pack_lifetime)
+        has_crashed, node.file_system.operations_before_crash = node.process is None, None
+        cluster.wait_for_payloads([b"first", b"second"])
+        cluster.check_disks()
+        assert [load_blob(node.file_system, digest) for digest in digests] == [b"weights", b"state"]
+        assert 0 not in list_packs(node.file_system)
+        if not has_crashed:
+            break
+    assert "blobs/pack-0" in interrupted_paths
 
 
 def test_a_full_disk_only_postpones_a_pack_expiry():
