@@ -174,6 +174,26 @@ def test_loss_reads_the_scaled_rate_across_restores(task_class):
     assert_weights_close(run.train_windows(before_window=restore_state), expected)
 
 
+class LoweredLastRateTask(LastRateTask):
+    def change_loss(self, loss):
+        self.scheduler.optimizer.param_groups[0]["lr"] /= 2
+        return super().change_loss(loss) * self.scheduler.optimizer.param_groups[0]["lr"]
+
+
+class UpdatedLastRateTask(LastRateTask):
+    def change_loss(self, loss):
+        self.scheduler.optimizer.param_groups[0].update(lr=0.01)
+        return super().change_loss(loss)
+
+
+@pytest.mark.parametrize("task_class", [LoweredLastRateTask, UpdatedLastRateTask])
+def test_loss_that_changes_and_uses_a_scheduled_rate_is_refused_before_its_step_commits(task_class):
+    run = build_scaled_run(task_class)
+    with pytest.raises(TrainerFailedError, match="changed the 'lr' of parameter group 0"):
+        run.train_windows()
+    assert run.completed_steps == CHANGE_STEP - 1
+
+
 class CheckpointingTask(CountingTask):
     optimizer = scheduler = None
 
