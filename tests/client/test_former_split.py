@@ -48,7 +48,9 @@ def test_continued_run_excludes_the_borrowed_samples(tmp_path, has_ids):
     assert {numbers[row] for row in rows} == borrowed.intersection(numbers)
 
 
-@pytest.mark.xfail(strict=True, reason="0.3.0 has trained on another split in each epoch")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="0.3.0 has trained on another split in each epoch"
+)
 def test_validation_has_no_sample_that_was_trained_on_before_the_upgrade(tmp_path):
     allocation = open_epoch(worker := start_split_worker(tmp_path, True, False), 1)
     trained = set(get_numbers(request_rows(worker, allocation, range(80))))

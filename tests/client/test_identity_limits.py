@@ -19,7 +19,9 @@ from tests.client.test_sample_identity import (
 from tests.client.test_worker import run_validation, start_worker
 
 
-@pytest.mark.xfail(strict=True, reason="a new normalization changes every fingerprint")
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a new normalization changes every fingerprint"
+)
 def test_shifted_split_is_refused_beside_a_new_normalization(tmp_path):
     datasets = [NumberedSamples(range(start, 200, 2)) for start in (0, 1)]
     worker = start_split_worker(tmp_path, lambda: datasets)
@@ -29,7 +31,9 @@ def test_shifted_split_is_refused_beside_a_new_normalization(tmp_path):
         run_validation(worker)
 
 
-@pytest.mark.xfail(strict=True, reason="shared ids with uncorrelated inputs may be row numbers")
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="shared ids with uncorrelated inputs may be row numbers"
+)
 def test_initial_overlap_is_refused_beside_a_strong_augmentation(tmp_path):
     datasets = [Augmented(NumberedSamples(range(100)), 100), NumberedSamples(range(80, 120), True)]
     datasets[0].sample_ids = list(range(100))
@@ -37,7 +41,11 @@ def test_initial_overlap_is_refused_beside_a_strong_augmentation(tmp_path):
         run_validation(start_split_worker(tmp_path, lambda: datasets))
 
 
-@pytest.mark.xfail(strict=True, reason="no column shows the permutation, and every fingerprint changes")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="no column shows the permutation, and every fingerprint changes",
+)
 def test_opaque_shuffle_is_refused_beside_a_new_transform(tmp_path):
     rows = build_rows(100)
     dataset = SharedRows(deque(rows))
@@ -52,7 +60,9 @@ def test_opaque_shuffle_is_refused_beside_a_new_transform(tmp_path):
         open_epoch(worker, 1, open_epoch(worker, 0), [0])
 
 
-@pytest.mark.xfail(strict=True, reason="the dataset reaches the epoch through no attribute or closure")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the dataset reaches the epoch through no attribute or closure"
+)
 def test_global_epoch_that_changes_one_sample_keeps_its_epoch(tmp_path, monkeypatch):
     class GlobalEpochSamples(NumberedSamples):
         def __getitem__(self, index):

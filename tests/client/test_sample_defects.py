@@ -107,7 +107,7 @@ def test_label_magnitude_covers_very_sparse_labels(tmp_path, period):
     assert worker.take_inventory(wire.InventoryRequest(1, 0, None, [])).label_magnitude == 1000
 
 
-@pytest.mark.xfail(strict=True, reason="fewer than 3 of the probed labels are nonzero")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fewer than 3 of the probed labels are nonzero")
 def test_label_magnitude_covers_two_nonzero_labels(tmp_path):
     dataset = TensorDataset(torch.rand(60, IMAGE_SIZE**2), 1000.0 * (torch.arange(60) < 2))
     worker = start_worker(tmp_path, load_dataset=lambda _: dataset)

@@ -10,6 +10,7 @@ from gpsl.consensus.log_segments import LogWriter
 from gpsl.storage.files import StorageError
 from tests.consensus.replica_sets import build_addresses, build_set, complete_change
 from tests.consensus.test_replica_changes import ChangingScenario
+from tests.deterministic.checker import SafetyViolation
 from tests.deterministic.histories import (
     back_up_cluster,
     expect_exclusion,
@@ -169,7 +170,9 @@ def test_a_former_single_replica_on_an_empty_disk_recovers_from_the_added_one(mo
         cluster.wait_for_payloads(payloads)
 
 
-@pytest.mark.xfail(strict=True, reason="with its first bundle and no peer, this equals a first start")
+@pytest.mark.xfail(
+    strict=True, raises=SafetyViolation, reason="with its first bundle and no peer, this equals a first start"
+)
 def test_a_former_single_replica_on_an_empty_disk_waits_for_the_added_one(monkeypatch):
     monkeypatch.setattr(replica_set, "_check_growth", lambda *_: None)
     cluster = ChangingScenario(1)

@@ -12,7 +12,9 @@ from tests.data.test_image_files import ENCODERS, EXPECTED, HEIGHT, WIDTH, build
 
 PIXELS_8, PIXELS_12, PIXELS_16 = quantize_image(8), quantize_image(12), quantize_image(16)
 SIGNED_12 = PIXELS_12.astype(np.int16) - 2048
-UNKNOWN_WIDTH = pytest.mark.xfail(strict=True, reason="signed pixels keep the declared bits or all 16")
+UNKNOWN_WIDTH = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="signed pixels keep the declared bits or all 16"
+)
 
 
 def encode_dicom(dataset, **options):
