@@ -33,9 +33,14 @@ def main():
     group.add_argument("--replay", type=int, metavar="SEED", help="run one seed and print its events")
     parser.add_argument("--paced", action="store_true", help="send through the gateways' budgets")
     parser.add_argument("--slow-loads", action="store_true", help="add slow loads of datasets to the faults")
+    parser.add_argument("--trials", action="store_true", help="start the runs with a trial")
     parser.add_argument("--processes", type=int, default=os.cpu_count())
     arguments = parser.parse_args()
-    options = {"is_paced": arguments.paced, "has_slow_loads": arguments.slow_loads}
+    options = {
+        "is_paced": arguments.paced,
+        "has_slow_loads": arguments.slow_loads,
+        "has_trials": arguments.trials,
+    }
     if arguments.replay is not None:
         logging.basicConfig(level=logging.INFO, format="         %(message)s", stream=sys.stdout)
         run_seed(arguments.replay, is_tracing=True, **options)

@@ -79,5 +79,18 @@ def choose_schedule(seed, client_weight, server_weight):
     return None
 
 
+def get_verdict_window(training):
+    """Return the window whose update decides the run's trial, if it has one."""
+    return training.seed % 10
+
+
+def choose_verdict(training, window, completed_steps):
+    """Return what the update of `window` decides in an open trial. None leaves the trial open."""
+    if window == get_verdict_window(training):
+        return ("failed", "passed", "diverged")[training.seed // 10 % 3]
+    # The real trainer also fails a trial that is still open at the end of its planned steps.
+    return "failed" if completed_steps == training.max_steps else None
+
+
 def compute_metric(server_weight, activations, labels):
     return float(_hash_values(8, server_weight, *activations, *labels))

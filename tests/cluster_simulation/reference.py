@@ -266,6 +266,7 @@ class ReferenceModel:
         self.step_count = 0
         self.states = [initial_state or model.build_initial_state(training.seed)]
         """Indexed by weights version."""
+        self.awaits_verdict, self.verdict = False, None
         self._training = training
         self._schedule = WindowSchedule(training.window_steps, training.pipeline_depth)
         self._plan = []
@@ -319,6 +320,9 @@ class ReferenceModel:
             mean_gradient = float(np.float32(gradient / step_count))
             client_weight = model.step_client(client_weight, mean_gradient, step_count, version)
         self.states.append((client_weight, server_weight))
+        if self.awaits_verdict and (verdict := model.choose_verdict(self._training, window, self.step_count)):
+            self.awaits_verdict, self.verdict = False, verdict
+            self._schedule = WindowSchedule(self._training.window_steps, self._training.pipeline_depth)
         self._extend_plan()
 
     def continue_run(self, training, replans_windows):

@@ -14,7 +14,7 @@ from tests.cluster_simulation import model
 from tests.cluster_simulation.guard_checker import GUARDED_REASONS, GuardChecker
 from tests.cluster_simulation.reference import ReferenceEpoch, ReferenceModel, Sample
 from tests.cluster_simulation.stopping_checker import StoppingChecker
-from tests.cluster_simulation.trainer import INJECTED_ERROR, get_failing_window
+from tests.cluster_simulation.trainer import INJECTED_ERROR
 from tests.deterministic.checker import SafetyViolation
 
 TIMEOUT_REASONS = ("no_contact", "no_progress")
@@ -61,7 +61,7 @@ class RunChecker:
         self._coverage = coverage
         self._pause_step = start.pause_step
         self.is_stopped = False
-        self._failing_window, self._has_trial, self._extended_total_steps = None, False, None
+        self._extended_total_steps = None
         self.used_samples = {}
         """A dict, to keep the order of use."""
         self._recorded_drops = Counter()
@@ -80,7 +80,7 @@ class RunChecker:
     def is_finished(self):
         if self._has_ended_early:
             return True
-        if self.epoch is None:
+        if self.epoch is None or self.reference.awaits_verdict:
             return False
         return self.epoch.index >= self._training.epochs or (self.is_exhausted and self._has_pool())
 
@@ -119,8 +119,7 @@ class RunChecker:
             self.opening, self._has_membership_events = None, True
         match command:
             case commands.InitializeRun():
-                self._has_trial = command.pipeline.trial
-                self._failing_window = get_failing_window(self._training) if self._has_trial else None
+                self.reference.awaits_verdict = command.pipeline.trial
                 self._add_link(command, entry)
             case commands.RecordHoldings():
                 reports = command.sample_counts.items()
@@ -186,8 +185,7 @@ class RunChecker:
 
     def check_predecessor(self, previous):
         """Take over from `previous` what an abandoned run passes on, without reading it from the ledger."""
-        window = len(previous.link_entries) - 1
-        require(window == previous._failing_window, f"P6: the run is abandoned in window {window}")
+        previous._check_abandonment()
         require(not previous.is_finished, "a run is abandoned after its end")
         require(self._training == replace(previous._training, trial=False), "the settings have changed")
         previous.is_stopped, self.continuation_count = True, previous.continuation_count
@@ -196,6 +194,17 @@ class RunChecker:
         self._pause_step, self._has_membership_events = previous._pause_step, bool(self.departures)
         self._coverage["abandoned runs"] += 1
         self._coverage["inherited departures"] += len(self.departures)
+
+    def _check_abandonment(self):
+        window, reference, epoch = len(self.link_entries) - 1, self.reference, self.epoch
+        require(epoch and reference.awaits_verdict, f"P6: the run is abandoned in window {window}")
+        step_count = reference.get_window_steps(epoch.count_remaining_samples())
+        if step_count == 0 and epoch.index == self._training.epochs - 1 and not epoch.deferral_steps:
+            self._coverage["trials: exhausted"] += 1
+            return
+        verdict = model.choose_verdict(self._training, window, reference.step_count + max(1, step_count))
+        require(verdict in ("failed", "diverged"), f"P6: the run is abandoned in window {window}")
+        self._coverage[f"trials: {verdict}"] += 1
 
     def check_end(self):
         require(self.is_finished, f"the run ended after step {self.reference.step_count} with samples left")
@@ -265,6 +274,10 @@ class RunChecker:
     def _check_opening(self, command):
         allocations = self._check_members(command)
         self._provisional_index = command.epoch if command.epoch == self._training.epochs else None
+        require(
+            self._provisional_index is None or not self.reference.awaits_verdict,
+            f"the provisional epoch {command.epoch} opens before the trial's verdict",
+        )
         tail_count = self.epoch.count_remaining_samples() if self.epoch else 0
         require(tail_count < self._training.batch_size, f"epoch {command.epoch} opens before a full step")
         self.opening = ReferenceEpoch(
@@ -333,7 +346,6 @@ class RunChecker:
     def _check_window(self, command, entry):
         batch_size, step = self._training.batch_size, self.reference.step_count
         require(command.window == len(self.link_entries) - 1, f"P3: window {command.window} is out of order")
-        require(command.window != self._failing_window, f"window {command.window} commits in a failed trial")
         require(not self.is_finished, f"window {command.window} commits after the end of the run")
         require(self._pause_step is None or step < self._pause_step, f"step {step + 1} commits in a pause")
         require(self.epoch.index != self._provisional_index, f"step {step + 1} precedes the reopening")
@@ -374,7 +386,11 @@ class RunChecker:
         require(samples == expected, f"P6: window {command.window} used {samples}, expected {expected}")
         has_sum = command.window in self._replies.summed_windows or not self.reference.trains_client
         require(has_sum, f"P1: window {command.window} commits without the gradients of all its clients")
+        awaited_verdict = self.reference.awaits_verdict
         self.reference.train_window(samples, self.epoch.chunks)
+        if awaited_verdict and (verdict := self.reference.verdict):
+            require(verdict == "passed", f"window {command.window} commits in a {verdict} trial")
+            self._coverage["trials: passed"] += 1
         if is_boundary:
             self._extend_horizon(self._extended_total_steps)
         self._check_deferral_limits()
@@ -449,7 +465,10 @@ class RunChecker:
         require(violation is None, f"drop guard: {violation}")
 
     def _extend_horizon(self, total_steps):
-        if total_steps and self._has_trial:
+        if total_steps and self.reference.awaits_verdict:
+            self._coverage["horizons extended before a verdict"] += 1
+        elif total_steps and self.reference.verdict:
+            self._coverage["horizons extended after a verdict"] += 1
             self.reference.extend_horizon()
 
     def _check_admission(self, command):

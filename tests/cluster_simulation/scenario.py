@@ -37,6 +37,8 @@ class Scenario:
     max_deferral_fraction: float = 0.05
     continuation_count: int = 0
     """How often the operator continues each run."""
+    has_trials: bool = False
+    """Whether each requested run without early stopping has a trial, however short it is."""
 
     @property
     def max_total_fraction(self):

@@ -4,15 +4,19 @@ One election timeout of the consensus simulation is one second of the coordinato
 """
 
 from collections import Counter, defaultdict
+from contextlib import nullcontext
 from dataclasses import replace
 from unittest.mock import patch
 
+import msgspec
+
 from gpsl.client import uploads
-from gpsl.coordinator import evaluation, run_leader
+from gpsl.coordinator import epoch_opener, evaluation, run_leader
 from gpsl.gateway import budget, pacing
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import operator_messages as api
 from gpsl.sampling import deferral, draws, returns, schedule
+from gpsl.schedule.limits import choose_pipeline_settings
 from tests.cluster_simulation import model
 from tests.cluster_simulation.client import Client
 from tests.cluster_simulation.faults import ClusterFaultInjector
@@ -196,14 +200,19 @@ class Simulation:
                 require(digest in referenced_blobs, f"the final state of {finished_run.run_id} is released")
 
 
-def run_seed(seed, is_tracing=False, is_paced=False, has_slow_loads=False):
+def run_seed(seed, is_tracing=False, is_paced=False, has_slow_loads=False, has_trials=False):
     """Raise on a violation. Return the finished `Simulation`."""
-    return run_scenario(
-        seed,
-        replace(add_operations(draw_scenario(seed), seed), is_paced=is_paced, has_slow_loads=has_slow_loads),
-        ClusterFaultInjector,
-        is_tracing,
-    )
+    scenario = add_operations(draw_scenario(seed), seed)
+    scenario = replace(scenario, is_paced=is_paced, has_slow_loads=has_slow_loads, has_trials=has_trials)
+    return run_scenario(seed, scenario, ClusterFaultInjector, is_tracing)
+
+
+def force_trials():
+    def choose_settings(training, *arguments):
+        has_trial = training.trial and not training.early_stopping_metric
+        return msgspec.structs.replace(choose_pipeline_settings(training, *arguments), trial=has_trial)
+
+    return patch.object(epoch_opener, "choose_pipeline_settings", choose_settings)
 
 
 def run_scenario(seed, scenario, injector_type, is_tracing=False):
@@ -220,6 +229,7 @@ def run_scenario(seed, scenario, injector_type, is_tracing=False):
         patch.multiple(budget, MIN_LIMIT_BYTES=16, INITIAL_LIMIT_BYTES=16, INCREASE_BYTES=1),
         patch.object(pacing, "TICK_INTERVAL_S", 0.05),
         patch.object(uploads, "MAX_UNPACED_BYTES", 8),
+        force_trials() if scenario.has_trials else nullcontext(),
     ):
         simulation = Simulation(seed, scenario, injector_type, is_tracing)
         simulation.run()

@@ -3,6 +3,7 @@
 from collections import deque
 
 import numpy as np
+from msgspec.structs import replace
 
 from gpsl.errors import GpslError
 from gpsl.ledger.commands import ClientMetrics, RecordEvaluation
@@ -22,11 +23,6 @@ INJECTED_ERROR = "injected trainer failure"
 
 def build_blobs(state):
     return build_blob([state[:4]]), build_blob([state])
-
-
-def get_failing_window(training):
-    """Return the window in which the run's trial fails, if it has one."""
-    return training.seed % 10
 
 
 class HashTrainer:
@@ -67,6 +63,8 @@ class HashTrainer:
                 if request.initial_weights_digest:
                     state = self._read_blob(request.initial_weights_digest)
                 schedule = model.choose_schedule(self._training.seed, *model.decode_values(state))
+                if request.pipeline.trial:
+                    schedule = replace(schedule or self._get_configured_schedule(), awaits_verdict=True)
                 self._send(messages.Initialized(request.attempt, *build_blobs(state), schedule))
             case messages.Restore():
                 self._attempt, self._has_trial = request.attempt, request.plan.pipeline.trial
@@ -104,6 +102,9 @@ class HashTrainer:
             case messages.FinishEvaluation():
                 self._finish_evaluation(request)
 
+    def _get_configured_schedule(self):
+        return WindowSchedule(self._training.window_steps, self._training.pipeline_depth)
+
     def _train_window(self, request):
         buffer = WindowBuffer(self._arena, request.span)
         input_checksum = buffer.compute_input_checksum()
@@ -138,8 +139,18 @@ class HashTrainer:
             )
         state = model.encode_values(self._client_weight, server_weight)
         schedule = model.choose_schedule(self._training.seed, self._client_weight, server_weight)
-        if self._has_trial and window == get_failing_window(self._training):
-            schedule = WindowSchedule(1, 1, reason="injected failure of the trial", abandons_run=True)
+        if self._has_trial and window <= model.get_verdict_window(self._training):
+            match model.choose_verdict(self._training, window, trained.completed_steps + step_count):
+                case None:
+                    schedule = schedule and replace(schedule, awaits_verdict=True)
+                case "passed":
+                    schedule = schedule or self._get_configured_schedule()
+                case "failed":
+                    schedule = WindowSchedule(1, 1, reason="injected failure of the trial", abandons_run=True)
+                case "diverged":
+                    self._send(messages.TrainerFailed(self._attempt, "injected divergence", fails_trial=True))
+                    self._attempt = None
+                    return
         self._send(messages.StatePrefix(request.attempt, window, state, 4))
         self._send(messages.WindowFinished(request.attempt, window, 0.0, *build_blobs(state), schedule))
 
