@@ -24,6 +24,10 @@ def measure_mean_accuracy(name, *overrides):
     return sum(rehearsal.metrics["accuracy"] for rehearsal in rehearsals) / len(rehearsals)
 
 
+def count_rounds(rehearsal):
+    return round(sum(1 / (window.delay_windows + 1) for window in rehearsal.windows))
+
+
 def measure_and_check_accuracy(index):
     """Compare the random Task `index` with exact training, and return the automatic schedule's result."""
     automatic, exact = (measure_random_task(index, [SEED, *overrides]) for overrides in ((), EXACT))
@@ -51,17 +55,43 @@ def test_sequence_model_keeps_the_accuracy_that_a_fixed_staleness_loses():
     assert fixed.metrics["accuracy"] < exact - 0.02
 
 
+@pytest.mark.timeout(2100)
+@pytest.mark.parametrize(
+    ("name", "task", "step_count", "staleness", "seeds"),
+    [
+        ("docs_4000", "LowRateDocsTask", 4_000, 16, [1]),
+        pytest.param("docs_4000", "LowRateTeacherTask", 40_000, 16, [1], marks=pytest.mark.slow),
+        pytest.param("sequence", "LowRateSequenceTask", 6_000, 12, [1, 2, 3], marks=pytest.mark.slow),
+    ],
+    ids=["docs", "teacher", "sequence"],
+)
+def test_stale_schedule_keeps_the_accuracy_of_exact_training(name, task, step_count, staleness, seeds):
+    settings = (
+        f"training.task=tests.tuning.low_rate_tasks:{task}",
+        f"population.total_samples={64 * step_count}",
+    )
+    deficits = []
+    for seed in seeds:
+        automatic = rehearse_workload(name, *settings, f"training.seed={seed}", "training.trial=false")
+        schedule = automatic.last_schedule
+        assert schedule.trains_client and schedule.window_steps * schedule.pipeline_depth == staleness
+        assert count_rounds(automatic) < 1.3 * step_count / staleness  # The ramp adds rounds.
+        exact = rehearse_workload(name, *settings, f"training.seed={seed}", *EXACT)
+        deficits.append(exact.metrics["accuracy"] - automatic.metrics["accuracy"])
+    assert sum(deficits) / len(deficits) < 0.005
+
+
 @pytest.mark.slow
 @pytest.mark.timeout(900)
 @pytest.mark.parametrize(
-    ("index", "is_abandoned", "max_round_count"),
+    ("index", "is_abandoned", "round_count"),
     # The rate of Task 513 needs exact training. That of Task 970 allows a staleness of 16 in 20,000 steps.
-    [(4040, False, 20), (513, True, 40_000), (970, True, 1_300)],
+    [(4040, False, 16), (513, True, 40_000), (970, True, 1_256)],
     ids=["passed", "failed", "failed at a low rate"],
 )
-def test_trial_keeps_the_accuracy_of_exact_training(index, is_abandoned, max_round_count):
+def test_trial_keeps_the_accuracy_of_exact_training(index, is_abandoned, round_count):
     automatic = measure_and_check_accuracy(index)
-    assert bool(automatic["abandoned_steps"]) == is_abandoned and automatic["rounds"] <= max_round_count
+    assert bool(automatic["abandoned_steps"]) == is_abandoned and automatic["rounds"] == round_count
 
 
 @pytest.mark.slow
@@ -76,8 +106,7 @@ def test_warmup_does_not_lead_to_exact_training():
     rehearsal = rehearse_workload(
         "docs_16000", "training.task=benchmarks.accuracy.suite_tasks:SyntheticWarmupTask"
     )
-    round_count = sum(1 / (window.delay_windows + 1) for window in rehearsal.windows)
-    assert round_count < 1_050
+    assert count_rounds(rehearsal) == 1_009  # 16,000 steps at the rate's staleness limit of 16, and the ramp.
 
 
 @pytest.mark.slow
