@@ -78,3 +78,24 @@ def test_global_epoch_that_changes_one_sample_keeps_its_epoch(tmp_path, monkeypa
     expected = request_rows(worker, first, range(100)).activations
     open_epoch(worker, 1)
     assert request_rows(worker, first, range(100)).activations == expected
+
+
+@pytest.mark.parametrize(
+    "equal_row_count",
+    [
+        0,
+        pytest.param(
+            900,
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="equal rows explain the matches"
+            ),
+        ),
+    ],
+)
+def test_shifted_split_is_refused_among_equal_rows(tmp_path, equal_row_count):
+    datasets = [NumberedSamples([*range(start, 200, 2), *[500] * equal_row_count]) for start in (0, 1)]
+    worker = start_split_worker(tmp_path, lambda: datasets)
+    open_epoch(worker, 0)
+    datasets[:] = (NumberedSamples([*range(start, 200, 2), *[500] * equal_row_count]) for start in (-1, 0))
+    with pytest.raises(DataError, match="samples moved between"):
+        run_validation(worker)

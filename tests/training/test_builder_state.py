@@ -302,3 +302,26 @@ class LateViewTask(CountingTask):
 @pytest.mark.parametrize("kind", ["row", "column", "same tensor", "initial tensor", "parameter"])
 def test_view_that_a_step_creates_keeps_its_tensor(kind):
     assert_same_weights(LateViewTask, kind=kind)
+
+
+class ServerTensorViewTask(LateViewTask):
+    def change_loss(self, loss):
+        if self.step == CHANGE_STEP:
+            self.server.scales = torch.ones(2, 2)
+            self.row = self.server.scales[0]
+        (self.row if self.config["uses_stored_view"] else self.server.scales[0]).mul_(0.5)
+        return loss * self.server.scales.mean()
+
+
+@pytest.mark.parametrize(
+    "uses_stored_view",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is restored as a copy"),
+        ),
+    ],
+)
+def test_view_in_the_task_keeps_the_tensor_of_the_server_model(uses_stored_view):
+    assert_same_weights(ServerTensorViewTask, uses_stored_view=uses_stored_view)

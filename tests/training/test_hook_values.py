@@ -134,3 +134,24 @@ class FactorDecayingTask(FactorLoggingTask):
 def test_value_that_both_schedulers_increment_is_refused():
     with pytest.raises(TaskError, match="change 'last_factor'"):
         train_windows("log_factor", 2, FactorDecayingTask)
+
+
+class RateTable(dict):
+    pass
+
+
+class RateTableTask(SharedValueTask):
+    def __init__(self):
+        super().__init__()
+        self.rates = RateTable(self.rates)
+
+    def build_scheduler(self, optimizer, total_steps):
+        rates = self.rates
+        return torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: sum(rates.values()) / 0.02)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no constant key names the entry")
+@pytest.mark.filterwarnings("ignore:Detected call of")
+def test_scheduler_that_reads_a_dict_subclass_is_independent_of_timing():
+    weights, expected = (train_windows("count_call", n, RateTableTask)[0] for n in (2, 0))
+    assert_weights_close(weights, expected, 0)
