@@ -1,5 +1,6 @@
 """Common models whose outputs, losses or random numbers are not simply one row for each sample."""
 
+import itertools
 import math
 
 import pytest
@@ -11,7 +12,6 @@ from gpsl.client.engine import ClientEngine
 from gpsl.errors import GpslError, TaskError
 from gpsl.model.tensors import decode_rows
 from gpsl.settings import RunSettings, TrainingSettings
-from gpsl.trainer.evaluator import _is_flattened_time_major
 from gpsl.trainer.grouped_loss import MAX_GROUP_ROWS, compute_grouped_loss
 from tests.training.tasks import CLASSES, CUT, ConfigurableTask
 from tests.training.test_late_changes import build_run
@@ -326,11 +326,45 @@ def test_layout_is_found_with_real_activations_only(recipe, row_counts):
     assert evaluator.compute_metrics([0])[1]["loss"] == pytest.approx(expected, rel=1e-5)
 
 
+FLATTEN_FUNCTIONS = {
+    "batch-major": lambda x: x.flatten(0, 1),
+    "time-major": lambda x: x.transpose(0, 1).flatten(0, 1),
+    "two segments": lambda x: torch.cat([x[:, :12].flatten(0, 1), x[:, 12:].flatten(0, 1)]),
+}
+
+
+@pytest.mark.parametrize("batch_rows", [[[0, 1, 2, 3], [4, 5, 0]], [[0], [1], [2]], [[0, 0], [0, 0, 1, 1]]])
 @pytest.mark.parametrize(
-    "padding_length",
-    [2, pytest.param(10, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="half is read"))],
+    ("order", "positions"),
+    [
+        *itertools.product(
+            ["batch-major", "time-major"], [range(2, 17), range(10, 17), [16], [8], [0], range(0, 17, 4), []]
+        ),
+        ("two segments", range(17)),
+    ],
 )
-def test_flattened_layout_is_found_after_left_padding(padding_length):
-    output, changed = torch.zeros(2, 16, 2, 4)
-    changed[padding_length:, 1] = 1
-    assert _is_flattened_time_major(output.flatten(0, 1), changed.flatten(0, 1), 2)
+def test_flattened_metrics_are_right_if_samples_differ_at_few_positions(
+    monkeypatch, order, positions, batch_rows
+):
+    flatten, steps = FLATTEN_FUNCTIONS[order], torch.arange(17)
+    mask = torch.isin(steps, torch.tensor(positions))[:, None]
+    offsets = torch.randn(17, CLASSES, generator=torch.Generator().manual_seed(0))
+    recipe = (
+        lambda x: flatten(20 * x[:, None] * mask + offsets),
+        lambda x, y: cross_entropy(x, flatten((y[:, None] + steps) % CLASSES)),
+    )
+    monkeypatch.setitem(RECIPES, "padded", recipe)
+    run = build_run(RecipeTask, recipe="padded")
+    run.train_window(run.batches[:1])
+    evaluator, task, (inputs, labels) = run.trainer._evaluator, run.engine.task, run.batches[0]
+    model = nn.ModuleDict({"client": task.build_client_model(), "server": task.build_server_model()})
+    model.load_state_dict(run.get_weights())
+    weights, _ = evaluator.load_state(run.state, run.layout)
+    for client, rows in enumerate(batch_rows):
+        activations = run.engine.run_validation(weights, inputs[rows])
+        evaluator.add_rows(client, activations, labels[rows].numpy().data.cast("B"))
+    for clients in (range(len(batch_rows)), [0]):
+        rows = [row for client in clients for row in batch_rows[client]]
+        expected = task.compute_loss(model.server(model.client(inputs[rows])), labels[rows]).item()
+        metrics = evaluator.compute_metrics(clients)[1]
+        assert metrics == pytest.approx({"loss": expected, "pooled": expected}, rel=1e-5)

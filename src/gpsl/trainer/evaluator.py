@@ -41,6 +41,13 @@ from gpsl.protocol import trainer_messages as messages
 from gpsl.settings import RunSettings
 from gpsl.storage.blobs import BlobError
 from gpsl.trainer.cpu.threads import set_trainer_threads
+from gpsl.trainer.flattened_layout import (
+    MIN_PROBE_SAMPLES,
+    RowOrder,
+    build_permutations,
+    find_order_of_equal_samples,
+    find_row_order,
+)
 from gpsl.trainer.grouped_loss import MAX_GROUP_ROWS, compute_grouped_loss, has_superlinear_memory
 from gpsl.trainer.halves import SplitModel
 from gpsl.trainer.task_state import TaskState, create_local_objects
@@ -69,22 +76,22 @@ class _InnerRows:
     is_flattened: bool = False
 
 
+class _ForwardPass(NamedTuple):
+    """The model's unchanged `outputs` for `copy_count` copies of `activations`."""
+
+    activations: torch.Tensor
+    outputs: Any
+    copy_count: int
+
+
 class _Batch(NamedTuple):
     outputs: Any
     """A tensor or a container of tensors."""
     labels: torch.Tensor
     loss: float
-
-
-class _ProvisionalBatch(NamedTuple):
-    """The model's unchanged `outputs` for `batches[position]`, whose activations all equal `row`."""
-
-    batches: list[_Batch]
-    position: int
-    row: torch.Tensor
-    outputs: Any
-    copy_count: int
     """Directly after the forward pass, or NaN if `compute_loss` raised."""
+    forward_pass: _ForwardPass | None = None
+    """Only while the order of a flattened output's rows is undecided."""
 
 
 def has_validation(task: Task) -> bool:
@@ -114,8 +121,8 @@ class Evaluator:
         self._layout: Layout
         self._row_dimensions: list[int | None] = []
         """Of each output tensor, or None for one without rows."""
-        self._provisional_batches: list[_ProvisionalBatch] = []
-        """While all activations are equal, `_row_dimensions` may still change."""
+        self._undecided_outputs: dict[int, RowOrder] = {}
+        """By index, the flattened outputs whose order of rows no batch has shown yet."""
         self._generators = PrivateGenerators(())
 
     @functools.cached_property
@@ -165,7 +172,7 @@ class Evaluator:
     def load_state(self, state: bytes | memoryview, layout: Layout) -> tuple[memoryview, int | None]:
         """Begin an evaluation. Return its client-side weights, and their version unless it is the newest."""
         self._rows.clear()
-        self._row_dimensions, self._provisional_batches = [], []
+        self._row_dimensions, self._undecided_outputs = [], {}
         self._layout, thread_count = layout, torch.get_num_threads()
         modes = {module: module.training for module in self._trained_model.modules()}
         trees = decode_state(state)
@@ -208,7 +215,6 @@ class Evaluator:
         self, client: int, activations: memoryview, labels: memoryview, label_type: RowType | None = None
     ) -> None:
         self._load_variables()
-        dtype = get_torch_dtype(self._layout.compute_dtype)
         batch_size = self._training.batch_size
         for batch, batch_labels in zip(
             decode_rows(activations, self._layout.activation).split(batch_size),
@@ -217,73 +223,84 @@ class Evaluator:
         ):
             self._seed_generators(client, len(self._rows[client]))
             copy_count = 2 if len(batch) == 1 < batch_size else 1  # `squeeze()` would remove a single row.
-            inputs = torch.cat([batch] * copy_count).to(self._device, dtype)
-            outputs = self._run_model(inputs)
+            outputs = self._run_model(torch.cat([batch] * copy_count))
             loss = self._compute_batch_loss(outputs, torch.cat([batch_labels] * copy_count))
-            batches = self._rows[client]
-            if not self._row_dimensions or self._provisional_batches:
-                row = batch[:1].to(inputs, copy=True)
-                self._update_layout(_ProvisionalBatch(batches, len(batches), row, outputs, copy_count), batch)
-            batches.append(_Batch(self._select_outputs(outputs, len(batch), copy_count), batch_labels, loss))
+            if not self._row_dimensions:
+                self._find_row_dimensions(tree_leaves(outputs), batch[:1], len(batch) * copy_count)
+            if self._undecided_outputs:
+                self._update_row_orders(batch)
+            forward = _ForwardPass(batch.clone(), outputs, copy_count) if self._undecided_outputs else None
+            selected = self._select_outputs(outputs, len(batch), copy_count)
+            self._rows[client].append(_Batch(selected, batch_labels, loss, forward))
 
     def _select_outputs(self, outputs: Any, row_count: int, copy_count: int) -> Any:
         leaves, structure = tree_flatten(outputs)
         pairs = itertools.zip_longest(leaves, self._row_dimensions[: len(leaves)], fillvalue=0)
         return tree_unflatten([_select_rows(*pair, row_count, copy_count) for pair in pairs], structure)
 
-    def _update_layout(self, current: _ProvisionalBatch, activations: torch.Tensor) -> None:
-        """The probe uses real activations, because other values may be outside the model's domain."""
-        earlier, row = self._provisional_batches, current.row
-        rows = torch.cat([activations.to(row), *(batch.row for batch in earlier[:1])])
-        distances = (rows - row).nan_to_num(0, 1, 1).abs().reshape(len(rows), -1).sum(1)
-        other_row = rows[int(distances.argmax())][None] if distances.any() else None
-        if other_row is not None or not earlier:
-            leaves, row_count = tree_leaves(current.outputs), len(activations) * current.copy_count
-            self._row_dimensions = self._find_row_dimensions(leaves, row, other_row, row_count)
-        if other_row is None:
-            earlier.append(current)
+    def _update_row_orders(self, activations: torch.Tensor) -> None:
+        earlier_dimensions = self._row_dimensions.copy()
+        passes = (b.forward_pass for batches in self._rows.values() for b in batches if b.forward_pass)
+        rows = torch.cat([activations, *(x.activations[:1] for x in itertools.islice(passes, 1))])
+        try:
+            self._probe_row_orders(rows)
+        except Exception:
+            self._undecided_outputs = dict.fromkeys(self._undecided_outputs, RowOrder.UNKNOWN)
+        if self._undecided_outputs and self._row_dimensions == earlier_dimensions:
             return
-        for batches, position, _, outputs, copy_count in earlier:
-            selected = self._select_outputs(outputs, len(batches[position].labels), copy_count)
-            batches[position] = batches[position]._replace(outputs=selected)
-        earlier.clear()
+        for batches in self._rows.values():
+            for index, (_, labels, loss, forward) in enumerate(batches):
+                assert forward
+                selected = self._select_outputs(forward.outputs, len(labels), forward.copy_count)
+                batches[index] = _Batch(selected, labels, loss, forward if self._undecided_outputs else None)
 
-    def _run_model(self, inputs: torch.Tensor) -> Any:
+    def _probe_row_orders(self, rows: torch.Tensor) -> None:
+        """The probe uses real activations, because other values may be outside the model's domain."""
+        permutations = build_permutations(sample_count := max(len(rows), MIN_PROBE_SAMPLES))
+        probes = [self._run_probe(rows[permutation % len(rows)]) for permutation in permutations]
+        for index in list(self._undecided_outputs):
+            order = find_row_order([leaves[index] for leaves in probes], permutations)
+            if order is RowOrder.EQUAL_SAMPLES:  # A later batch with different samples may revise this.
+                order = find_order_of_equal_samples(probes[0][index], sample_count)
+            elif order is not RowOrder.UNKNOWN:
+                del self._undecided_outputs[index]
+            if order is RowOrder.UNKNOWN:
+                self._undecided_outputs[index] = order
+            elif order is not RowOrder.EQUAL_SAMPLES:
+                self._row_dimensions[index] = _FLATTENED_TIME_MAJOR if order is RowOrder.TIME_MAJOR else 0
+
+    def _run_model(self, activations: torch.Tensor) -> Any:
+        inputs = activations.to(self._device, get_torch_dtype(self._layout.compute_dtype))
         with self._evaluate_shared_modules(), select_precision(self._training, self._device):
             return tree_map(functools.partial(_convert_output, len(inputs)), self._model(inputs))
 
-    def _find_row_dimensions(
-        self, leaves: list[Any], row: torch.Tensor, other_row: torch.Tensor | None, row_count: int
-    ) -> list[int | None]:
+    def _run_probe(self, activations: torch.Tensor) -> list[Any]:
+        self._seed_generators("layout")
+        return tree_leaves(self._run_model(activations))
+
+    def _run_single_batch(self, batches: list[_Batch]) -> _Batch:
+        """The outputs of one forward pass need no concatenation, so their rows may have any order."""
+        outputs = self._run_model(torch.cat([b.forward_pass.activations for b in batches if b.forward_pass]))
+        labels = torch.cat([batch.labels for batch in batches])
+        loss = self._compute_batch_loss(outputs, labels)
+        return _Batch(self._select_outputs(outputs, len(labels), 1), labels, loss)
+
+    def _find_row_dimensions(self, leaves: list[Any], row: torch.Tensor, row_count: int) -> None:
         """Compare the shapes with those for another number of rows."""
-        dimensions: list[int | None] = [None if x is not None and x.ndim == 0 else 0 for x in leaves]
+        self._row_dimensions = [None if x is not None and x.ndim == 0 else 0 for x in leaves]
         if len(leaves) == 1 and (leaves[0] is None or _has_only_leading_rows(leaves[0], row_count)):
-            return dimensions
-        other_count = 3 if row_count == 2 else 2
-
-        @functools.cache
-        def run_probe(has_other_row: bool) -> list[Any]:
-            later_row = other_row if has_other_row and other_row is not None else row
-            self._seed_generators("layout")
-            return tree_leaves(self._run_model(torch.cat([row] + [later_row] * (other_count - 1))))
-
+            return
+        counts = row_count, (other_count := 3 if row_count == 2 else 2)
         with contextlib.suppress(Exception):  # The model may need a full batch.
-            for index, (leaf, other) in enumerate(list(zip(leaves, run_probe(False), strict=True))):
-                if leaf is not None and leaf.shape[:1] == other.shape[:1]:
-                    lengths, counts = (
-                        list(zip(leaf.shape, other.shape, strict=False)),
-                        (row_count, other_count),
-                    )
-                    dimensions[index] = lengths.index(counts) if counts in lengths else None
-                elif (
-                    leaf is not None
-                    and len(leaf) * other_count == len(other) * row_count
-                    and _is_flattened_time_major(
-                        other, None if other_row is None else run_probe(True)[index], other_count
-                    )
-                ):
-                    dimensions[index] = _FLATTENED_TIME_MAJOR
-        return dimensions
+            other_leaves = self._run_probe(torch.cat([row] * other_count))
+            for index, (leaf, other) in enumerate(list(zip(leaves, other_leaves, strict=True))):
+                if leaf is None:
+                    continue
+                if leaf.shape[:1] == other.shape[:1]:
+                    lengths = list(zip(leaf.shape, other.shape, strict=False))
+                    self._row_dimensions[index] = lengths.index(counts) if counts in lengths else None
+                elif len(leaf) * other_count == len(other) * row_count and len(leaf) > row_count:
+                    self._undecided_outputs[index] = RowOrder.EQUAL_SAMPLES
 
     @contextlib.contextmanager
     def _evaluate_shared_modules(self) -> Iterator[None]:
@@ -409,6 +426,8 @@ class Evaluator:
             return 0, {}
         self._load_variables()
         self._seed_generators("metrics")
+        if RowOrder.UNKNOWN in self._undecided_outputs.values():
+            batches = [self._run_single_batch(batches)]
         loss = self._compute_loss(batches)
         outputs, labels = _concatenate_rows([(batch.outputs, batch.labels) for batch in batches])
         metrics: dict[str, float | torch.Tensor] = {
@@ -428,22 +447,6 @@ def _set_modes(modes: dict[torch.nn.Module, bool]) -> None:
 
 def _has_only_leading_rows(output: torch.Tensor, row_count: int) -> bool:
     return output.shape[:1] == (row_count,) and row_count not in output.shape[1:]
-
-
-def _is_flattened_time_major(output: torch.Tensor, changed: torch.Tensor | None, row_count: int) -> bool:
-    """The passes share their random numbers and only their first sample. Find its rows, which are equal.
-
-    `output` is for `row_count` copies of one sample. If `changed` is None, compare the first two copies.
-    """
-    length, remainder = divmod(len(output), row_count)
-    if length < 2 or remainder or (changed is not None and output.shape != changed.shape):
-        return False
-    if changed is None:
-        strided = (output[::row_count].double() - output[1::row_count].double()).nan_to_num(0, 1, 1)
-        contiguous = (output[:length].double() - output[length : 2 * length].double()).nan_to_num(0, 1, 1)
-        return bool(2 * strided.norm() < contiguous.norm())
-    difference = (output.double() - changed.double()).nan_to_num(0, 1, 1)
-    return bool(2 * difference[::row_count].norm() < difference[:length].norm())
 
 
 def _has_varying_batch_value(batches: list[_Batch]) -> bool:
