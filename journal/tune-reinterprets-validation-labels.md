@@ -1,13 +1,14 @@
-# A rehearsal misreads validation labels
+# A rehearsal misread validation labels
 
 Case `tune_reinterprets_validation_labels`, found by an independent check of recent fixes, on real processes.
 
-**Symptom.** `gpsl tune` reads int32 validation labels as about 0 beside float32 training labels, with no error.
+**Symptom.** `gpsl tune` read int32 validation labels as about 0 beside float32 training labels, with no error.
 
-**Cause.** `_run_validation` passes the training type with the unconverted bytes. It should refuse them.
+**Cause.** `_run_validation` passed the training type with the unconverted bytes.
 
-**Fix.** None has been tried.
+**Fix.** A rehearsal accepts and selects label types with the coordinator's functions in `Layout`. It omits and logs each client that a
+cluster would list as missing, and fails with both layouts if no client remains.
 
-**Test.** tests/tuning/test_validation_labels.py, as an expected failure.
+**Test.** tests/tuning/test_validation_labels.py.
 
 **Cost.** None.

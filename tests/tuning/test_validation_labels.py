@@ -1,7 +1,5 @@
 """A rehearsal reads validation labels as their own type, or refuses them."""
 
-import contextlib
-
 import msgspec
 import pytest
 import torch
@@ -27,27 +25,33 @@ class ConstantLabelTask(gpsl.Task):
         return nn.functional.mse_loss(outputs[:, 0], labels.float())
 
     def compute_metrics(self, outputs, labels):
-        return {"max_label": float(labels.max())}
+        return {"min_label": float(labels.min()), "max_label": float(labels.max())}
 
     def load_dataset(self, client):
         return torch.utils.data.TensorDataset(torch.ones(32, 2), torch.full((32,), 5.0))
 
     def load_validation_dataset(self, client):
-        labels = torch.full((8,), 5, dtype=getattr(torch, self.config["dtype"]))
+        index = int(client.client_id)
+        labels = torch.full((8,), 5 + index, dtype=getattr(torch, self.config["dtypes"][index]))
         return torch.utils.data.TensorDataset(torch.zeros(8, 2), labels)
 
 
-@pytest.mark.parametrize(
-    "dtype",
-    [
-        "float32",
-        pytest.param(
-            "int32", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="read as float32")
-        ),
-    ],
-)
-def test_validation_labels_keep_their_values(dtype):
+def rehearse_label_range(dtypes):
     training = {"task": f"{__name__}:ConstantLabelTask", "batch_size": 8}
-    values = {"training": training, "task": {"dtype": dtype}, "population": {"sample_counts": [32]}}
-    with contextlib.suppress(*([GpslError] if dtype == "int32" else [])):
-        assert rehearse_run(msgspec.convert(values, Workload)).metrics["max_label"] == 5
+    values = {"training": training, "task": {"dtypes": dtypes}, "population": {"sample_counts": [32, 32]}}
+    metrics = rehearse_run(msgspec.convert(values, Workload)).metrics
+    return metrics["min_label"], metrics["max_label"]
+
+
+def test_validation_labels_keep_their_values():
+    assert rehearse_label_range(["float32", "float32"]) == (5, 6)
+
+
+def test_client_with_another_label_type_is_omitted(caplog):
+    assert rehearse_label_range(["int32", "float32"]) == (6, 6)
+    assert "validation samples of client 0" in caplog.text
+
+
+def test_rehearsal_without_an_accepted_label_type_is_refused():
+    with pytest.raises(GpslError, match=r"labels int32\[\], expected .* labels float32"):
+        rehearse_label_range(["int32", "int32"])

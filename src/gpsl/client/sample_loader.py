@@ -20,7 +20,7 @@ from gpsl.errors import DataError, TaskError
 from gpsl.ledger.layout import Layout
 from gpsl.model.loading import convert_task_errors, describe_exception
 from gpsl.model.private_generators import PrivateGenerators
-from gpsl.model.tensors import encode_tensor
+from gpsl.model.tensors import encode_tensor, get_row_type
 from gpsl.sampling.draws import Array
 
 logger = logging.getLogger(__name__)
@@ -66,6 +66,11 @@ class SampleLoader(RowReader):
             input_bytes = inputs[0].nbytes if isinstance(inputs, torch.Tensor) else 0
             automatic_size = CHUNK_BYTES // max(input_bytes, self.layout.activation.row_bytes)
             self.chunk_size = engine.training.client_chunk_size or min(max(automatic_size, 1), MAX_CHUNK_ROWS)
+
+    def check_labels(self, labels: torch.Tensor) -> torch.Tensor:
+        if self.layout and (label_type := get_row_type(labels)) != self.layout.label:
+            raise TaskError(f"labels have type {label_type}, but earlier ones had {self.layout.label}")
+        return labels
 
     def find_unreadable_rows(
         self, rows: Array, get_name: Callable[[int], str] | None = None

@@ -59,7 +59,7 @@ from gpsl.ledger.commands import Allocation, Withdrawal
 from gpsl.ledger.layout import RowType
 from gpsl.model.loading import convert_task_errors, describe_exception
 from gpsl.model.task import ClientContext
-from gpsl.model.tensors import encode_tensor, get_row_type
+from gpsl.model.tensors import encode_tensor
 from gpsl.protocol import client_messages as wire
 from gpsl.sampling.draws import Array
 from gpsl.sampling.permutation import (
@@ -385,7 +385,7 @@ class ClientWorker:
                             activation_parts.append(self._engine.run_validation(request.weights, batch[0]))
                         if shape_error := self._check_output_shape(loader):
                             raise shape_error
-                        label_parts.append(encode_tensor(_check_labels(batch[1], loader)))
+                        label_parts.append(encode_tensor(loader.check_labels(batch[1])))
                     yield
         return wire.ValidationReply(
             request.evaluation_id,
@@ -639,7 +639,7 @@ class ClientWorker:
         try:
             inputs, labels = batch or loader.load_rows(chunk.dataset_rows, *chunk.key)
             magnitude = measure_magnitude(inputs)
-            measure_magnitude(_check_labels(labels, loader))
+            measure_magnitude(loader.check_labels(labels))
         except Exception as error:
             raise_if_host_error(error)
             raise _UnreadableChunkError from error
@@ -780,14 +780,6 @@ def _load_validation_rows(loader: SampleLoader, rows: Array) -> tuple[Any, torch
         rows = np.delete(rows, failure[0])
     with convert_task_errors("loading validation samples"):
         return loader.load_rows(rows, "validation", int(rows[0])) if len(rows) else None
-
-
-def _check_labels(labels: torch.Tensor, loader: SampleLoader) -> torch.Tensor:
-    if loader.layout and get_row_type(labels) != loader.layout.label:
-        raise TaskError(
-            f"labels have type {get_row_type(labels)}, but earlier ones had {loader.layout.label}"
-        )
-    return labels
 
 
 def _take_bytes(parts: deque[memoryview], byte_count: int) -> list[memoryview]:

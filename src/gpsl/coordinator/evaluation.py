@@ -250,9 +250,9 @@ class Evaluation:
     def _select_label_type(self) -> dict[int, str]:
         """The type of the training labels wins, then that of most clients, then the lowest client index."""
         clients = sorted(self._label_types.keys() - self._get_departed_clients() - self._next_rows.keys())
-        if self._pooled_label_type or not (counts := Counter(map(self._label_types.__getitem__, clients))):
+        if self._pooled_label_type or not clients:
             return {}
-        pooled_type = max(counts, key=lambda label: (label == self._layout.label, counts[label]))
+        pooled_type = self._layout.select_validation_label(map(self._label_types.__getitem__, clients))
         self._pooled_label_type = pooled_type
         problems = {
             client: f"its validation labels have type {label}, but other clients have {pooled_type}"

@@ -1,6 +1,8 @@
 """The shapes and element types of the tensors on the wire. Tensors travel as raw little-endian bytes."""
 
 import math
+from collections import Counter
+from collections.abc import Iterable
 from typing import Annotated, Literal
 
 import msgspec
@@ -63,6 +65,15 @@ class Layout(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
         if not (shape and "float" in self.label.dtype and label.dtype == "int64"):
             return label == self.label
         return (shape[0] > 1 and label.shape == shape[1:]) or (shape[-1] > 1 and label.shape == shape[:-1])
+
+    def accepts_validation_layout(self, layout: "Layout") -> bool:
+        has_same_activations = msgspec.structs.replace(layout, label=self.label) == self
+        return has_same_activations and self.accepts_validation_label(layout.label)
+
+    def select_validation_label(self, labels: Iterable[RowType]) -> RowType:
+        """Return which accepted type is pooled: the training labels', else the first most frequent one."""
+        counts = Counter(labels)
+        return max(counts, key=lambda label: (label == self.label, counts[label]), default=self.label)
 
     @property
     def activation_gradient(self) -> RowType:

@@ -77,15 +77,17 @@ class PooledData:
             yield _select_rows(rows, slice(start, start + batch_size))
             start += batch_size
 
-    def iterate_validation_batches(self) -> Iterator[Batch]:
+    def iterate_validation_batches(self) -> Iterator[tuple[int, Layout, Batch]]:
+        """Yield each batch with the index of its client, and the layout that the client would report."""
         with convert_task_errors("load_validation_dataset"):
-            for source in self._sources:
+            for client, source in enumerate(self._sources):
                 if (dataset := source.load_validation_dataset()) is not None:
                     loader = SampleLoader(dataset, self._engine)
                     for start in range(0, loader.row_count, loader.chunk_size):
                         rows = np.arange(start, min(start + loader.chunk_size, loader.row_count))
                         if batch := load_readable_rows(loader, rows, "validation", start)[1]:
-                            yield batch
+                            loader.check_labels(batch[1])
+                            yield client, loader.layout or self._engine.measure_layout(*batch), batch
 
     def _load_datasets(self, epoch: int) -> list[SampleLoader]:
         loaders: list[SampleLoader] = []

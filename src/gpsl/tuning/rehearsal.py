@@ -4,6 +4,7 @@ One client model computes each whole batch. So the result differs from a cluster
 sums, and in the random numbers of the client model and the datasets.
 """
 
+import logging
 from collections.abc import Callable, Generator, Iterator, Sequence
 from pathlib import Path
 from typing import cast
@@ -13,7 +14,7 @@ import torch
 from torch.utils._pytree import tree_map_only
 
 from gpsl.client.engine import ClientEngine
-from gpsl.errors import DivergenceError
+from gpsl.errors import DataError, DivergenceError
 from gpsl.ledger.commands import RecordEvaluation
 from gpsl.ledger.early_stopping import EarlyStopping
 from gpsl.ledger.layout import Layout, RowType
@@ -28,7 +29,7 @@ from gpsl.model.loading import (
 )
 from gpsl.model.precision import run_client_model
 from gpsl.model.quantization import dequantize_rows, quantize_rows
-from gpsl.model.tensors import WeightsCodec, encode_tensor, get_row_type, get_torch_dtype
+from gpsl.model.tensors import WeightsCodec, encode_tensor, get_torch_dtype
 from gpsl.protocol.trainer_messages import RunPlan
 from gpsl.schedule.limits import choose_pipeline_settings
 from gpsl.schedule.windows import MAX_TOTAL_STEPS, WindowPlan, plan_windows
@@ -44,6 +45,8 @@ from gpsl.trainer.row_transfers import RowSource
 from gpsl.trainer.server_step import WindowBatches
 from gpsl.tuning.pooled_data import PooledData
 from gpsl.tuning.readable_rows import Batch
+
+logger = logging.getLogger(__name__)
 
 CPU = torch.device("cpu")
 
@@ -169,14 +172,28 @@ class LocalRun:
         return RecordEvaluation(step, 0, metrics, [], [], non_finite_metrics=non_finite_names, is_ranked=True)
 
     def _run_validation(self, state: bytes | memoryview) -> dict[str, float]:
-        evaluator = self._evaluator
-        weights, _ = evaluator.load_state(state, self._data.layout)
-        for inputs, labels in self._data.iterate_validation_batches():
-            activations = self._client_engine.run_validation(weights, inputs)
-            if not self._data.layout.accepts_validation_label(label_type := get_row_type(labels)):
-                label_type = self._data.layout.label
-            evaluator.add_rows(0, activations, encode_tensor(labels), label_type)
-        return evaluator.compute_metrics([0])[1]
+        """Omit the clients whose samples a cluster would refuse."""
+        evaluator, layout = self._evaluator, self._data.layout
+        weights, _ = evaluator.load_state(state, layout)
+        client_layouts: dict[int, Layout] = {}
+        group_indices: dict[Layout, int] = {}
+        for client, client_layout, (inputs, labels) in self._data.iterate_validation_batches():
+            client_layouts[client] = client_layout
+            if layout.accepts_validation_layout(client_layout):
+                group = group_indices.setdefault(client_layout, len(group_indices))
+                activations = self._client_engine.run_validation(weights, inputs)
+                evaluator.add_rows(group, activations, encode_tensor(labels), client_layout.label)
+        label = layout.select_validation_label(x.label for x in client_layouts.values() if x in group_indices)
+        expected = msgspec.structs.replace(layout, label=label)
+        for client, client_layout in client_layouts.items():
+            if client_layout != expected:
+                detail = (
+                    f"the validation samples of client {client} have {client_layout}, expected {expected}"
+                )
+                if not group_indices:
+                    raise DataError(detail)
+                logger.warning("%s, so the metrics omit them", detail)
+        return evaluator.compute_metrics([group_indices.get(expected, 0)])[1]
 
 
 class _PooledClient(RowSource):
