@@ -96,8 +96,8 @@ def finish_job(job):
             return result.value
 
 
-def run_validation(worker):
-    request = SimpleNamespace(evaluation_id=1, weights=WEIGHTS, first_row=0, max_rows=100)
+def run_validation(worker, max_row_bytes=None):
+    request = wire.ValidationRequest(1, 0, WEIGHTS, 0, 100, max_row_bytes=max_row_bytes)
     return finish_job(worker.run_validation(request))
 
 
@@ -187,6 +187,16 @@ def test_non_finite_validation_sample_is_skipped_alone(tmp_path):
     inputs[1, 0], labels[4] = torch.nan, torch.inf
     worker = start_worker(tmp_path, load_validation_dataset=lambda _: list(zip(inputs, labels, strict=True)))
     assert np.frombuffer(run_validation(worker).labels, np.float32).tolist() == [0, 2, 3]
+
+
+def test_validation_rows_above_the_limit_send_only_their_layout(tmp_path):
+    samples = list(zip(torch.rand(5, IMAGE_SIZE**2), torch.zeros(5, 256), strict=True))
+    worker = start_worker(tmp_path, load_validation_dataset=lambda _: samples)
+    layout = run_validation(worker).layout
+    row_bytes = layout.activation.row_bytes + 1024
+    assert len(run_validation(worker, row_bytes).labels) == 5 * 1024
+    reply = run_validation(worker, row_bytes - 1)
+    assert (reply.layout, len(reply.activations), len(reply.labels)) == (layout, 0, 0)
 
 
 def test_random_validation_subset_is_the_same_in_each_evaluation(tmp_path):

@@ -287,17 +287,16 @@ def test_required_evaluation_waits_until_a_deviating_label_type_is_corrected():
     assert finish_evaluation(leader, evaluation).missing_clients == []
 
 
-@pytest.mark.parametrize(
-    "extra_label_bytes",
-    [128, pytest.param(1024, marks=pytest.mark.xfail(strict=True, reason="training labels size a reply"))],
-)
-def test_reply_with_larger_validation_labels_fits_the_frame_limit(monkeypatch, extra_label_bytes):
+@pytest.mark.parametrize("shape", [(2, 256), (256, 2)])
+def test_reply_with_larger_validation_labels_fits_the_frame_limit(monkeypatch, shape):
     leader, requests = Leader(depth=1), []
+    layout = replace(leader.run.initialization.layout, label=RowType("float16", shape))
+    leader.run.initialization = replace(leader.run.initialization, layout=layout)
     monkeypatch.setattr(
         type(leader.sessions), "send_request", lambda _, *arguments: requests.append(arguments)
     )
     evaluation = Evaluation(7, leader.run, leader.run.latest_checkpoint, leader, leader.sessions)
     evaluation.handle_trainer_reply(trainer.EvaluationBegun(7, memoryview(leader.weights)))
     _, request, reply_bytes = requests[0]
-    row_bytes = evaluation._row_bytes + extra_label_bytes
-    assert request.max_rows * row_bytes <= reply_bytes + wire.MAX_CONTROL_FRAME_BYTES
+    assert layout.activation.row_bytes + RowType("int64", (256,)).row_bytes <= request.max_row_bytes
+    assert request.max_rows * request.max_row_bytes <= reply_bytes

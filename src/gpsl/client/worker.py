@@ -377,7 +377,7 @@ class ClientWorker:
         total_rows = loader.row_count if loader else 0
         rows = np.arange(request.first_row, min(request.first_row + request.max_rows, total_rows))
         activation_parts, label_parts = [], []
-        if loader:
+        if loader and not _exceeds_row_limit(loader, request.max_row_bytes):
             with loader.prefetch_rows(rows):
                 for start in range(0, len(rows), loader.chunk_size):
                     if batch := _load_validation_rows(loader, rows[start : start + loader.chunk_size]):
@@ -780,6 +780,12 @@ def _load_validation_rows(loader: SampleLoader, rows: Array) -> tuple[Any, torch
         rows = np.delete(rows, failure[0])
     with convert_task_errors("loading validation samples"):
         return loader.load_rows(rows, "validation", int(rows[0])) if len(rows) else None
+
+
+def _exceeds_row_limit(loader: SampleLoader, max_row_bytes: int | None) -> bool:
+    if loader.layout is None or max_row_bytes is None:
+        return False
+    return loader.layout.activation.row_bytes + loader.layout.label.row_bytes > max_row_bytes
 
 
 def _take_bytes(parts: deque[memoryview], byte_count: int) -> list[memoryview]:

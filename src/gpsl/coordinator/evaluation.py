@@ -86,7 +86,8 @@ class Evaluation:
         self._weights: memoryview | None = None
         self._weights_version = checkpoint.weights_version
         self._is_finishing = False
-        self._row_bytes = self._layout.activation.row_bytes + self._layout.label.row_bytes
+        label_bytes = max(label.row_bytes for label in self._layout.list_validation_labels())
+        self._row_bytes = self._layout.activation.row_bytes + label_bytes
         reply_bytes = min(
             MAX_REPLY_BYTES, run.settings.training.max_in_flight_bytes * MEMORY_FRACTION / len(members)
         )
@@ -124,6 +125,7 @@ class Evaluation:
                 self._next_rows[client],
                 self._max_rows,
                 needs_pacing(client_count, client_count * max(reply_bytes, len(self._weights))),
+                self._row_bytes,
             )
             self._sessions.send_request(client, request, reply_bytes)
 

@@ -59,12 +59,16 @@ class Layout(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     def __str__(self) -> str:
         return f"activations {self.activation} and labels {self.label}"
 
+    def list_validation_labels(self) -> list[RowType]:
+        """Return the training labels' type, and for soft labels the types of their class indices."""
+        shape, labels = self.label.shape, [self.label]
+        if shape and "float" in self.label.dtype:
+            candidates = (shape[0], shape[1:]), (shape[-1], shape[:-1])
+            labels += [RowType("int64", indices) for class_count, indices in candidates if class_count > 1]
+        return labels
+
     def accepts_validation_label(self, label: RowType) -> bool:
-        """Return whether `label` is the training labels' type, or that of class indices for soft labels."""
-        shape = self.label.shape
-        if not (shape and "float" in self.label.dtype and label.dtype == "int64"):
-            return label == self.label
-        return (shape[0] > 1 and label.shape == shape[1:]) or (shape[-1] > 1 and label.shape == shape[:-1])
+        return label in self.list_validation_labels()
 
     def accepts_validation_layout(self, layout: "Layout") -> bool:
         has_same_activations = msgspec.structs.replace(layout, label=self.label) == self

@@ -373,6 +373,8 @@ class ValidationRequest(Message):
     first_row: int
     max_rows: int
     is_paced: bool = False
+    max_row_bytes: int | None = None
+    """No accepted layout has larger rows. A client that has them replies with its layout and no row."""
 
 
 class ReturnOffer(Message):
