@@ -194,6 +194,9 @@ FORWARD_FUNCTIONS = {
     "causal with constant noise": lambda x, dropout: x.cumsum(0) + torch.randn_like(x),
     "causal in training": lambda x, dropout: dropout(x.cumsum(0) if dropout.training else x),
     "causal indices with noise": lambda x, dropout: (x > 0).cumsum(0) + torch.randn_like(x),
+    "causal indices in training": lambda x, dropout: dropout(
+        ((x > 0).cumsum(0) if dropout.training else x > 0).float()
+    ),
     "swap noise": lambda x, dropout: torch.where(dropout(torch.ones_like(x)) > 0, x, x.roll(1, 0)),
     "bfloat16 rounding": lambda x, dropout: (x.bfloat16() + x.max() - x.max()).float(),
     "Poisson noise": lambda x, dropout: torch.poisson(5 * x.abs()),
@@ -233,6 +236,10 @@ def check_forward_function(name):
         "swap noise",
         pytest.param(
             "causal indices with noise",
+            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no input gradient"),
+        ),
+        pytest.param(
+            "causal indices in training",
             marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no input gradient"),
         ),
     ],
@@ -353,8 +360,35 @@ def test_flattened_metrics_are_right_if_samples_differ_at_few_positions(
         lambda x: flatten(20 * x[:, None] * mask + offsets),
         lambda x, y: cross_entropy(x, flatten((y[:, None] + steps) % CLASSES)),
     )
-    monkeypatch.setitem(RECIPES, "padded", recipe)
-    run = build_run(RecipeTask, recipe="padded")
+    assert_metrics_of_single_pass(monkeypatch, recipe, batch_rows)
+
+
+PAIRWISE_FUNCTIONS = {
+    "matrix": lambda x: x @ x.T,
+    "two views": lambda x: torch.cat([x, 2 * x]) @ torch.cat([x, 2 * x]).T,
+    "further negatives": lambda x: x @ torch.cat([x, -x]).T,
+    "flattened": lambda x: (x @ x.T).flatten(),
+    "heads": lambda x: torch.stack([x @ x.T] * 2),
+}
+
+
+@pytest.mark.parametrize("batch_rows", [[[0, 1, 2], [3, 4, 5]], [[0], [1, 2, 3, 4]]])
+@pytest.mark.parametrize("name", PAIRWISE_FUNCTIONS)
+def test_pairwise_output_covers_the_pairs_of_all_batches(monkeypatch, name, batch_rows):
+    recipe = PAIRWISE_FUNCTIONS[name], lambda x, _: x.square().sum()
+    assert_metrics_of_single_pass(monkeypatch, recipe, batch_rows)
+
+
+def test_pairwise_output_of_too_many_samples_is_refused(monkeypatch):
+    monkeypatch.setattr("gpsl.trainer.evaluator.MAX_PAIRWISE_SAMPLES", BATCH_SIZE)
+    recipe = PAIRWISE_FUNCTIONS["matrix"], lambda x, _: x.mean()
+    with pytest.raises(TaskError, match="each pair of samples"):
+        assert_metrics_of_single_pass(monkeypatch, recipe, [list(range(BATCH_SIZE)), [0]])
+
+
+def assert_metrics_of_single_pass(monkeypatch, recipe, batch_rows):
+    monkeypatch.setitem(RECIPES, "custom", recipe)
+    run = build_run(RecipeTask, recipe="custom")
     run.train_window(run.batches[:1])
     evaluator, task, (inputs, labels) = run.trainer._evaluator, run.engine.task, run.batches[0]
     model = nn.ModuleDict({"client": task.build_client_model(), "server": task.build_server_model()})

@@ -23,6 +23,10 @@ OUTPUT_BUILDERS = {
 METRICS = {
     "undefined": lambda scores: 1 / 0,
     "wrong_shape": lambda scores: (scores @ scores).mean(),
+    "top_k": lambda scores: scores[:, 0].topk(1000).values.mean(),
+    "top_k_classes": lambda scores: scores.topk(CLASSES + 1).values.mean(),
+    "absent_class_min": lambda scores: scores[scores > 1e6].min(),
+    "absent_class_quantile": lambda scores: torch.quantile(scores[scores > 1e6], 0.95),
     "vector": lambda scores: scores.mean(0),
     "precision": lambda scores: scores[:0].mean(),
 }
@@ -90,6 +94,7 @@ def test_validation_equals_that_of_the_exported_model(config, options):
     [
         ({"output": "number"}, "returned float for 6 samples"),
         ({"metric": "wrong_shape"}, "validation on the first batch failed"),
+        ({"metric": "top_k_classes"}, "k out of range"),
         ({"metric": "vector"}, "compute_metrics to numbers"),
     ],
 )
@@ -121,8 +126,9 @@ def test_metric_that_always_raises_is_refused_for_label_vectors(monkeypatch, row
         train_first_step({})
 
 
-def test_metric_may_be_undefined_on_the_first_batch():
-    assert train_first_step({"metric": "undefined"}).completed_steps == 1
+@pytest.mark.parametrize("metric", ["undefined", "top_k", "absent_class_min", "absent_class_quantile"])
+def test_metric_may_be_undefined_on_the_first_batch(metric):
+    assert train_first_step({"metric": metric}).completed_steps == 1
 
 
 def test_validation_leaves_the_global_variables_of_training_unchanged():

@@ -57,6 +57,8 @@ logger = logging.getLogger(__name__)
 
 _FLATTENED_TIME_MAJOR = -1
 """The row dimension of an output of shape (T, B, ...) whose first two dimensions are flattened."""
+MAX_PAIRWISE_SAMPLES = 16_384
+"""An output with a float32 value for each pair of this many samples takes 1 GiB."""
 
 
 @dataclass(frozen=True)
@@ -91,7 +93,7 @@ class _Batch(NamedTuple):
     loss: float
     """Directly after the forward pass, or NaN if `compute_loss` raised."""
     forward_pass: _ForwardPass | None = None
-    """Only while the order of a flattened output's rows is undecided."""
+    """Only for a pairwise output, or while the order of a flattened output's rows is undecided."""
 
 
 def has_validation(task: Task) -> bool:
@@ -123,6 +125,8 @@ class Evaluator:
         """Of each output tensor, or None for one without rows."""
         self._undecided_outputs: dict[int, RowOrder] = {}
         """By index, the flattened outputs whose order of rows no batch has shown yet."""
+        self._has_pairwise_output = False
+        """Whether no concatenation of the batches' outputs has the right shape, as for (B, B) logits."""
         self._generators = PrivateGenerators(())
 
     @functools.cached_property
@@ -172,7 +176,7 @@ class Evaluator:
     def load_state(self, state: bytes | memoryview, layout: Layout) -> tuple[memoryview, int | None]:
         """Begin an evaluation. Return its client-side weights, and their version unless it is the newest."""
         self._rows.clear()
-        self._row_dimensions, self._undecided_outputs = [], {}
+        self._row_dimensions, self._undecided_outputs, self._has_pairwise_output = [], {}, False
         self._layout, thread_count = layout, torch.get_num_threads()
         modes = {module: module.training for module in self._trained_model.modules()}
         trees = decode_state(state)
@@ -227,11 +231,22 @@ class Evaluator:
             loss = self._compute_batch_loss(outputs, torch.cat([batch_labels] * copy_count))
             if not self._row_dimensions:
                 self._find_row_dimensions(tree_leaves(outputs), batch[:1], len(batch) * copy_count)
-            if self._undecided_outputs:
+            if self._has_pairwise_output:
+                self._check_pairwise_sample_count(len(batch))
+            elif self._undecided_outputs:
                 self._update_row_orders(batch)
-            forward = _ForwardPass(batch.clone(), outputs, copy_count) if self._undecided_outputs else None
+            keeps_pass = self._has_pairwise_output or self._undecided_outputs
+            forward = _ForwardPass(batch.clone(), outputs, copy_count) if keeps_pass else None
             selected = self._select_outputs(outputs, len(batch), copy_count)
             self._rows[client].append(_Batch(selected, batch_labels, loss, forward))
+
+    def _check_pairwise_sample_count(self, added_count: int) -> None:
+        stored_count = sum(len(batch.labels) for batches in self._rows.values() for batch in batches)
+        if stored_count + added_count > MAX_PAIRWISE_SAMPLES:
+            raise TaskError(
+                "the server model returns a value for each pair of samples, which allows at most "
+                f"{MAX_PAIRWISE_SAMPLES} validation samples; return embeddings, and pair them in compute_loss"
+            )
 
     def _select_outputs(self, outputs: Any, row_count: int, copy_count: int) -> Any:
         leaves, structure = tree_flatten(outputs)
@@ -296,6 +311,10 @@ class Evaluator:
             for index, (leaf, other) in enumerate(list(zip(leaves, other_leaves, strict=True))):
                 if leaf is None:
                     continue
+                if not _is_concatenable(leaf.shape, other.shape, counts):
+                    # A shape that depends on the values, as after a mask, is no evidence of pairs.
+                    copies_shape = self._run_probe(torch.cat([row] * row_count))[index].shape
+                    self._has_pairwise_output |= copies_shape == leaf.shape
                 if leaf.shape[:1] == other.shape[:1]:
                     lengths = list(zip(leaf.shape, other.shape, strict=False))
                     self._row_dimensions[index] = lengths.index(counts) if counts in lengths else None
@@ -339,7 +358,8 @@ class Evaluator:
             group = [copy.deepcopy(x) if d is None else x.index_select(d, rows) for x, d in pairs]
             return float(self._task.compute_loss(*tree_unflatten(group, structure)))
 
-        if row_count > MAX_GROUP_ROWS and all(d is None or x.shape[d] == row_count for x, d in pairs):
+        has_single_rows = all(d is None or x.shape[d] == row_count for x, d in pairs)
+        if row_count > MAX_GROUP_ROWS and has_single_rows and not self._has_pairwise_output:
             if has_superlinear_memory(compute_group_loss, row_count):
                 return compute_grouped_loss(compute_group_loss, row_count)
             self._load_variables()
@@ -421,12 +441,17 @@ class Evaluator:
         sample_count, values = self._compute_values(clients)
         return sample_count, _select_finite(values)
 
+    def count_row_bytes(self, client: int) -> int:
+        """Return the size of the outputs and labels that are stored for `client`."""
+        leaves = tree_leaves([_concatenate_rows([(b.outputs, b.labels)]) for b in self._rows[client]])
+        return sum(leaf.nbytes for leaf in leaves if leaf is not None)
+
     def _compute_values(self, clients: Iterable[int]) -> tuple[int, dict[str, float]]:
         if not (batches := [batch for client in clients for batch in self._rows[client]]):
             return 0, {}
         self._load_variables()
         self._seed_generators("metrics")
-        if RowOrder.UNKNOWN in self._undecided_outputs.values():
+        if self._has_pairwise_output or RowOrder.UNKNOWN in self._undecided_outputs.values():
             batches = [self._run_single_batch(batches)]
         loss = self._compute_loss(batches)
         outputs, labels = _concatenate_rows([(batch.outputs, batch.labels) for batch in batches])
@@ -446,7 +471,17 @@ def _set_modes(modes: dict[torch.nn.Module, bool]) -> None:
 
 
 def _has_only_leading_rows(output: torch.Tensor, row_count: int) -> bool:
-    return output.shape[:1] == (row_count,) and row_count not in output.shape[1:]
+    """A dimension over the other samples of the batch has at least `row_count - 1` elements."""
+    return output.shape[:1] == (row_count,) and all(length < row_count - 1 for length in output.shape[1:])
+
+
+def _is_concatenable(shape: torch.Size, other_shape: torch.Size, counts: tuple[int, int]) -> bool:
+    """Return whether at most one dimension follows the samples' `counts`: equal, or the first a multiple."""
+    if len(shape) != len(other_shape) or shape == other_shape:
+        return True
+    if shape[1:] == other_shape[1:]:
+        return shape[0] * counts[1] == other_shape[0] * counts[0]
+    return [pair for pair in zip(shape, other_shape, strict=True) if pair[0] != pair[1]] == [counts]
 
 
 def _has_varying_batch_value(batches: list[_Batch]) -> bool:

@@ -28,6 +28,7 @@ from gpsl.trainer.cpu.fused_step import step_optimizer
 from gpsl.trainer.created_values import CreatedValueCheck, mark_descriptors
 from gpsl.trainer.evaluator import Evaluator, has_validation
 from gpsl.trainer.halves import SplitModel
+from gpsl.trainer.metric_check import check_metrics
 from gpsl.trainer.server_step import ServerTrainer
 
 logger = logging.getLogger(__name__)
@@ -101,22 +102,23 @@ class TaskCheck:
 
     def _check_validation(self, model: SplitModel, state: memoryview) -> None:
         evaluator = Evaluator(self.settings, model, self.device)
+        batch_size = self.settings.training.batch_size
         with (
             model.task_state.preserve_state_dict(),
             model.preserve_shared_state(),
             convert_task_errors("validation on the first batch"),
         ):
-            activations, labels = self._select_rows(0, self.settings.training.batch_size)
+            activations, labels = self._select_rows(0, batch_size)
             evaluator.load_state(state, self.layout)
             evaluator.add_rows(0, activations, labels)
             try:
-                _check_metrics(evaluator)
+                check_metrics(evaluator, batch_size)
             except RuntimeError as error:  # The metrics may need class indices instead of soft labels.
                 for indices in _iterate_class_indices(decode_rows(labels, self.layout.label)):
                     with contextlib.suppress(Exception):
                         evaluator.load_state(state, self.layout)
                         evaluator.add_rows(0, activations, encode_tensor(indices), get_row_type(indices))
-                        _check_metrics(evaluator)
+                        check_metrics(evaluator, batch_size)
                         logger.warning("the metrics need class indices: %s", describe_exception(error))
                         return
                 raise
@@ -212,13 +214,6 @@ class TaskCheck:
             )
         )
         return activations.ravel().data, labels.ravel().data
-
-
-def _check_metrics(evaluator: Evaluator) -> None:
-    try:
-        evaluator.compute_metrics([0])
-    except (ValueError, ArithmeticError, IndexError) as error:  # One batch may lack a class.
-        logger.warning("the first batch has no validation metrics: %s", describe_exception(error))
 
 
 def _iterate_class_indices(labels: torch.Tensor) -> Iterator[torch.Tensor]:
