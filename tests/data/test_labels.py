@@ -48,7 +48,23 @@ LISTED_ROWS = "path,findings\na,Edema|Pleural Effusion|Mass\n"
 
 
 @pytest.mark.parametrize(
-    "cell", ["NA", "NULL", "#N/A", "NaN", "unknown", "<NA>", "n.a.", "-1", "#REF!", "[nan]"]
+    "cell",
+    [
+        "NA",
+        "NULL",
+        "#N/A",
+        "NaN",
+        "unknown",
+        "<NA>",
+        "n.a.",
+        "-1",
+        "#REF!",
+        "[nan]",
+        "#N/D",
+        "#N/B",
+        "#GETTING_DATA",
+        "Err:502",
+    ],
 )
 def test_unknown_findings_are_unknown_for_every_class(tmp_path, cell):
     labels = load_labels(tmp_path, f"{LISTED_ROWS}b,{cell}\nc,Edema|{cell}", blank_label=0)
