@@ -2,6 +2,7 @@
 
 from unittest.mock import Mock
 
+import msgspec
 import pytest
 
 from gpsl.consensus import replica_set
@@ -14,7 +15,7 @@ from gpsl.deployment.roster import check_state_directory, update_grown_bundle
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
 from gpsl.storage.files import LocalFileSystem
-from tests.cli.harness import Deployment
+from tests.cli.harness import Deployment, run_gpsl
 from tests.consensus.replica_sets import complete_change
 from tests.deterministic.cluster import locate_record
 
@@ -97,3 +98,15 @@ def test_bundle_of_a_former_single_replica_gains_the_added_voter(tmp_path, monke
         patch.setattr("gpsl.deployment.provision.write_file_atomically", Mock(side_effect=PermissionError))
         update_bundle()
     assert update_bundle() == replicas
+
+
+def test_reissued_replica_bundle_has_the_replicas_of_the_description(tmp_path):
+    directory = StateDirectory(tmp_path)
+    (description_path := tmp_path / "description.json").write_bytes(
+        msgspec.json.encode(directory.export_description())
+    )
+    arguments = ["reissue", "--bundle", directory.bundle_path.parents[1] / "operator"]
+    arguments += ["--description", description_path, "--output-dir", tmp_path / "reissued", "--replica"]
+    assert "the replicas are 1" in run_gpsl(*arguments, 0, exit_code=1).stderr
+    run_gpsl(*arguments, 1)
+    assert list(load_bundle(tmp_path / "reissued", "replica").replicas.addresses) == [1]

@@ -42,7 +42,8 @@ def test_provisioning_commands_sync_everything_that_they_write(tmp_path, find_un
     assert find_unsynced_paths() == []
     client = issue_client_bundle(bundles / "operator", "South", bundles / "clients" / "South")
     assert find_unsynced_paths() == []
-    issue_replica_bundle(bundles / "operator", 0, [client], tmp_path / "replica")
+    replicas = read_bundle_file(bundles / "operator").get_replicas()
+    issue_replica_bundle(bundles / "operator", 0, replicas, [client], tmp_path / "replica")
     assert find_unsynced_paths() == []
     reissue_cluster(tmp_path / "reissued", read_bundle_file(bundles / "operator"), [client], [client])
     assert find_unsynced_paths() == []

@@ -65,7 +65,9 @@ def run_reissue(
         roster = replay_roster(run_event_loop(operator.read_ledger()))
         template = replace(read_bundle_file(require_bundle()), replicas=operator.replicas)
     if replica is not None:
-        issue_replica_bundle(require_bundle(), replica, roster.initial_clients, output_dir)
+        issue_replica_bundle(
+            require_bundle(), replica, template.get_replicas(), roster.initial_clients, output_dir
+        )
         print_lines(
             f"Wrote the bundle of replica {replica} to {output_dir}.",
             "Its earlier bundle stays valid. If that one has leaked, repeat this command without --replica.",

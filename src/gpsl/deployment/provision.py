@@ -89,10 +89,14 @@ def issue_client_bundle(operator_dir: Path, name: str, output_dir: Path) -> Clie
 
 
 def issue_replica_bundle(
-    operator_dir: Path, replica: int, initial_clients: Sequence[ClientRegistration], output_dir: Path
+    operator_dir: Path,
+    replica: int,
+    replicas: ReplicaSet,
+    initial_clients: Sequence[ClientRegistration],
+    output_dir: Path,
 ) -> None:
     """Write a replica's bundle with a new key to `output_dir`, which must be new or empty."""
-    writer = _load_writer(operator_dir)
+    writer = replace(_load_writer(operator_dir), replicas=replicas)
     if replica not in writer.replicas.addresses:
         raise ConfigurationError(f"--replica {replica}: the replicas are {writer.replicas.describe_voters()}")
     with _stage_directory(output_dir) as staging_dir:
