@@ -119,7 +119,9 @@ def test_a_client_without_a_current_address_reports_it_and_rejoins_with_a_renewe
         write_clinic(deployment.get_data_directory("North"), 40, 4, 0)
         deployment.start_replica(0)
         output = deployment.run_operator("replicas", "wait").stdout
-        assert re.search(r"must list one of \S+:\d+\. Only a bundle older than a move of replica 0", output)
+        assert re.search(
+            r"must list one of \S+:\d+ as replica 0\. Only a bundle older than a move of replica 0", output
+        )
         deployment.begin_change(1)
         deployment.start_replica(1)
         assert re.search("now 1, .*gpsl clients renew", deployment.run_operator("replicas", "wait").stdout)

@@ -116,9 +116,11 @@ def accept_build(
 
 
 def _describe_client_bundles(replicas: "ReplicaSet") -> str:
-    """Only an address identifies a replica in a bundle: release 0.2.0 moved replicas without new ids."""
-    addresses = [replicas.addresses[replica_id] for replica_id in sorted(replicas.target_ids)]
-    names = ", ".join(f"{address.host}:{address.client_port}" for address in addresses)
+    """A client needs a replica's id and its address. Release 0.2.0 moved replicas without new ids."""
+    addresses = {i: replicas.addresses[i] for i in sorted(replicas.target_ids)}
+    names = ", ".join(
+        f"{address.host}:{address.client_port} as replica {i}" for i, address in addresses.items()
+    )
     cause = (
         "older than a move of replica 0 by gpsl 0.2.0"
         if (oldest_id := min(replicas.target_ids)) == 0
