@@ -140,7 +140,5 @@ def test_wrapped_half_is_checked():
         check_model(HiddenSkipConnection, f"{__name__}:WrappingTask", (1, FEATURES))
 
 
-def test_detached_activations_are_refused_only_if_the_weights_would_decay():
-    check_model(Detached, decay=0)
-    with pytest.raises(TaskError, match="would still decay"):
-        check_model(Detached, decay=0.1)
+def test_detached_activations_are_accepted_with_weight_decay():
+    check_model(Detached, decay=0.1)

@@ -6,8 +6,11 @@ import pytest
 import torch
 from torch import nn
 
+import gpsl
 from gpsl.errors import TaskError
-from tests.training.reference import assert_weights_close
+from gpsl.model.loading import load_task
+from gpsl.settings import PipelineSettings
+from tests.training.reference import assert_weights_close, train_unsplit
 from tests.training.tasks import CLASSES, CUT, ConfigurableTask
 from tests.training.test_late_changes import CountingTask, assert_same_weights, build_run
 from tests.training.test_trainer import BATCH_SIZE, SplitRun, discard_speculative_window, fail_over
@@ -181,3 +184,45 @@ def test_validation_leaves_a_global_list_of_optimizers_unchanged():
         assert expected == OPTIMIZERS
 
     assert_same_weights(RegistryTask, begin_evaluation)
+
+
+class ConstantLossTask(ConfigurableTask):
+    def compute_loss(self, outputs, labels):
+        if labels.sum() % 2:
+            return torch.tensor(0.0, requires_grad=True)
+        return super().compute_loss(outputs, labels)
+
+
+@pytest.mark.parametrize("optimizer", ["momentum", "adamw"])
+def test_step_without_an_activation_gradient_skips_the_client_parameters(optimizer):
+    run = build_run(ConstantLossTask, optimizer=optimizer, scheduler="cosine")
+    assert {int(labels.sum() % 2) for _, labels in run.batches} == {0, 1}
+    weights = run.train_windows(before_window=fail_over)
+    assert_weights_close(weights, train_unsplit(load_task(run.settings), run.batches))
+
+
+class DetachingModel(nn.Sequential):
+    def forward(self, inputs):
+        return self[1](self[0](inputs).detach())
+
+
+class DetachingTask(ConfigurableTask):
+    def build_halves(self):
+        return gpsl.split_model(
+            DetachingModel(super().build_client_model(), super().build_server_model()), "0"
+        )
+
+    def build_client_model(self):
+        return self.build_halves()[0]
+
+    def build_server_model(self):
+        return self.build_halves()[1]
+
+
+@pytest.mark.parametrize("window_steps", [1, 2])
+def test_detached_client_half_does_not_decay(window_steps):
+    run = build_run(DetachingTask, PipelineSettings(window_steps, window_steps), optimizer="adamw")
+    initial_weights = run.get_weights()
+    weights = run.train_windows((window_steps,) * (len(run.batches) // window_steps))
+    for key, value in weights.items():
+        assert torch.equal(value, initial_weights[key]) == key.startswith("client.")

@@ -14,7 +14,7 @@ from torch import nn
 from gpsl.client.row_selection import select_rows
 from gpsl.client.split_state_check import check_state_independence
 from gpsl.model.cut_search import isolate_state
-from gpsl.model.loading import build_client_model, describe_exception, get_trainable_parameters, load_task
+from gpsl.model.loading import build_client_model, describe_exception, load_task
 from gpsl.model.model_part import ModelPart, list_model_parts
 from gpsl.model.placeholders import CutError, flatten_values
 from gpsl.model.private_generators import PrivateGenerators
@@ -67,7 +67,7 @@ def _check_batch(settings: RunSettings, inputs: Any) -> None:
             server = split_model(other_parts[path].cut.model, client.cut.name)[1]
             assert isinstance(server, ModelPart)
             check_state_independence(task, client, part_inputs[0])
-            _compare_training(task, client, server, part_inputs[0])
+            _compare_training(client, server, part_inputs[0])
             if client is model and type(task).export_state_dict is Task.export_state_dict:
                 _check_exportable_state(client.cut.model)
 
@@ -91,15 +91,11 @@ def _record_inputs(model: nn.Module, part: ModelPart, inputs: Any) -> list[Any]:
     return recorded
 
 
-def _compare_training(task: Task, client: ModelPart, server: ModelPart, inputs: Any) -> None:
+def _compare_training(client: ModelPart, server: ModelPart, inputs: Any) -> None:
     model = client.cut.model
 
     def run_halves(batch: Any) -> Any:
-        activations = client(batch)
-        outputs = server(activations.clone())
-        if activations.requires_grad and not _receives_gradient(activations, outputs):
-            _check_zero_gradient_step(task, client)
-        return outputs
+        return server(client(batch).clone())
 
     actual: _Results | Exception
     try:
@@ -173,32 +169,6 @@ def _apply_gradients(parameters: list[nn.Parameter]) -> None:
     norm = torch.nn.utils.get_total_norm(list(gradients.values())).item()
     for parameter, gradient in gradients.items() if norm > 0 else ():
         parameter.data.sub_(gradient, alpha=_STEP_NORM / norm)
-
-
-def _receives_gradient(activations: torch.Tensor, outputs: Any) -> bool:
-    """Search the autograd graph of `outputs`."""
-    pending = [output.grad_fn for output in _list_tensors(outputs) if output.grad_fn]
-    visited = set(pending)
-    while pending:
-        nodes = {node for node, _ in pending.pop().next_functions if node} - visited
-        visited |= nodes
-        pending += nodes
-    return activations.grad_fn in visited
-
-
-def _check_zero_gradient_step(task: Task, client: ModelPart) -> None:
-    """The trainer returns zeros for detached activations, where the unsplit model would skip the layers."""
-    parameters = get_trainable_parameters(client)
-    initial_values = [parameter.detach().clone() for parameter in parameters]
-    for parameter in parameters:
-        parameter.grad = torch.zeros_like(parameter)
-    task.build_client_optimizer(list(parameters)).step()
-    client.zero_grad()
-    if not all(map(torch.equal, parameters, initial_values)):
-        raise CutError(
-            f"the model detaches the output of {client.cut.name!r}, but the optimizer would still decay the "
-            "client-side weights; freeze them with requires_grad_(False)"
-        )
 
 
 def _list_tensors(outputs: Any) -> list[torch.Tensor]:

@@ -47,6 +47,8 @@ class TrainedWindow(NamedTuple):
     position: WindowPosition
     mean_loss: float
     loss_curvature: LossCurvature = LossCurvature()
+    has_activation_gradient: bool = True
+    """If False, the clients have received zeros, where the unsplit model has no gradients."""
 
 
 class ClientUpdater:
@@ -100,7 +102,11 @@ class ClientUpdater:
             self._controller.state.replanned_step = position.completed_steps + position.step_count
         self._is_replanned = False
         pairs = zip(self._half.parameters, gradients, strict=True) if gradients else ()
-        used_gradients = {parameter: gradient for parameter, gradient in pairs if gradient is not None}
+        used_gradients = {
+            parameter: gradient
+            for parameter, gradient in pairs
+            if gradient is not None and window.has_activation_gradient
+        }
         rate_sums = self._advance_to_last_step(position.step_count)
         if gradients and self._integrator:
             failure = self._integrate_window(self._integrator, window, used_gradients, rate_sums)

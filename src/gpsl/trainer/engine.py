@@ -122,12 +122,12 @@ class TrainingEngine:
         steps = self.server_trainer.run_steps(
             window.number, window.completed_steps, batches, self.client_updater.needs_loss_curvature
         )
-        losses, loss_curvature = yield from self._hook_values.track_steps(window.number, steps)
+        losses, loss_curvature, has_gradient = yield from self._hook_values.track_steps(window.number, steps)
         self._gradient_guard.check_gradients()
         self.model.server.update_average(len(losses))
         position = WindowPosition(window.completed_steps, len(losses), delay_windows)
         self._paired_window = None if position.is_exact else window
-        return TrainedWindow(window.number, position, statistics.fmean(losses), loss_curvature)
+        return TrainedWindow(window.number, position, statistics.fmean(losses), loss_curvature, has_gradient)
 
     def update_client_half(
         self, window: TrainedWindow, gradients: Sequence[torch.Tensor | None] | None

@@ -35,6 +35,13 @@ class WindowBatches(NamedTuple):
     """Called when `rows` has all activation gradients, which is before the last optimizer step."""
 
 
+class StepResults(NamedTuple):
+    losses: list[float]
+    last_curvature: LossCurvature
+    has_activation_gradient: bool
+    """Whether any step's backward pass has reached the activations."""
+
+
 class ServerTrainer:
     """Trains the server half of `model`. Build a new one after its optimizer or its state is replaced."""
 
@@ -79,8 +86,7 @@ class ServerTrainer:
     ) -> Generator[None, None, list[float]]:
         """`run_steps` on rows in the wire format. Without `send_gradients`, no gradients are computed."""
         batches = self.decode_batches(activations, labels, send_gradients, gradients)
-        losses, _ = yield from self.run_steps(window, completed_steps, batches)
-        return losses
+        return (yield from self.run_steps(window, completed_steps, batches)).losses
 
     def decode_batches(
         self,
@@ -104,9 +110,9 @@ class ServerTrainer:
 
     def run_steps(
         self, window: int, completed_steps: int, batches: WindowBatches, measures_curvature: bool = False
-    ) -> Generator[None, None, tuple[list[float], LossCurvature]]:
-        """Run the window's steps and yield between them. Return their losses and the last curvature."""
-        curvatures = [LossCurvature()]
+    ) -> Generator[None, None, StepResults]:
+        """Run the window's steps and yield between them."""
+        curvatures, has_activation_gradient = [LossCurvature()], False
         training, device, transfers = self._training, self._device, batches.rows
         self._are_batches_allocated = transfers.allocates_batches or self._accepts_dequantized_rows
         # Reading a loss would wait for the device.
@@ -132,7 +138,10 @@ class ServerTrainer:
                 else:
                     losses[step], input_gradient = captured_pass.run_pass(rows, labels)
             if input_gradient is not None:
+                has_activation_gradient = True
                 transfers.write_gradients(step, input_gradient)
+            elif batches.needs_gradients:
+                transfers.write_gradients(step, self._allocate_batch().zero_())
             del rows, input_gradient  # Gradients that nothing else refers to can be written later.
             if step < batches.step_count - 1:
                 transfers.prefetch_activations(step + 1)
@@ -140,7 +149,7 @@ class ServerTrainer:
                 loss_values = _read_losses(losses, completed_steps)
                 batches.on_gradients()
             self._update_weights(captured_pass.is_replaying)
-        return loss_values, curvatures[-1]
+        return StepResults(loss_values, curvatures[-1], has_activation_gradient)
 
     def _build_transfers(self, activations: memoryview, gradients: memoryview | None) -> RowTransfers:
         layout, batch_size = self._layout, self._training.batch_size
@@ -186,8 +195,6 @@ class ServerTrainer:
             on_curvature(measure_loss_curvature(loss, outputs))
         if needs_input_gradient or server.parameters or loss.requires_grad:
             loss.backward()
-        if needs_input_gradient and inputs.grad is None:
-            inputs.grad = torch.zeros_like(inputs)
         return PassResult(loss.detach(), inputs.grad)
 
     def _update_weights(self, are_gradients_reused: bool) -> None:
