@@ -3,6 +3,7 @@
 import os
 import random
 from collections import deque
+from types import SimpleNamespace
 
 import pytest
 
@@ -99,3 +100,48 @@ def test_shifted_split_is_refused_among_equal_rows(tmp_path, equal_row_count):
     datasets[:] = (NumberedSamples([*range(start, 200, 2), *[500] * equal_row_count]) for start in (-1, 0))
     with pytest.raises(DataError, match="samples moved between"):
         run_validation(worker)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no attribute holds the content of the file")
+def test_file_that_changes_one_sample_keeps_its_epoch(tmp_path):
+    epoch_path = tmp_path / "epoch.txt"
+
+    class FileEpochSamples(NumberedSamples):
+        def __getitem__(self, index):
+            inputs, number = super().__getitem__(index)
+            return inputs + (number == 3) * int(epoch_path.read_text()), number
+
+    def load_dataset(client):
+        epoch_path.write_text(str(client.epoch))
+        return FileEpochSamples(range(100))
+
+    worker = start_worker(tmp_path, 2, load_dataset=load_dataset)
+    first = open_epoch(worker, 0)
+    expected = request_rows(worker, first, range(100)).activations
+    open_epoch(worker, 1)
+    assert request_rows(worker, first, range(100)).activations == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="another client has already set the epoch")
+def test_transform_that_simulated_clients_share_keeps_its_epoch(tmp_path):
+    transform = SimpleNamespace(epoch=0)
+
+    class TransformedSamples(NumberedSamples):
+        def __getitem__(self, index):
+            inputs, number = super().__getitem__(index)
+            return inputs + (number == 3) * self.transform.epoch, number
+
+    def load_dataset(client):
+        dataset = TransformedSamples(range(100))
+        dataset.transform, transform.epoch = transform, client.epoch
+        return dataset
+
+    for name in "ab":
+        (tmp_path / name).mkdir()
+    worker, other_worker = (start_worker(tmp_path / name, 2, load_dataset=load_dataset) for name in "ab")
+    open_epoch(other_worker, 0)
+    first = open_epoch(worker, 0)
+    expected = request_rows(worker, first, range(100)).activations
+    open_epoch(other_worker, 1)
+    open_epoch(worker, 1)
+    assert request_rows(worker, first, range(100)).activations == expected
