@@ -110,3 +110,15 @@ def test_corrupt_metadata_is_reported_and_an_unknown_version_is_refused(tmp_path
     (tmp_path / "vote").write_bytes(encode_record(b"\x09"))
     with pytest.raises(StorageError, match="format version 9"):
         load_metadata(file_system, Vote)
+
+
+@pytest.mark.parametrize("operation", ["sync", "rename"])
+def test_a_failed_atomic_write_leaves_only_the_previous_file(tmp_path, monkeypatch, operation):
+    def raise_disk_error(*_):
+        raise OSError("disk error")
+
+    (tmp_path / "file").write_bytes(b"previous")
+    monkeypatch.setattr(LocalFileSystem, operation, raise_disk_error)
+    with pytest.raises(OSError, match="disk error"):
+        write_file_atomically(tmp_path / "file", b"weights")
+    assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == {"file": b"previous"}

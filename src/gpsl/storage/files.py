@@ -172,7 +172,13 @@ def replace_file(file_system: FileSystem, path: str, data: Buffer) -> None:
 
 def write_file_atomically(path: Path, data: Buffer) -> None:
     """Durably replace `path`, without adding a permission. Concurrent writers are not supported."""
-    replace_file(LocalFileSystem(path.parent, _choose_replacement_mode(path)), path.name, data)
+    file_system = LocalFileSystem(path.parent, _choose_replacement_mode(path))
+    try:
+        replace_file(file_system, path.name, data)
+    except BaseException:
+        with suppress(OSError):
+            file_system.delete(f".{path.name}.tmp")
+        raise
 
 
 def _choose_replacement_mode(path: Path) -> int:
