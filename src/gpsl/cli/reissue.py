@@ -70,7 +70,8 @@ def run_reissue(
         )
         print_lines(
             f"Wrote the bundle of replica {replica} to {output_dir}.",
-            "Its earlier bundle stays valid. If that one has leaked, repeat this command without --replica.",
+            "Its earlier bundle stays valid. If that one has leaked, remove the replica with "
+            "`gpsl replicas change`, and add it again in a second change.",
         )
         return
     invalid_names = reissue_cluster(output_dir, template, roster.initial_clients, roster.current_clients)

@@ -120,7 +120,7 @@ def format_builds(statuses: "Mapping[int, ReplicaStatus | str]") -> Iterator[str
         yield f"Build of replica {', '.join(replicas)}: {build}"
     builds = [status.build for status in statuses.values() if not isinstance(status, str) and status.build]
     if not all(build.has_same_arithmetic(builds[0]) for build in builds):
-        yield "The builds differ. Only the replicas with the build of a run's first leader can train it."
+        yield "The builds differ. Only the replicas with a run's recorded build can train it."
 
 
 def format_expiries(ca_expiry: datetime, client_expiry: datetime | None) -> Iterator[str]:
