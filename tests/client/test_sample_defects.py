@@ -133,3 +133,15 @@ def test_validation_uses_the_weights_that_eval_has_merged(tmp_path, monkeypatch)
         assert np.allclose(
             np.frombuffer(activations, np.float32), model(inputs).flatten().tolist(), atol=1e-6
         )
+
+
+@pytest.mark.parametrize(
+    ("large_rows", "expected"), [(slice(5, None, 12), 3000), ([5], 1), ([5, 17], 1)], ids=["8%", "one", "two"]
+)
+def test_input_magnitude_covers_a_zero_inflated_column_but_no_single_value(tmp_path, large_rows, expected):
+    inputs = torch.rand(204, IMAGE_SIZE**2)
+    inputs[large_rows, 0] = 3000
+    inputs[::29, 0] = 1  # The rows of the content probes.
+    worker = start_worker(tmp_path, load_dataset=lambda _: TensorDataset(inputs, torch.ones(204)))
+    worker._engine.departure_timeout_s = 1e6
+    assert worker.take_inventory(wire.InventoryRequest(1, 0, None, [])).input_magnitude == expected

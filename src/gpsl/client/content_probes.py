@@ -25,6 +25,9 @@ MAX_LABEL_PROBE_COUNT = 4096
 MAX_LABEL_PROBE_BYTES = 8 * 2**20
 """Of the inputs, which a dataset loads together with the labels."""
 LABEL_PROBE_BATCH_ROWS = 16
+MAX_INPUT_PROBE_COUNT = 256
+MAX_INPUT_PROBE_BYTES = 2**18
+MIN_LARGE_INPUTS = 3
 MIN_NONZERO_LABELS = 3
 MAX_PROJECTED_VALUES = 2**14
 UNITS_PER_DEVIATION = 32
@@ -59,6 +62,22 @@ def probe_content(loader: SampleLoader, samples: SampleList) -> ContentProbes:
         label_magnitudes = _probe_nonzero_labels(loader, samples)
     label_magnitude = statistics.median_low(label_magnitudes or [0.0])
     return ContentProbes(np.array(values, np.int8).tobytes(), float(f"{magnitude:.2g}"), label_magnitude)
+
+
+def probe_recurring_magnitude(loader: SampleLoader, samples: SampleList) -> float:
+    """Return the magnitude that `MIN_LARGE_INPUTS` probed inputs reach, to two digits.
+
+    The content probes are too few for a zero-inflated column. A single outlier cannot raise the result.
+    """
+    indices = np.array(draw_rows(range(samples.sample_count), MAX_INPUT_PROBE_COUNT), dtype=int)
+    magnitudes, byte_count, deadline = [0.0] * MIN_LARGE_INPUTS, 0, time.monotonic() + loader.probe_timeout_s
+    for row in samples.get_rows(indices) if samples.sample_count > PROBE_COUNT else ():
+        if byte_count > MAX_INPUT_PROBE_BYTES or time.monotonic() > deadline:
+            break
+        for inputs, _ in _load_readable_batches(loader, np.array([row])):
+            byte_count += sum(tensor.numel() * tensor.element_size() for tensor in iterate_tensors(inputs))
+            magnitudes.append(measure_magnitude(inputs))
+    return float(f"{sorted(magnitudes)[-MIN_LARGE_INPUTS]:.2g}")
 
 
 def is_other_content(first: bytes, second: bytes) -> bool:

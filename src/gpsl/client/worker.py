@@ -17,7 +17,7 @@ import torch
 from torch.utils._pytree import tree_map_only
 
 from gpsl.client.boundary_samples import BorrowedSamples, find_tail_rows
-from gpsl.client.content_probes import is_other_content, probe_content
+from gpsl.client.content_probes import is_other_content, probe_content, probe_recurring_magnitude
 from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.engine import ClientEngine
 from gpsl.client.epoch_order import preserve_orders, record_initial_order
@@ -213,6 +213,7 @@ class ClientWorker:
         samples.save(self._lists_directory)
         self._restore_dataset_state(data.loader, request.epoch)
         data.content_probes, input_magnitude, data.label_magnitude = probe_content(data.loader, samples)
+        input_magnitude = max(input_magnitude, probe_recurring_magnitude(data.loader, samples))
         unreadable = {
             index
             for index, is_final in self._unreadable_heads.get((request.epoch, samples.digest), {}).items()
