@@ -5,6 +5,7 @@ import itertools
 import sys
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import torch
@@ -124,7 +125,7 @@ class PooledData:
                 if rows:
                     has_rows = True
                     yield rows
-                    block_bytes = sum(leaf.nbytes for leaf in tree_leaves(rows))
+                    block_bytes = sum(leaf.nbytes for leaf in tree_leaves(rows) if torch.is_tensor(leaf))
                     step_bytes = block_bytes * self._training.batch_size // len(rows[1])
                     block_steps = min(max(MAX_BLOCK_BYTES // step_bytes, 1), 1024)
             if not has_rows:
@@ -154,10 +155,24 @@ class PooledData:
         return _select_rows(_concatenate_batches(parts), inverse_order)
 
 
+def _is_string_column(value: Any) -> bool:
+    """`default_collate` returns strings as a list or tuple with one item for each row."""
+    return type(value) in (list, tuple) and bool(value) and isinstance(value[0], str | bytes)
+
+
 def _concatenate_batches(parts: list[Batch]) -> Batch:
-    return tree_map(lambda *tensors: torch.cat(tensors), *parts) if len(parts) > 1 else parts[0]
+    def concatenate_columns(*columns: Any) -> Any:
+        first = columns[0]
+        return type(first)(itertools.chain(*columns)) if _is_string_column(first) else torch.cat(columns)
+
+    return tree_map(concatenate_columns, *parts, is_leaf=_is_string_column) if len(parts) > 1 else parts[0]
 
 
 def _select_rows(batch: Batch, rows: slice | torch.Tensor) -> Batch:
-    selected: Batch = tree_map(lambda tensor: tensor[rows], batch)
+    def select_items(column: Any) -> Any:
+        if _is_string_column(column) and not isinstance(rows, slice):
+            return type(column)(column[row] for row in rows.tolist())
+        return column[rows]
+
+    selected: Batch = tree_map(select_items, batch, is_leaf=_is_string_column)
     return selected
