@@ -142,6 +142,16 @@ def test_connection_that_is_dead_only_towards_the_client_is_replaced():
     assert gap_s < 10 and election_count == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no follower hears the client")
+def test_connections_that_are_all_dead_only_towards_the_replicas_are_replaced():
+    def discard_uploads(simulation, _):
+        for endpoint in simulation.clients[2].process.endpoints.values():
+            endpoint.is_discarding = True
+
+    gap_s, election_count = run_with_fault(discard_uploads)
+    assert gap_s < 10 and election_count == 0
+
+
 @pytest.mark.parametrize("duration", [5, 25, 47, 100])
 def test_outage_of_the_clients_causes_no_election(duration):
     pairs = list(itertools.product(range(4), range(3)))
