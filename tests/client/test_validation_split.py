@@ -7,6 +7,7 @@ import torch
 from torch.utils.data import ConcatDataset, Subset, random_split
 
 import gpsl
+from gpsl.client.sample_list import SAMPLE_LISTS_DIRECTORY_NAME, SampleListChangedError
 from gpsl.client.validation_split import SPLITS_DIRECTORY_NAME
 from gpsl.errors import DataError
 from gpsl.protocol import client_messages as wire
@@ -85,10 +86,7 @@ def test_split_dataset_keeps_the_role_of_an_index():
     assert sorted(training.indices + grown_validation.indices) == list(range(2000))
 
 
-@pytest.mark.parametrize(
-    "is_state_lost",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=DataError, reason="no record"))],
-)
+@pytest.mark.parametrize("is_state_lost", [False, True])
 def test_restored_labels_file_is_accepted_after_one_that_listed_validation_rows(tmp_path, is_state_lost):
     rows = write_clinic(tmp_path, 24, 1, seed=0)
     write_labels(tmp_path / "validation.csv", rows[16:])
@@ -101,3 +99,37 @@ def test_restored_labels_file_is_accepted_after_one_that_listed_validation_rows(
     write_labels(tmp_path / "labels.csv", rows[:16])
     assert worker.take_inventory(wire.InventoryRequest(2, 1, allocation, [])).digest == allocation.digest
     assert run_validation(worker).total_rows == 8
+
+
+@pytest.mark.parametrize("is_validated_first", [False, True])
+def test_restored_labels_file_is_accepted_after_the_sample_list_is_lost_too(tmp_path, is_validated_first):
+    rows = write_clinic(tmp_path, 24, 1, seed=0)
+    write_labels(tmp_path / "validation.csv", rows[16:])
+    write_labels(tmp_path / "labels.csv", rows[:16])
+    allocation = commit_allocation(start_worker(tmp_path))
+    for name in (SPLITS_DIRECTORY_NAME, SAMPLE_LISTS_DIRECTORY_NAME):
+        shutil.rmtree(tmp_path / name)
+    write_labels(tmp_path / "labels.csv", rows)
+    worker = start_worker(tmp_path)
+    if is_validated_first:
+        with pytest.raises(DataError, match="8 samples are in its training data too"):
+            run_validation(worker)
+    with pytest.raises(SampleListChangedError):
+        worker.check_allocation(allocation)
+    write_labels(tmp_path / "labels.csv", rows[:16])
+    worker.check_allocation(allocation)
+    assert run_validation(worker).total_rows == 8
+
+
+def test_committed_rows_cannot_move_to_validation_after_the_split_is_lost(tmp_path):
+    rows = write_clinic(tmp_path, 24, 1, seed=0)
+    write_labels(tmp_path / "validation.csv", rows[16:])
+    write_labels(tmp_path / "labels.csv", rows[:16])
+    allocation = commit_allocation(start_worker(tmp_path))
+    shutil.rmtree(tmp_path / SPLITS_DIRECTORY_NAME)
+    write_labels(tmp_path / "labels.csv", rows)
+    write_labels(tmp_path / "validation.csv", rows[12:])
+    start_worker(tmp_path).check_allocation(allocation)
+    write_labels(tmp_path / "labels.csv", rows[:12])
+    with pytest.raises(DataError, match="samples moved between"):
+        run_validation(start_worker(tmp_path))

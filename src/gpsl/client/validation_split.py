@@ -8,7 +8,7 @@ directory. Format 2 is `_Split` in MessagePack. Format 1 lacks its last three fi
 import contextlib
 import copy
 import math
-from collections.abc import Sized
+from collections.abc import Collection, Sized
 from pathlib import Path
 from typing import Any, Literal, NamedTuple, cast
 
@@ -115,8 +115,10 @@ class CheckedDatasets:
             counts = [len(cast(Sized, dataset)) for dataset in (training, validation)]
             if all(counts) and not {*sizes, sum(counts)}.isdisjoint(recorder.sizes):
                 raise SplitChangedError  # Both datasets are parts of one permutation.
-        is_trained = saved is None or committed is None or committed.matches_dataset(source, training)
-        self._check_split(training, validation, sizes, is_trained)
+        if committed is None or committed.matches_dataset(source, training):
+            self._check_split(training, validation, sizes)
+        else:
+            self._check_split(training, validation, sizes, committed.ids or ())
         return training
 
     def load_validation_dataset(self) -> Dataset[Any] | None:
@@ -136,7 +138,7 @@ class CheckedDatasets:
                 if saved:
                     raise
                 return validation  # No training sample is known.
-            if shared_keys := self._check_split(training, validation, sizes, is_trained=saved is None):
+            if shared_keys := self._check_split(training, validation, sizes, trained_keys=()):
                 raise SplitOverlapError(len(shared_keys))
         return validation
 
@@ -151,14 +153,21 @@ class CheckedDatasets:
             return self._source.load_validation_dataset(), recorder.sizes
 
     def _check_split(
-        self, training: Dataset[Any], validation: Dataset[Any] | None, sizes: list[int], is_trained: bool
+        self,
+        training: Dataset[Any],
+        validation: Dataset[Any] | None,
+        sizes: list[int],
+        trained_keys: Collection[str] | None = None,
     ) -> list[str]:
         """Return the keys of the samples that are in both datasets.
 
-        `training` is recorded only if `is_trained`, since data that no epoch has loaded may be restored.
+        With `trained_keys`, only those are known to be trained, and `training` may yet be restored. It is
+        then recorded only if no split is stored, and without the other keys that `validation` lists too.
         """
         validation = Subset(training, []) if validation is None else validation
-        saved = self._file.read_value() or _Split(2, frozenset(), frozenset(), [])
+        saved = self._file.read_value()
+        is_trained = saved is None or trained_keys is None
+        saved = saved or _Split(2, frozenset(), frozenset(), [])
         all_training_keys, all_validation_keys = (
             _list_keys(self._source, d).keys() for d in (training, validation)
         )
@@ -174,9 +183,10 @@ class CheckedDatasets:
         if saved.training_keys and saved.validation_keys:  # Row numbers as ids leave one of them empty.
             exclusive_keys = saved.training_keys | saved.validation_keys
         shared_keys = find_shared_samples(self._source, training, validation, exclusive_keys)
+        training_keys |= set(shared_keys).intersection(shared_keys if trained_keys is None else trained_keys)
         split = _Split(
             2,
-            saved.training_keys.union(training_keys, shared_keys) if is_trained else saved.training_keys,
+            saved.training_keys.union(training_keys) if is_trained else saved.training_keys,
             (saved.validation_keys | validation_keys).difference(all_training_keys),
             sizes if any(sizes) else saved.permutation_sizes,
             training_signature if is_trained else saved.training_signature,
