@@ -1,4 +1,8 @@
-from gpsl.coordinator.timeouts import ClientTimers
+from unittest.mock import Mock
+
+import pytest
+
+from gpsl.coordinator.timeouts import MAX_LOAD_TIMEOUTS, ClientTimers
 from gpsl.ledger.commands import RecordTimers
 
 TIMEOUT_S = 30
@@ -50,3 +54,32 @@ def test_completed_load_reduces_the_inherited_wait_by_its_part_before_the_term()
         timers.record_load(0, duration_s, TIMEOUT_S)
         assert not run_ticks(timers, 2, 1 + remaining_s)
         assert run_ticks(timers, 1 + remaining_s, 3 + remaining_s)
+
+
+def find_timeout_across_failovers(term_s, reply_times=()):
+    """Return when a client that completes a load every 20 s times out, with a failover every `term_s`."""
+    run = Mock(timers=RecordTimers())
+    run.settings.cluster.departure_timeout_s = TIMEOUT_S
+    proposer = Mock(proposed=Mock(run=run), propose=lambda record: setattr(run, "timers", record))
+    for now in range(1000):
+        if now % term_s == 0:
+            timers = ClientTimers(now, run.timers)
+        if run_ticks(timers, now, now + 1):
+            return now
+        if now % 20 == 19:
+            timers.record_load(0, 20, TIMEOUT_S)
+        if now in reply_times:
+            timers.record_progress(0)
+        timers.propose_record(proposer)
+    return None
+
+
+@pytest.mark.parametrize("term_s", [7, 30, 100])
+def test_failovers_do_not_renew_the_limit_of_the_excluded_load_time(term_s):
+    timeout_s = find_timeout_across_failovers(term_s)
+    assert timeout_s and MAX_LOAD_TIMEOUTS < timeout_s / TIMEOUT_S < MAX_LOAD_TIMEOUTS + 4
+
+
+@pytest.mark.parametrize("term_s", [7, 30, 100])
+def test_reply_renews_the_inherited_limit_of_the_excluded_load_time(term_s):
+    assert find_timeout_across_failovers(term_s, reply_times=range(119, 1000, 120)) is None

@@ -3,6 +3,7 @@
 Rules:
 - A client has a timer for its silence, and one for the time that a request has waited for it.
 - Completed loads do not count as waiting, up to `MAX_LOAD_TIMEOUTS`, except those between two problems.
+  Only a reply renews that limit. A failover does not.
 - A failover restarts a timer that the client has reset during the ending term.
 - The next leader inherits any other timer, so failovers cannot postpone a departure for ever. The client
   keeps half of the time that it had left when the ending term began, to reconnect and to start again.
@@ -51,6 +52,9 @@ class _TimerSet:
         self._inherited_s.pop(client, None)
         self._reset_clients.add(client)
 
+    def has_timer(self, client: int) -> bool:
+        return client in self.start_times or client in self._inherited_s
+
     def reduce_inherited_time(self, client: int, duration_s: float) -> None:
         if duration_s > 0 and client in self._inherited_s:
             self._inherited_s[client] = max(0.0, self._inherited_s[client] - duration_s)
@@ -75,7 +79,7 @@ class _TimerSet:
 class ClientTimers:
     def __init__(self, now: float, inherited: RecordTimers | None = None) -> None:
         self._last_tick = now
-        self._excluded_load_s: dict[int, float] = {}
+        self._excluded_load_s = dict(inherited.excluded_load_s) if inherited else {}
         self._revocable_load_s: dict[int, float] = {}
         """What has been excluded since a client's problem, which it has not overcome yet."""
         self._begin_term(inherited or RecordTimers())
@@ -95,10 +99,10 @@ class ClientTimers:
         excluded_s = self._excluded_load_s.get(client, 0.0)
         duration_s = min(MAX_LOAD_TIMEOUTS * timeout_s - excluded_s, duration_s)
         self._waits.reduce_inherited_time(client, duration_s - self._elapsed_s)  # The part before this term.
-        if duration_s > 0 and client in self._waits.start_times:
+        if duration_s > 0 and self._waits.has_timer(client):
             self._excluded_load_s[client] = excluded_s + duration_s
             if client in self._revocable_load_s:
-                waiting_s = self._elapsed_s - self._waits.start_times[client]
+                waiting_s = self._elapsed_s - self._waits.start_times.get(client, self._elapsed_s)
                 self._revocable_load_s[client] += min(duration_s, waiting_s)
             self.exclude_wait(client, duration_s)
 
@@ -166,7 +170,9 @@ class ClientTimers:
             record.silent_s.pop(client, None)
             record.waiting_s.pop(client, None)
         has_reset = (
-            run.timers.silent_s.keys() - record.silent_s or run.timers.waiting_s.keys() - record.waiting_s
+            run.timers.silent_s.keys() - record.silent_s
+            or run.timers.waiting_s.keys() - record.waiting_s
+            or run.timers.excluded_load_s.keys() - record.excluded_load_s
         )
         if record != run.timers and (is_due or has_reset):
             proposer.propose(record)
@@ -181,5 +187,7 @@ class ClientTimers:
     def _build_record(self, timeout_s: float) -> RecordTimers:
         arguments = self._elapsed_s, get_departure_limit_s(timeout_s)
         return RecordTimers(
-            self._silence.get_inheritable_s(*arguments), self._waits.get_inheritable_s(*arguments)
+            self._silence.get_inheritable_s(*arguments),
+            self._waits.get_inheritable_s(*arguments),
+            dict(self._excluded_load_s),
         )

@@ -515,6 +515,8 @@ class RecordTimers(_Command, frozen=True, tag="RecordTimers"):
 
     silent_s: dict[int, float] = {}
     waiting_s: dict[int, float] = {}
+    excluded_load_s: dict[int, float] = {}
+    """The load time that has not counted as waiting since the client's last reply."""
 
 
 Command = (
