@@ -56,6 +56,22 @@ def test_expiry_is_reported_until_the_client_uses_its_renewed_bundle(tmp_path):
         deployment.terminate_nodes(0)
 
 
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger has no expiry dates")
+def test_expiry_of_an_absent_client_survives_a_restart_of_the_leader(tmp_path):
+    with Deployment(tmp_path, 1, ["North"]) as deployment:
+        expiry = read_bundle_file(deployment.bundles / "clients" / "North").expires_at
+        write_clinic(deployment.get_data_directory("North"), 8, 2, 0)
+        deployment.start_replica(0)
+        deployment.start_client("North")
+        deployment.wait_for_leader()
+        wait_until(lambda: fetch_expiry_metric(deployment) == expiry)
+        deployment.terminate_nodes("North", 0)
+        deployment.start_replica(0)
+        deployment.wait_for_leader()
+        assert fetch_expiry_metric(deployment) == expiry
+
+
 def test_running_client_logs_that_its_certificate_has_expired(caplog, monkeypatch):
     async def serve_until_logged():
         expires_at = datetime.now(UTC) + timedelta(seconds=0.2)

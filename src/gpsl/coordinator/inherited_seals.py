@@ -64,7 +64,7 @@ def build_max_steps_error(run: RunState, max_steps: int, alternative: str) -> Gp
 def _format_resume_command(run: RunState) -> str:
     command = f"`gpsl run resume --pause-at {get_last_sealed_step(run)}`"
     if run.is_finished:  # It has stopped early.
-        return f"`gpsl run continue` without options and then {command}"
+        return f"`gpsl run continue` without options and then {command} (it may pass that step meanwhile)"
     return command
 
 

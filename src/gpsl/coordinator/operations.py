@@ -99,7 +99,7 @@ def _exclude_clients(
         and not (run_leader and run_leader.changes.seals.guarded_loss)
         and _count_kept_windows(run, clients) < len(run.sealed_windows)
     ):
-        alternative = "If training is blocked before that step, the repeated drop discards them"
+        alternative = "Between that resumption and its pause, the repeated drop discards them"
         raise build_discard_error(run, "this drop", alternative)
     _discard_sealed_windows(clients, operator, proposer, run_leader)
     if run_leader:
