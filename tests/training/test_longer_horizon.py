@@ -1,5 +1,7 @@
 """A client's entry and a continuation keep a rate that the Task has lowered beside a scheduler."""
 
+import itertools
+
 import pytest
 import torch
 from msgspec.structs import replace
@@ -86,10 +88,19 @@ def build_scheduler(optimizer, total_steps, name, change):
                 group["lr"] = 0.003 * (total_steps - 1 - scheduler.last_epoch) ** 2
         elif change == "bounded decay":
             group["lr"] = max(group["lr"] * 0.3, 0.001)
+        elif change == "rounded decay":
+            group["lr"] = round(group["lr"] * 0.93, 10)
+        elif change == "warm-up":
+            if scheduler.last_epoch < 5:
+                group["lr"] = 0.08 * scheduler.last_epoch
+        elif change == "late reduction":
+            group["lr"] /= 10 if scheduler.last_epoch == total_steps - 3 else 1
         elif change == "reversed":
             group["lr"] *= {2: 0.1, 8: 10.0}.get(scheduler.last_epoch, 1.0)
         elif change == "even steps":
             group["lr"] /= 1 if scheduler.last_epoch % 2 else 2
+        elif change == "tensor decay":
+            group["lr"] *= 0.93
         elif change == "each step" or is_lowered:
             group["lr"] /= 2
 
@@ -99,7 +110,9 @@ def build_scheduler(optimizer, total_steps, name, change):
 
 class ChangedRateTask(ConfigurableTask):
     def build_optimizer(self, parameters):
-        return torch.optim.SGD(parameters, 0.1)
+        return torch.optim.SGD(
+            parameters, torch.tensor(0.1) if self.config["change"] == "tensor decay" else 0.1
+        )
 
     def build_scheduler(self, optimizer, total_steps):
         return build_scheduler(optimizer, total_steps, self.config["name"], self.config["change"])
@@ -124,8 +137,8 @@ def assert_rates_of_a_longer_run(name, change, edit_state=lambda state: state):
             assert half.optimizer.param_groups[0]["lr"] == pytest.approx(
                 factor * optimizer.param_groups[0]["lr"]
             )
-        if change in ("minimum", "cooldown", "bounded decay"):  # A factor may refuse their assignments.
-            return
+        if change in ("minimum", "cooldown", "bounded decay", "rounded decay", "warm-up"):
+            return  # A factor may refuse their assignments.
         run.train_window(run.batches[:1])
         previous_total, previous_factor = total_steps, factor
 
@@ -139,6 +152,8 @@ def assert_rates_of_a_longer_run(name, change, edit_state=lambda state: state):
         ("cosine", "reversed"),
         ("step", "cooldown"),
         ("constant", "bounded decay"),
+        ("cosine", "warm-up"),
+        *itertools.product(("constant", "step", "lambda"), ("tensor decay", "rounded decay", "warm-up")),
     ],
 )
 def test_continuations_reach_the_rate_of_a_run_that_began_with_their_horizon(name, change):
@@ -165,7 +180,6 @@ def test_long_linear_cooldown_is_not_repeated():
     assert group["lr"] == 0.1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="float32 rounding makes the factors differ")
 def test_exponential_decay_of_a_tensor_rate_is_repeated():
     optimizer = torch.optim.SGD([torch.zeros(1)], torch.tensor(0.1))
     changes, (group,) = own_rate_changes.OwnRateChanges(optimizer, object()), optimizer.param_groups
@@ -177,6 +191,31 @@ def test_exponential_decay_of_a_tensor_rate_is_repeated():
     for step in changes.list_steps():
         changes.repeat_changes(step)
     assert float(group["lr"]) == pytest.approx(0.1 * 0.97**70, rel=1e-4)
+
+
+@pytest.mark.parametrize("convert_rate", [torch.tensor, lambda rate: round(rate, 6)])
+@pytest.mark.parametrize("cooldown_steps", [10, 1000, 100_000])
+def test_linear_cooldown_whose_rounded_rates_also_fit_a_factor_is_not_repeated(convert_rate, cooldown_steps):
+    optimizer = torch.optim.SGD([torch.zeros(1)], convert_rate(0.1))
+    changes, (group,) = own_rate_changes.OwnRateChanges(optimizer, object()), optimizer.param_groups
+    for step in range(6):
+        changes.record_rates()
+        group["lr"] = convert_rate(0.1 * (1 - step / cooldown_steps))
+        changes.record_changes(step, True)
+    group["lr"] = 0.1
+    for step in changes.list_steps():
+        changes.repeat_changes(step)
+    assert group["lr"] == 0.1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a plateau's reduction has the same record")
+def test_continuation_omits_a_reduction_that_followed_from_the_old_horizon():
+    assert_rates_of_a_longer_run("step", "late reduction")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the decay is repeated as one factor")
+def test_continuation_repeats_a_decay_beside_a_minimum_rate_exactly():
+    assert_rates_of_a_longer_run("cosine", "each step")
 
 
 def remove_recorded_changes(state):
