@@ -133,3 +133,45 @@ def test_committed_rows_cannot_move_to_validation_after_the_split_is_lost(tmp_pa
     write_labels(tmp_path / "labels.csv", rows[:12])
     with pytest.raises(DataError, match="samples moved between"):
         run_validation(start_worker(tmp_path))
+
+
+def write_split(directory, training_rows, validation_rows):
+    write_labels(directory / "labels.csv", training_rows)
+    write_labels(directory / "validation.csv", validation_rows)
+
+
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_listed_rows_can_move_to_validation_only_before_their_list_commits(tmp_path, is_committed):
+    rows = write_clinic(tmp_path, 24, 1, seed=0)
+    write_split(tmp_path, rows[:20], rows[20:])
+    allocation = commit_allocation(worker := start_worker(tmp_path))
+    if is_committed:
+        worker.check_allocation(allocation)
+    write_split(tmp_path, rows[:16], rows[16:])
+    if is_committed:
+        with pytest.raises(DataError, match="samples moved between"):
+            commit_allocation(start_worker(tmp_path))
+    else:
+        worker = start_worker(tmp_path)
+        assert commit_allocation(worker).sample_count == 16
+        assert run_validation(worker).total_rows == 8
+
+
+def test_restored_labels_replace_an_uncommitted_list_of_validation_rows(tmp_path):
+    rows = write_clinic(tmp_path, 24, 1, seed=0)
+    write_split(tmp_path, rows[:16], rows[16:])
+    allocation = commit_allocation(worker := start_worker(tmp_path))
+    for request_id, training_rows in enumerate((rows[16:], rows[16:], rows[:16]), 2):
+        write_split(tmp_path, training_rows, rows[16:])
+        inventory = worker.take_inventory(wire.InventoryRequest(request_id, 1, allocation, []))
+    assert inventory.digest == allocation.digest and run_validation(worker).total_rows == 8
+
+
+def test_committed_ids_replace_a_missing_split_file(tmp_path):
+    rows = write_clinic(tmp_path, 24, 1, seed=0)
+    write_split(tmp_path, rows[:20], rows[20:])
+    allocation = commit_allocation(start_worker(tmp_path))
+    shutil.rmtree(tmp_path / SPLITS_DIRECTORY_NAME)
+    write_split(tmp_path, rows[:16], rows[16:])
+    with pytest.raises(DataError, match="samples moved between"):
+        start_worker(tmp_path).check_allocation(allocation)

@@ -2,7 +2,7 @@
 
 `random_split` does so whenever the data's length changes, and a split by position whenever samples shift. A
 client compares the samples' keys and the content of a few samples with those that it has stored in its state
-directory. Format 2 is `_Split` in MessagePack. Format 1 lacks its last three fields.
+directory. Format 2 is `_Split` in MessagePack. Format 1 lacks its last five fields.
 """
 
 import contextlib
@@ -14,6 +14,7 @@ from typing import Any, Literal, NamedTuple, cast
 
 import msgspec
 import torch
+from msgspec.structs import replace
 from torch.overrides import TorchFunctionMode
 from torch.utils.data import ConcatDataset, Dataset, Subset
 
@@ -60,6 +61,9 @@ class _Split(msgspec.Struct, frozen=True, array_like=True):
     validation_signature: Signature = Signature()
     is_random: bool = False
     """`DatasetSource.is_split_random`, which a process cannot determine while validation fails."""
+    uncommitted_epoch: int | None = None
+    uncommitted_keys: frozenset[str] = frozenset()
+    """The `training_keys` that only the inventory of that epoch has listed, until its allocation arrives."""
 
 
 class CommittedSamples(NamedTuple):
@@ -115,11 +119,22 @@ class CheckedDatasets:
             counts = [len(cast(Sized, dataset)) for dataset in (training, validation)]
             if all(counts) and not {*sizes, sum(counts)}.isdisjoint(recorder.sizes):
                 raise SplitChangedError  # Both datasets are parts of one permutation.
-        if committed is None or committed.matches_dataset(source, training):
+        if committed is None:
+            self._check_split(training, validation, sizes, inventory_epoch=epoch)
+        elif committed.matches_dataset(source, training):
             self._check_split(training, validation, sizes)
         else:
             self._check_split(training, validation, sizes, committed.ids or ())
         return training
+
+    def record_commit(self, epoch: int) -> None:
+        """Call this before any sample of `epoch` is trained."""
+        if (
+            self._source.has_validation
+            and (saved := self._file.read_value())
+            and saved.uncommitted_epoch == epoch
+        ):
+            self._file.write_value(replace(saved, uncommitted_epoch=None, uncommitted_keys=frozenset()))
 
     def load_validation_dataset(self) -> Dataset[Any] | None:
         """Raise `SplitOverlapError` if the datasets list the same samples."""
@@ -158,6 +173,7 @@ class CheckedDatasets:
         validation: Dataset[Any] | None,
         sizes: list[int],
         trained_keys: Collection[str] | None = None,
+        inventory_epoch: int | None = None,
     ) -> list[str]:
         """Return the keys of the samples that are in both datasets.
 
@@ -165,12 +181,17 @@ class CheckedDatasets:
         then recorded only if no split is stored, and without the other keys that `validation` lists too.
         """
         validation = Subset(training, []) if validation is None else validation
-        saved = self._file.read_value()
-        is_trained = saved is None or trained_keys is None
-        saved = saved or _Split(2, frozenset(), frozenset(), [])
+        stored = self._file.read_value()
+        is_trained = stored is None or trained_keys is None
         all_training_keys, all_validation_keys = (
             _list_keys(self._source, d).keys() for d in (training, validation)
         )
+        empty = _Split(2, frozenset(), frozenset(), [])
+        saved = stored or replace(
+            empty, training_keys=frozenset(trained_keys or ()).difference(all_training_keys)
+        )
+        if inventory_epoch is not None and inventory_epoch == saved.uncommitted_epoch:
+            saved = replace(saved, training_keys=saved.training_keys - saved.uncommitted_keys)
         training_keys = all_training_keys - all_validation_keys
         validation_keys = all_validation_keys - all_training_keys
         if all_training_keys and all_validation_keys:
@@ -192,8 +213,15 @@ class CheckedDatasets:
             training_signature if is_trained else saved.training_signature,
             validation_signature,
             self._source.is_split_random or saved.is_random,
+            saved.uncommitted_epoch,
+            saved.uncommitted_keys,
         )
-        if split != saved and (is_trained or not shared_keys):
+        if inventory_epoch is not None:
+            added_keys = split.training_keys - saved.training_keys
+            split = replace(
+                split, uncommitted_epoch=inventory_epoch if added_keys else None, uncommitted_keys=added_keys
+            )
+        if split != (stored or empty) and (is_trained or not shared_keys):
             self._file.write_value(split)
         return shared_keys
 

@@ -500,6 +500,7 @@ class ClientWorker:
             except (DataError, SampleListChangedError):
                 del self._epochs[allocation.epoch]  # The next request loads the dataset again.
                 raise
+            self._datasets.record_commit(allocation.epoch)
             data.order, data.allocation = self._build_order(allocation), allocation
         return data
 
