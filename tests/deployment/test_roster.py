@@ -11,6 +11,7 @@ from gpsl.consensus.log_segments import LogWriter
 from gpsl.consensus.metadata import LogSummary, Vote, store_metadata
 from gpsl.deployment.bundle import ClientRegistration, load_bundle, read_bundle_file
 from gpsl.deployment.cluster_description import export_description, read_description
+from gpsl.deployment.provision import issue_replica_bundle
 from gpsl.deployment.roster import check_state_directory, update_grown_bundle
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
@@ -110,3 +111,14 @@ def test_reissued_replica_bundle_has_the_replicas_of_the_description(tmp_path):
     assert "the replicas are 1" in run_gpsl(*arguments, 0, exit_code=1).stderr
     run_gpsl(*arguments, 1)
     assert list(load_bundle(tmp_path / "reissued", "replica").replicas.addresses) == [1]
+
+
+def test_obsolete_description_does_not_restore_a_removed_replica(tmp_path):
+    directory = StateDirectory(tmp_path)
+    operator_path = directory.bundle_path.parents[1] / "operator"
+    old_replicas = load_bundle(operator_path, "operator").replicas
+    content = msgspec.json.decode((operator_path / "bundle.json").read_bytes())
+    content["replicas"] = directory.export_description().template.replicas
+    (operator_path / "bundle.json").write_bytes(msgspec.json.encode(content))
+    with pytest.raises(GpslError, match="the replicas are 1"):
+        issue_replica_bundle(operator_path, 0, old_replicas, directory.clients, tmp_path / "reissued")

@@ -96,7 +96,8 @@ def issue_replica_bundle(
     output_dir: Path,
 ) -> None:
     """Write a replica's bundle with a new key to `output_dir`, which must be new or empty."""
-    writer = replace(_load_writer(operator_dir), replicas=replicas)
+    writer = _load_writer(operator_dir)
+    writer = replace(writer, replicas=select_latest_set(writer.replicas, replicas))
     if replica not in writer.replicas.addresses:
         raise ConfigurationError(f"--replica {replica}: the replicas are {writer.replicas.describe_voters()}")
     with _stage_directory(output_dir) as staging_dir:
