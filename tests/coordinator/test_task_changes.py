@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from gpsl.ledger import commands
 from gpsl.protocol import operator_messages as api
 from gpsl.protocol import trainer_messages as trainer
+from gpsl.settings import RunSettings
 from tests.coordinator.test_operator_requests import Replica
 
 SOURCE = b"RATE = 0.1\n"
@@ -66,3 +67,21 @@ def test_leader_with_old_code_accepts_the_build_of_a_restarted_replica():
     assert replica.send_request(api.AcceptBuild(1, replace(BUILD, task_digest="new"))) == api.Done()
     assert replica.send_request(api.ResumeRun()) == api.Done()
     assert "does not train" in replica.coordinator.get_status().problem
+
+
+@pytest.mark.parametrize("task_digest", ["old", "new"])
+def test_only_the_recorded_code_evaluates_a_finished_run(task_digest):
+    replica = Replica(has_validation=True)
+    replica.start_run()
+    prepared = replace(replica.coordinator._prepared, task_digest="old")
+    replica.send_trainer_reply(prepared)
+    replica.send_trainer_reply(trainer.TrainerStarted(BUILD))
+    replica.finish_run()
+    replica.coordinator.handle_worker_restart()
+    replica.send_trainer_reply(trainer.TrainerStarted(BUILD))
+    replica.send_trainer_reply(replace(prepared, task_digest=task_digest))
+    if task_digest == "old":
+        assert replica.coordinator._run_leader.evaluation and not replica.state.run.evaluation
+    else:
+        assert "other code" in replica.state.run.evaluation.error
+        assert replica.send_request(api.StartRun(b"second", RunSettings())) == api.Done()
