@@ -145,3 +145,11 @@ def test_input_magnitude_covers_a_zero_inflated_column_but_no_single_value(tmp_p
     worker = start_worker(tmp_path, load_dataset=lambda _: TensorDataset(inputs, torch.ones(204)))
     worker._engine.departure_timeout_s = 1e6
     assert worker.take_inventory(wire.InventoryRequest(1, 0, None, [])).input_magnitude == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fewer than 3 probed inputs are large")
+def test_input_magnitude_covers_a_rarely_nonzero_column(tmp_path):
+    inputs = torch.ones(4000, IMAGE_SIZE**2)
+    inputs[5::400, 0] = 3000
+    worker = start_worker(tmp_path, load_dataset=lambda _: TensorDataset(inputs, torch.ones(4000)))
+    assert worker.take_inventory(wire.InventoryRequest(1, 0, None, [])).input_magnitude == 3000

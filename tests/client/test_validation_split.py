@@ -175,3 +175,17 @@ def test_committed_ids_replace_a_missing_split_file(tmp_path):
     write_split(tmp_path, rows[:16], rows[16:])
     with pytest.raises(DataError, match="samples moved between"):
         start_worker(tmp_path).check_allocation(allocation)
+
+
+@pytest.mark.xfail(strict=True, raises=DataError, reason="only the length identifies the committed list")
+def test_restored_labels_replace_a_file_of_equal_length_after_a_state_loss(tmp_path):
+    rows = write_clinic(tmp_path, 24, 1, seed=0)
+    write_split(tmp_path, rows[:16], rows[16:])
+    allocation = commit_allocation(start_worker(tmp_path))
+    for name in (SPLITS_DIRECTORY_NAME, SAMPLE_LISTS_DIRECTORY_NAME):
+        shutil.rmtree(tmp_path / name)
+    write_split(tmp_path, rows[8:], rows[16:])
+    with pytest.raises(SampleListChangedError):
+        start_worker(tmp_path).check_allocation(allocation)
+    write_split(tmp_path, rows[:16], rows[16:])
+    start_worker(tmp_path).check_allocation(allocation)
