@@ -9,3 +9,5 @@ activations, the client half's weight norm was 1.64, against 3.50 in a plain loo
 PyTorch. That deletes `split_model`'s refusal of detached activations with weight decay, which saw only the first batch.
 
 **Tests.** `test_step_without_an_activation_gradient_skips_the_client_parameters`, `test_detached_client_half_does_not_decay`. **Cost.** None.
+
+**Failed attempt.** A window that requested no activation gradients also counted as detached, which failed `test_hook_matches_a_plain_loop`.

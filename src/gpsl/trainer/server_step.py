@@ -39,7 +39,7 @@ class StepResults(NamedTuple):
     losses: list[float]
     last_curvature: LossCurvature
     has_activation_gradient: bool
-    """Whether any step's backward pass has reached the activations."""
+    """False if activation gradients were requested, and no step's backward pass has produced one."""
 
 
 class ServerTrainer:
@@ -112,7 +112,7 @@ class ServerTrainer:
         self, window: int, completed_steps: int, batches: WindowBatches, measures_curvature: bool = False
     ) -> Generator[None, None, StepResults]:
         """Run the window's steps and yield between them."""
-        curvatures, has_activation_gradient = [LossCurvature()], False
+        curvatures, has_activation_gradient = [LossCurvature()], not batches.needs_gradients
         training, device, transfers = self._training, self._device, batches.rows
         self._are_batches_allocated = transfers.allocates_batches or self._accepts_dequantized_rows
         # Reading a loss would wait for the device.
