@@ -7,3 +7,5 @@
 **Fix.** It also gets the ids of the epoch's committed list. A client that has lost that list too has no evidence left.
 
 **Test.** `test_committed_ids_replace_a_missing_split_file`. **Cost.** None.
+
+**Failed attempt.** Doing so for a stored `random_split` refused an epoch that 0.3.0 had opened on another split (`test_open_epoch_keeps_its_samples`). Such a split is exempt.

@@ -187,9 +187,9 @@ class CheckedDatasets:
             _list_keys(self._source, d).keys() for d in (training, validation)
         )
         empty = _Split(2, frozenset(), frozenset(), [])
-        saved = stored or replace(
-            empty, training_keys=frozenset(trained_keys or ()).difference(all_training_keys)
-        )
+        saved = stored or empty
+        if stored is None and not self._source.is_split_random:  # 0.3.0 redrew a random split in each epoch.
+            saved = replace(empty, training_keys=frozenset(trained_keys or ()).difference(all_training_keys))
         if inventory_epoch is not None and inventory_epoch == saved.uncommitted_epoch:
             saved = replace(saved, training_keys=saved.training_keys - saved.uncommitted_keys)
         training_keys = all_training_keys - all_validation_keys
