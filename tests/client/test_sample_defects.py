@@ -153,3 +153,22 @@ def test_input_magnitude_covers_a_rarely_nonzero_column(tmp_path):
     inputs[5::400, 0] = 3000
     worker = start_worker(tmp_path, load_dataset=lambda _: TensorDataset(inputs, torch.ones(4000)))
     assert worker.take_inventory(wire.InventoryRequest(1, 0, None, [])).input_magnitude == 3000
+
+
+def test_input_magnitude_is_probed_again_only_if_the_data_has_changed(tmp_path):
+    inputs, loaded_rows = torch.rand(204, IMAGE_SIZE**2), []
+    inputs[5::12, 0] = 3000
+
+    class CountingDataset(TensorDataset):
+        def __getitem__(self, index):
+            loaded_rows.append(index)
+            return super().__getitem__(index)
+
+    worker = start_worker(tmp_path, load_dataset=lambda _: CountingDataset(inputs.clone(), torch.ones(204)))
+    worker._engine.departure_timeout_s = 1e6
+    assert worker.take_inventory(wire.InventoryRequest(1, 0, None, [])).input_magnitude == 3000
+    loaded_rows.clear()
+    assert worker.take_inventory(wire.InventoryRequest(2, 1, None, [])).input_magnitude == 3000
+    assert len(set(loaded_rows)) < len(inputs)
+    inputs /= 1000
+    assert worker.take_inventory(wire.InventoryRequest(3, 2, None, [])).input_magnitude == 3

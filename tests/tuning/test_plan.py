@@ -21,6 +21,8 @@ from tests.training.tasks import ClientDataset, ConfigurableTask
 from tests.tuning.test_rehearsed_data import EpochTask, build_epoch_workload
 
 SAMPLE_CPU_S = 0.005
+PROBE_LOAD_COUNT = 126
+"""In each epoch of 640 samples, for the checks of repeatability, order and content."""
 CLIENTS = "name,samples,uplink_mbit_s,downlink_mbit_s\nNorth,48000,0.01,1\nSouth,16000,0.02,1\n"
 CLUSTER = '[training]\nbatch_size = 64\nwindow_steps = 10\npipeline_depth = 4\n[[replicas]]\nhost = "a"\n'
 
@@ -165,7 +167,8 @@ class BusyTask(ConfigurableTask):
 def test_calibration_measures_the_cpu_time_of_the_clients(tmp_path):
     plan = json.loads(run_gpsl("plan", write_workload(tmp_path, ""), "--iterations", "0", "--json").stdout)
     request_s, sample_s = plan["machine"]["hosts"]
-    assert (request_s + 32 * sample_s) / 32 == pytest.approx(SAMPLE_CPU_S, rel=0.3)
+    expected_s = SAMPLE_CPU_S * (640 + PROBE_LOAD_COUNT) / 640
+    assert (request_s + 32 * sample_s) / 32 == pytest.approx(expected_s, abs=0.3 * SAMPLE_CPU_S)
     assert plan["simulation_s"] > 640 * SAMPLE_CPU_S
 
 

@@ -180,6 +180,8 @@ class ClientWorker:
         )
         self._epochs: dict[int, _EpochData] = {}
         self._inventory_id: int | None = None
+        self._recurring_magnitudes: dict[tuple[bytes, bytes, float], float] = {}
+        """The latest result of `probe_recurring_magnitude`, by list digest, probes and their magnitude."""
         self._unreadable_heads: dict[tuple[int, bytes], dict[int, bool]] = {}
         """For each index, whether only its augmentation failed, so that checking it again shows nothing."""
         self._boundary_batches: dict[_BatchKey, tuple[Any, torch.Tensor]] = {}
@@ -213,7 +215,10 @@ class ClientWorker:
         samples.save(self._lists_directory)
         self._restore_dataset_state(data.loader, request.epoch)
         data.content_probes, input_magnitude, data.label_magnitude = probe_content(data.loader, samples)
-        input_magnitude = max(input_magnitude, probe_recurring_magnitude(data.loader, samples))
+        data_key = samples.digest, data.content_probes, input_magnitude
+        if data_key not in self._recurring_magnitudes:
+            self._recurring_magnitudes = {data_key: probe_recurring_magnitude(data.loader, samples)}
+        input_magnitude = max(input_magnitude, self._recurring_magnitudes[data_key])
         unreadable = {
             index
             for index, is_final in self._unreadable_heads.get((request.epoch, samples.digest), {}).items()
