@@ -28,6 +28,7 @@ def read_rows(directory, contents):
         'path,pleural_effusion\n"a,é",1\nb,\nTotal,1\n',
         'view,path,pleural_effusion\ntotal,"a,é",1\nSubtotal,,1\nsum,b,\nGrand Total:\n',
         pytest.param(f'path,pleural_effusion,report\n"a,é",1,{"x" * 200_000}\nb,,\n', id="large cell"),
+        'path,pleural_effusion,address\n"a,é",1,\nb,,"1 Main St\nSpringfield, IL, 62701"\n',
         'file,path,pleural_effusion,note\nx,"a,é",1\ny,b,\n',
     ],
 )
@@ -61,6 +62,8 @@ def test_line_numbers_count_titles_empty_rows_and_quoted_newlines(tmp_path):
         ("path,name,pleural_effusion\na,Roe,1,\nb,Doe, F,,\n", "line 3: the row has 5 values"),
         ("path,pleural_effusion\na,1\nb", "line 3: the row has 1 values"),
         ('path,pleural_effusion\n"a,1\nb,0\n', "line 2: invalid CSV"),
+        ('path,pleural_effusion,note\na,1,"x\nb,0,\nc,1,5"\n', "line 2: a quoted value continues to line 4"),
+        ('path,pleural_effusion,note\na,1,"\nb,0,"\n', "line 2: a quoted value continues to line 3"),
         ("path,pleural_effusion\né,1\n".encode("cp1252"), "not UTF-8"),
         ("path,pleural_effusion\n".encode("utf-16"), "not UTF-8"),
     ],
@@ -68,3 +71,9 @@ def test_line_numbers_count_titles_empty_rows_and_quoted_newlines(tmp_path):
 def test_ambiguous_file_names_the_cause(tmp_path, contents, message):
     with pytest.raises(ConfigurationError, match=message):
         read_rows(tmp_path, contents)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an address of two lines looks the same")
+def test_stray_quotes_in_adjacent_rows_are_refused_without_is_identifier(tmp_path):
+    with pytest.raises(ConfigurationError, match="a quoted value continues"):
+        read_rows(tmp_path, 'path,pleural_effusion,note\na,1,"x\nb,0,5"\n')

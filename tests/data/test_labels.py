@@ -151,3 +151,33 @@ def test_columns_that_list_different_findings_are_refused(tmp_path):
 def test_report_beside_the_labels_may_mention_a_short_class(tmp_path):
     text = "path,findings,labels\na,Signs of TB,TB\nb,No signs of TB,No Finding\n"
     assert load_labels(tmp_path, text, ["TB"]) == [[1], [0]]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        'path,Edema,note\na.png,1,"rotated\nb.png,0,\nc.png,1,tube 5"\n',
+        'path,Edema,note\na.png,1,"\nb.png,0,"\n',
+        'path,Edema,note\n"a.png,1,\nb.png",0,\n',
+        'path,findings\na.DCM,"Edema\nb.DCM,Mass"\nc.DCM,Edema\n',
+        'Edema;note;path\r\n1;"rotated;a.png\r\n0;tube 5";b.png\r\n',
+        'path,Edema,note\nIM1,1,"rotated\nIM2,0,tube 5"\n',
+    ],
+)
+def test_rows_between_stray_quotes_are_refused(tmp_path, text):
+    (tmp_path / "IM2").touch()
+    with pytest.raises(ConfigurationError, match=r"line 2: a quoted value continues to line [34]"):
+        load_labels(tmp_path, text, ["Edema"])
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        'path,Edema,report\na.png,1,"Edema.\nNo mass, nodule, or effusion\n, , \n/, no, ."\n',
+        'path,Edema,priors\na.png,1,"x.png, 2025\ny.png, 2026"\n',
+        'Edema,report,path\n1,"Edema.\nNo mass, no nodule",a.png\n',
+        'path,findings\na.png,"Edema\nMass, Hernia"\n',
+    ],
+)
+def test_quoted_value_may_have_lines_with_separators(tmp_path, text):
+    assert load_labels(tmp_path, text, ["Edema"]) == [[1]]

@@ -48,15 +48,19 @@ def fold_column_name(name: str) -> str:
     return re.sub(r"[\s_-]+", "", unicodedata.normalize("NFKC", name).casefold())
 
 
-def read_csv_rows(path: Path, columns: Sequence[Column]) -> Iterator[tuple[int, list[str]]]:
+def read_csv_rows(
+    path: Path, columns: Sequence[Column], is_identifier: Callable[[str], bool] | None = None
+) -> Iterator[tuple[int, list[str]]]:
     """Yield the line number of each data row, and its stripped values in the order of `columns`.
 
-    The first of `columns` identifies a row.
+    The first of `columns` identifies a row. `is_identifier` distinguishes that column's values from free
+    text, to detect rows between two stray quotes.
     """
     with _open_text(path) as file:
         first_lines = list(itertools.islice(file, MAX_TITLE_LINES + 1))
         header = _find_header(path, first_lines, columns)
-        yield from _read_data_rows(path, itertools.chain(first_lines[header.line_number :], file), header)
+        lines = itertools.chain(first_lines[header.line_number :], file)
+        yield from _read_data_rows(path, lines, header, is_identifier)
 
 
 def read_csv_header(path: Path, columns: Sequence[Column]) -> list[str]:
@@ -136,7 +140,22 @@ def _build_length_error(path: Path, line_number: int, cell_count: int, header: _
     )
 
 
-def _read_data_rows(path: Path, lines: Iterator[str], header: _Header) -> Iterator[tuple[int, list[str]]]:
+def _has_merged_rows(
+    lines: list[str], cells: list[str], header: _Header, is_identifier: Callable[[str], bool] | None
+) -> bool:
+    """Return whether `lines`, which parse as the one row `cells`, are several rows if quotes are text."""
+    rows = [[cell.strip() for cell in line.split(header.separator)] for line in lines if line.strip()]
+    if is_identifier is None:  # Two such lines may hold an address, unless the quotes are ditto marks.
+        is_rectangular = any(cells) and all(len(row) == len(cells) for row in rows)
+        return is_rectangular and (len(rows) > 2 or all('"' in row for row in rows))
+    index = header.indices[0] or 0
+    identifiers = (row[index].strip('"') for row in rows if len(row) >= max(len(cells), index + 1))
+    return any(text not in cells and is_identifier(text) for text in identifiers)
+
+
+def _read_data_rows(
+    path: Path, lines: Iterator[str], header: _Header, is_identifier: Callable[[str], bool] | None
+) -> Iterator[tuple[int, list[str]]]:
     indices = [index for index in header.indices if index is not None]
     keys = [fold_column_name(cell) for cell in header.cells]
     for index in indices:
@@ -145,6 +164,7 @@ def _read_data_rows(path: Path, lines: Iterator[str], header: _Header) -> Iterat
                 f"{path}, line {header.line_number}: the column {header.cells[index]!r} appears twice"
             )
     min_cell_count, max_cell_count = max(indices) + 1, len(header.cells)
+    lines, raw_lines = itertools.tee(lines)
     reader = csv.reader(lines, delimiter=header.separator, skipinitialspace=True, strict=True)
     next_line_number = header.line_number + 1
     line_by_cell_count: dict[int, int] = {}
@@ -152,6 +172,13 @@ def _read_data_rows(path: Path, lines: Iterator[str], header: _Header) -> Iterat
         for row in reader:
             line_number, next_line_number = next_line_number, header.line_number + reader.line_num + 1
             cells = [cell.strip() for cell in row]
+            row_lines = list(itertools.islice(raw_lines, next_line_number - line_number))
+            if len(row_lines) > 1 and _has_merged_rows(row_lines, cells, header, is_identifier):
+                raise ConfigurationError(
+                    f"{path}, line {line_number}: a quoted value continues to line {next_line_number - 1} "
+                    "and seems to contain other rows; remove the stray double quotes or, if it is one "
+                    "value, its line breaks"
+                )
             if not any(cells) or cells == header.cells:  # Concatenated files repeat the header.
                 continue
             identifier = cells[indices[0]] if indices[0] < len(cells) else ""

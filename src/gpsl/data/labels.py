@@ -8,8 +8,9 @@ class `No Finding`, which CheXpert and MIMIC-CXR write as 1 or blank: there, a b
 import contextlib
 import functools
 import logging
+import os
 import posixpath
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import torch
@@ -30,6 +31,7 @@ logger = logging.getLogger(__name__)
 
 PATH_COLUMN = ("path", "file_path", "image_path", "file_name", "file", "image", "image_index")
 FINDINGS_COLUMN = ("finding_labels", "findings", "finding", "labels", "label")
+IMAGE_SUFFIXES = (".dcm", ".dicom", ".png", ".jpg", ".jpeg")
 MIN_POSITIVES_WITHOUT_NEGATIVES = 20
 """From this count, a file of only positive and blank cells is refused: its blanks may mean negative."""
 
@@ -58,13 +60,15 @@ def read_labels(
     if blank_label not in (None, 0, MASKED_LABEL):
         raise ConfigurationError(f"blank_label must be 0 (negative) or -1 (unknown), not {blank_label!r}")
     path_names = PATH_COLUMN if path_column is None else [path_column]
-    findings_column = _select_findings_column(csv_path, path_names, frozenset(class_keys))
+    is_image_path = functools.partial(_is_image_path, image_dir)
+    findings_column = _select_findings_column(csv_path, path_names, frozenset(class_keys), is_image_path)
     is_list = findings_column is not None
     label_columns: list[Column] = [[findings_column]] if findings_column else [[name] for name in class_names]
     directory_prefix = posixpath.join(image_dir.absolute(), "")
     row_by_path: dict[str, tuple[int, tuple[int, ...]]] = {}
     finding_line_numbers: dict[str, int] = {}
-    for line_number, (path_text, *label_texts) in read_csv_rows(csv_path, [path_names, *label_columns]):
+    rows = read_csv_rows(csv_path, [path_names, *label_columns], is_image_path)
+    for line_number, (path_text, *label_texts) in rows:
         try:
             path = _normalize_path(path_text, directory_prefix)
             if is_list:
@@ -130,7 +134,9 @@ def _fill_blanks(
     return labels.masked_fill_(labels == _BLANK, MASKED_LABEL)
 
 
-def _select_findings_column(csv_path: Path, path_names: Column, class_keys: frozenset[str]) -> str | None:
+def _select_findings_column(
+    csv_path: Path, path_names: Column, class_keys: frozenset[str], is_image_path: Callable[[str], bool]
+) -> str | None:
     """Return the column that lists each image's findings, if the file has one and no column of a class.
 
     Of several candidates, one may hold a report's text or a number. Such a column lists no known finding.
@@ -147,7 +153,7 @@ def _select_findings_column(csv_path: Path, path_names: Column, class_keys: froz
     if len(names) == 1 or fold_column_name(FINDINGS_COLUMN[0]) in name_by_key:
         return names[0]
     findings_by_name: dict[str, list[frozenset[str]]] = {name: [] for name in names}
-    for _, (_, *texts) in read_csv_rows(csv_path, [path_names, *([name] for name in names)]):
+    for _, (_, *texts) in read_csv_rows(csv_path, [path_names, *([name] for name in names)], is_image_path):
         for name, text in zip(names, texts, strict=True):
             findings_by_name[name].append(parse_known_findings(text, class_keys))
     first, *others = [name for name in names if any(findings_by_name[name])] or names
@@ -159,6 +165,11 @@ def _select_findings_column(csv_path: Path, path_names: Column, class_keys: froz
                 f"with the labels to {FINDINGS_COLUMN[0]!r}"
             )
     return first
+
+
+def _is_image_path(image_dir: Path, text: str) -> bool:
+    """Return whether `text` has an image's suffix, or names a file: DICOM files often have no suffix."""
+    return text.lower().endswith(IMAGE_SUFFIXES) or os.path.isfile(image_dir / text.replace("\\", "/"))
 
 
 def _normalize_path(text: str, directory_prefix: str) -> str:
