@@ -181,3 +181,8 @@ def test_rows_between_stray_quotes_are_refused(tmp_path, text):
 )
 def test_quoted_value_may_have_lines_with_separators(tmp_path, text):
     assert load_labels(tmp_path, text, ["Edema"]) == [[1]]
+
+
+@pytest.mark.parametrize("cell", ["#NOF", "#NOF_L", "#rib_fracture", "#", "ICD:511"])
+def test_fracture_or_code_is_another_finding(tmp_path, cell):
+    assert load_labels(tmp_path, f"{LISTED_ROWS}b,{cell}\nc,Edema|{cell}") == [[1, 1], [0, 0], [1, 0]]

@@ -23,7 +23,7 @@ MIN_FRAGMENT_LENGTH = 4
 
 NORMAL_KEYS = NO_FINDING_KEYS | {"normal"}
 _UNKNOWN_KEYS = {*UNKNOWN_WORDS, "missing", "pending", "tbd", "unread", "notread", "notavailable", "noreport"}
-_UNKNOWN_SYMBOL = re.compile(r"-1(\.0)?|\?+|\\N|#(\S+[!?]|\w/\w|\w+_\w+|NV|YOK|HIÁNYZIK)|Err:\d+")
+_UNKNOWN_SYMBOL = re.compile(r"-1(\.0)?|\?+|\\N|#(\S+[!?]|\w/\w|GETTING_DATA|NV|YOK|HIÁNYZIK)|Err:\d+")
 """Includes a database's null and a spreadsheet's error values, but not a fracture, as in `#NOF`."""
 
 
