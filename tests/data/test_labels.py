@@ -1,3 +1,5 @@
+import contextlib
+
 import pytest
 
 from gpsl.errors import ConfigurationError
@@ -64,6 +66,14 @@ LISTED_ROWS = "path,findings\na,Edema|Pleural Effusion|Mass\n"
         "#N/B",
         "#GETTING_DATA",
         "Err:502",
+        "Fehler:502",
+        "Erreur :502",
+        "#####",
+        "#ERROR",
+        "unlabeled",
+        "Not labelled",
+        "not reported",
+        "indeterminate",
     ],
 )
 def test_unknown_findings_are_unknown_for_every_class(tmp_path, cell):
@@ -75,6 +85,8 @@ def test_unknown_findings_are_unknown_for_every_class(tmp_path, cell):
     "cell",
     [
         "Effusion",
+        "Effusions",
+        "Efusion",
         "Pleural Effusions",
         "Edema.",
         "Mass with Edema",
@@ -186,3 +198,17 @@ def test_quoted_value_may_have_lines_with_separators(tmp_path, text):
 @pytest.mark.parametrize("cell", ["#NOF", "#NOF_L", "#rib_fracture", "#", "ICD:511"])
 def test_fracture_or_code_is_another_finding(tmp_path, cell):
     assert load_labels(tmp_path, f"{LISTED_ROWS}b,{cell}\nc,Edema|{cell}") == [[1, 1], [0, 0], [1, 0]]
+
+
+def test_other_finding_may_share_a_word_with_a_class(tmp_path, caplog):
+    text = f"{LISTED_ROWS}b,Pleural Other|Pleural_Thickening|Pleural cap\nc,Pericardial effusion"
+    assert load_labels(tmp_path, text) == [[1, 1], [0, 0], [0, 0]]
+    (message,) = caplog.messages
+    assert "line 4: the finding 'pericardialeffusion' counts as negative for 'Pleural Effusion'" in message
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any other name may be another finding")
+@pytest.mark.parametrize("cell", ["Left effusion", "awaiting review"])
+def test_synonym_of_a_class_or_of_unknown_is_not_negative(tmp_path, cell):
+    with contextlib.suppress(ConfigurationError):
+        assert load_labels(tmp_path, f"{LISTED_ROWS}b,{cell}")[1][1] != 0

@@ -22,8 +22,14 @@ MIN_SIMILARITY = 0.8
 MIN_FRAGMENT_LENGTH = 4
 
 NORMAL_KEYS = NO_FINDING_KEYS | {"normal"}
-_UNKNOWN_KEYS = {*UNKNOWN_WORDS, "missing", "pending", "tbd", "unread", "notread", "notavailable", "noreport"}
-_UNKNOWN_SYMBOL = re.compile(r"-1(\.0)?|\?+|\\N|#(\S+[!?]|\w/\w|GETTING_DATA|NV|YOK|HIÁNYZIK)|Err:\d+")
+_UNKNOWN_KEYS = {*UNKNOWN_WORDS, "indeterminate", "missing", "pending", "tbd", "noreport"} | {
+    prefix + word
+    for prefix in ("un", "not")
+    for word in ("read", "reported", "labeled", "labelled", "available")
+}
+_UNKNOWN_SYMBOL = re.compile(
+    r"-1(\.0)?|\?+|\\N|#(#+|\S+[!?]|\w/\w|ERROR|GETTING_DATA|NV|YOK|HIÁNYZIK)|(Err\w*|Fehler)\s?:\d+"
+)
 """Includes a database's null and a spreadsheet's error values, but not a fracture, as in `#NOF`."""
 
 
@@ -81,6 +87,19 @@ def check_findings(csv_path: Path, class_names: Sequence[str], line_numbers: dic
     for name in class_names:
         if similar := next(filter(functools.partial(_is_similar, fold_column_name(name)), sorted_keys), None):
             raise build_error(similar, _describe_resemblance(similar, name))
+        last_word = fold_column_name(re.split(r"[\W_]+", name)[-1])
+        if len(last_word) < MIN_FRAGMENT_LENGTH:
+            continue
+        if similar := next(filter(functools.partial(_is_misspelling, last_word), sorted_keys), None):
+            raise build_error(similar, _describe_resemblance(similar, name))
+        if related := next((other for other in sorted_keys if last_word in other), None):
+            logger.warning(
+                "%s, line %d: the finding %r counts as negative for %r; rename it if it means that class",
+                csv_path,
+                line_numbers[related],
+                related[:400],
+                name,
+            )
 
 
 def _describe_resemblance(finding: str, class_name: str) -> str:
@@ -99,7 +118,10 @@ def _is_similar(class_key: str, key: str) -> bool:
     shorter, longer = sorted((class_key, key), key=len)
     if shorter in longer and len(shorter) >= MIN_FRAGMENT_LENGTH:
         return True
-    key = key.removeprefix("and")
+    return _is_misspelling(class_key, key.removeprefix("and"))
+
+
+def _is_misspelling(class_key: str, key: str) -> bool:
     return key[:1] == class_key[:1] and SequenceMatcher(None, class_key, key).ratio() >= MIN_SIMILARITY
 
 
