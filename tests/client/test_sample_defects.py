@@ -172,3 +172,16 @@ def test_input_magnitude_is_probed_again_only_if_the_data_has_changed(tmp_path):
     assert len(set(loaded_rows)) < len(inputs)
     inputs /= 1000
     assert worker.take_inventory(wire.InventoryRequest(3, 2, None, [])).input_magnitude == 3
+
+
+def test_chunks_keep_their_labels_if_load_batch_reuses_a_buffer(tmp_path):
+    label_buffer = torch.zeros(100, dtype=torch.int64)
+
+    class BufferedSamples(NumberedSamples):
+        def load_batch(self, indices):
+            label_buffer[: len(indices)] = torch.from_numpy(indices.astype(np.int64))
+            return torch.stack([self[index][0] for index in indices]), label_buffer[: len(indices)]
+
+    worker = start_worker(tmp_path, load_dataset=lambda _: BufferedSamples(range(100)))
+    reply = request_rows(worker, open_epoch(worker, 0), range(100))
+    assert sorted(get_numbers(reply)) == list(range(100))

@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 import torch
+from torch.utils._pytree import tree_map_only
 from torch.utils.data import Dataset, Subset, default_collate
 
 from gpsl.client.engine import ClientEngine
@@ -106,7 +107,7 @@ class RowReader:
             return default_collate([dataset[row] for row in rows.tolist()])
         if not hasattr(dataset, "load_batch"):  # A `Subset` restores the order.
             dataset, rows = dataset.dataset, np.array([dataset.indices[row] for row in rows], rows.dtype)
-        return dataset.load_batch(rows)
+        return tree_map_only(torch.Tensor, torch.clone, dataset.load_batch(rows))  # It may reuse buffers.
 
 
 def convert_base_exception(error: SystemExit | asyncio.CancelledError) -> Exception:

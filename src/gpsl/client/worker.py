@@ -14,7 +14,6 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import torch
-from torch.utils._pytree import tree_map_only
 
 from gpsl.client.boundary_samples import BorrowedSamples, find_tail_rows
 from gpsl.client.content_probes import is_other_content, probe_content, probe_recurring_magnitude
@@ -338,8 +337,7 @@ class ClientWorker:
                     contextlib.suppress(_UnreadableChunkError, _InputOutlierError),
                     _prefetch_chunks([chunk]),
                 ):
-                    batch = self._load_chunk(chunk)  # `load_batch` may reuse its buffers.
-                    batches[chunk.batch_key] = tree_map_only(torch.Tensor, torch.clone, batch)
+                    batches[chunk.batch_key] = self._load_chunk(chunk)
                 yield
 
     def run_backward(
