@@ -1,5 +1,6 @@
 """State that the optimizers' builders create, through failovers and continuations."""
 
+import numpy as np
 import pytest
 import torch
 from msgspec.structs import replace
@@ -325,3 +326,27 @@ class ServerTensorViewTask(LateViewTask):
 )
 def test_view_in_the_task_keeps_the_tensor_of_the_server_model(uses_stored_view):
     assert_same_weights(ServerTensorViewTask, uses_stored_view=uses_stored_view)
+
+
+class ServerViewTask(LateViewTask):
+    def change_loss(self, loss):
+        owner = self.server if self.config["kind"] == "server model" else self
+        if self.step == CHANGE_STEP:
+            owner.scales = np.ones((2, 2)) if self.config["kind"] == "NumPy" else torch.ones(2, 2)
+            owner.row = owner.scales[0]
+        owner.row *= 0.5
+        return loss * owner.scales.mean()
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [
+        "server model",
+        pytest.param(
+            "NumPy",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is restored as a copy"),
+        ),
+    ],
+)
+def test_view_keeps_a_base_with_the_same_owner(kind):
+    assert_same_weights(ServerViewTask, kind=kind)

@@ -194,6 +194,10 @@ class AttributeStore:
     def load_attributes(self, tree: dict[str, Any]) -> None:
         if saved := tree.get(self.name):
             load_attributes(self._list_namespaces(), saved, self._device)
+        self.load_views(tree)
+
+    def load_views(self, tree: dict[str, Any]) -> None:
+        """Call this when the attributes and the model's tensors have the values of `tree`."""
         if views := tree.get(f"{self.name}_views"):
             restore_views(views, self._index_tensors(_flatten_namespaces(self._list_namespaces())))
 

@@ -365,6 +365,7 @@ class ModelHalf:
 
     def load_weights(self, tree: dict[str, Any]) -> None:
         load_model_state(self.model, tree, self._task, self._device)
+        self.model_attributes.load_views(tree)
 
     def replan_rates(
         self, tree: dict[str, Any], completed_steps: int, rate_factor: float, previous_factor: float
