@@ -25,3 +25,4 @@
 | One or two nonzero labels in another unit | Open. They equal valid rare labels, which must not hold a client. Test: tests/client/test_sample_defects.py. |
 | A `ConcatDataset` adds one order probe for each part | Fixed: 64 parts at most |
 | 329 variants of labels files, clinic lists and workloads | No misread, and each refusal names its cause. The header `upload_mbit_per_s` was refused, and now works. |
+| 188 variants of class columns, a findings column and a clinic list, after the check for stray quotes | No misread, and each refusal names its line or column. |

@@ -11,7 +11,7 @@ has each tensor as a copy.
 **Fix.** Shared values are found by their paths through inner schedulers, helpers and containers. The functions in the
 scheduler's state are searched too. A state lists each tensor that lies within another tensor of the same store or of the
 model, and a restore makes it a view again if the values agree. Refusing views was rejected, because a stored slice of the
-outputs is harmless. NumPy views, and views across stores, were not tried and remain a known issue.
+outputs is harmless. NumPy views, and views across stores, [remain a known issue](remaining-views-restored-as-copies.md).
 
 **Test.** tests/training/test_scheduler_objects.py and test_builder_state.py.
 
