@@ -6,16 +6,17 @@ import math
 import pytest
 import torch
 from torch import nn
+from torch.nn.utils.rnn import pack_padded_sequence
 
 import gpsl
 from gpsl.client.engine import ClientEngine
 from gpsl.errors import GpslError, TaskError
-from gpsl.model.tensors import decode_rows
+from gpsl.model.tensors import decode_rows, encode_tensor
 from gpsl.settings import RunSettings, TrainingSettings
 from gpsl.trainer.grouped_loss import MAX_GROUP_ROWS, compute_grouped_loss
 from tests.training.tasks import CLASSES, CUT, ConfigurableTask
 from tests.training.test_late_changes import build_run
-from tests.training.test_trainer import BATCH_SIZE, CPU
+from tests.training.test_trainer import BATCH_SIZE, CPU, TrainerFailedError
 
 
 def compute_pairwise_loss(scores, labels):
@@ -384,6 +385,106 @@ def test_pairwise_output_of_too_many_samples_is_refused(monkeypatch):
     recipe = PAIRWISE_FUNCTIONS["matrix"], lambda x, _: x.mean()
     with pytest.raises(TaskError, match="each pair of samples"):
         assert_metrics_of_single_pass(monkeypatch, recipe, [list(range(BATCH_SIZE)), [0]])
+
+
+def pack_sequences(sequences, lengths):
+    return pack_padded_sequence(sequences, lengths, batch_first=True, enforce_sorted=False).data
+
+
+def build_mask(lengths):
+    return torch.arange(6) < lengths[:, None]
+
+
+SELECT_FUNCTIONS = {
+    "packed": pack_sequences,
+    "time-major mask": lambda x, lengths: x.transpose(0, 1)[build_mask(lengths).T],
+    "time-major prefix": lambda x, lengths: x[:, : lengths.max()].transpose(0, 1).flatten(0, 1),
+    "batch-major mask": lambda x, lengths: x[build_mask(lengths)],
+}
+
+
+def evaluate_sequences(name, batch_lengths):
+    """Return the evaluator, and the loss of one pass. The first activation of a sample is its length."""
+    select_rows, steps = SELECT_FUNCTIONS[name], torch.arange(6)
+
+    def run_model(rows):
+        return select_rows((rows[:, None, :CLASSES] * (1 + steps[:, None])).sin(), rows[:, 0].long())
+
+    def compute_loss(outputs, labels):
+        return cross_entropy(outputs, select_rows((labels[:, None] + steps) % CLASSES, labels))
+
+    run = build_run(RecipeTask, recipe="sum")
+    run.train_window(run.batches[:1])
+    evaluator = run.trainer._evaluator
+    evaluator.load_state(run.state, run.layout)
+    evaluator._model, evaluator._task.compute_loss = run_model, compute_loss
+    labels = torch.tensor(list(itertools.chain(*batch_lengths)))
+    rows = torch.randn(len(labels), CUT, generator=torch.Generator().manual_seed(0))
+    rows[:, 0], counts = labels, list(map(len, batch_lengths))
+    for batch in zip(rows.split(counts), labels.split(counts), strict=True):
+        evaluator.add_rows(0, *map(encode_tensor, batch))
+    return evaluator, compute_loss(run_model(rows), labels).item()
+
+
+@pytest.mark.parametrize(
+    "batch_lengths",
+    [
+        [[3, 6, 2, 4], [5, 1, 3]],
+        [[3, 2, 4], [6, 1, 4, 2], [5]],
+        [[4], [6, 1, 3, 2]],
+        [[1, 5, 3], [1], [1, 1]],
+        [[2], [5], [3]],
+    ],
+)
+@pytest.mark.parametrize("name", SELECT_FUNCTIONS)
+def test_metrics_are_right_if_the_row_count_varies_between_samples(name, batch_lengths):
+    evaluator, expected = evaluate_sequences(name, batch_lengths)
+    assert evaluator.compute_metrics([0])[1] == pytest.approx({"loss": expected, "pooled": expected})
+    assert any(batch.forward_pass for batch in evaluator._rows[0]) == (name != "batch-major mask")
+
+
+@pytest.mark.parametrize("name", ["packed", "time-major mask", "batch-major mask"])
+def test_variable_rows_may_be_as_many_as_those_of_the_shape_probe(name):
+    evaluator, expected = evaluate_sequences(name, [[3, 1, 2], [6, 4]])
+    assert evaluator.compute_metrics([0])[1]["pooled"] == pytest.approx(expected)
+
+
+@pytest.mark.parametrize(
+    ("name", "first_lengths"),
+    [("packed", [4, 4, 4, 4]), ("packed", [1]), ("time-major prefix", [4, 1, 3, 2])],
+)
+def test_time_major_output_whose_length_first_varies_in_a_later_batch_is_refused(name, first_lengths):
+    with pytest.raises(TaskError, match=f"{first_lengths[0]} time-major rows"):
+        evaluate_sequences(name, [first_lengths, [6, 2, 1, 3]])
+
+
+@pytest.mark.parametrize("first_lengths", [[4, 4, 4, 4], [1]])
+def test_batch_major_output_may_first_vary_in_a_later_batch(first_lengths):
+    evaluator, expected = evaluate_sequences("batch-major mask", [first_lengths, [6, 2, 1, 3], [5]])
+    assert evaluator.compute_metrics([0])[1]["pooled"] == pytest.approx(expected)
+
+
+def test_single_pass_above_the_memory_limit_is_refused():
+    evaluator, _ = evaluate_sequences("packed", [[3, 6, 2, 4]])
+    evaluator._training = TrainingSettings(BATCH_SIZE, max_in_flight_bytes=2**20)
+    rows = torch.full((2**20 // (4 * CUT), CUT), 2.0)
+    with pytest.raises(TaskError, match="max_in_flight_bytes"):
+        evaluator.add_rows(1, encode_tensor(rows), encode_tensor(rows[:, 0].long()))
+
+
+def test_metric_check_limits_the_bytes_of_a_pairwise_output(monkeypatch):
+    def compute_metrics(_, outputs, __):
+        sizes.append(outputs.nbytes)
+        raise RuntimeError("invalid metric")
+
+    sizes = []
+    monkeypatch.setattr("gpsl.trainer.metric_check.MAX_REPEATED_BYTES", 2**16)
+    monkeypatch.setattr(RecipeTask, "compute_metrics", compute_metrics)
+    monkeypatch.setitem(RECIPES, "custom", (PAIRWISE_FUNCTIONS["matrix"], lambda x, _: x.mean()))
+    run = build_run(RecipeTask, recipe="custom")
+    with pytest.raises(TrainerFailedError, match="invalid metric"):
+        run.train_window(run.batches[:1])
+    assert sizes[0] < max(sizes) <= 2**16
 
 
 def assert_metrics_of_single_pass(monkeypatch, recipe, batch_rows):

@@ -46,6 +46,7 @@ from gpsl.trainer.flattened_layout import (
     RowOrder,
     build_permutations,
     find_order_of_equal_samples,
+    find_order_of_variable_rows,
     find_row_order,
 )
 from gpsl.trainer.grouped_loss import MAX_GROUP_ROWS, compute_grouped_loss, has_superlinear_memory
@@ -125,6 +126,8 @@ class Evaluator:
         """Of each output tensor, or None for one without rows."""
         self._undecided_outputs: dict[int, RowOrder] = {}
         """By index, the flattened outputs whose order of rows no batch has shown yet."""
+        self._rows_per_sample: dict[int, int] = {}
+        """By index, for the outputs whose number of rows has not varied between samples."""
         self._has_pairwise_output = False
         """Whether no concatenation of the batches' outputs has the right shape, as for (B, B) logits."""
         self._generators = PrivateGenerators(())
@@ -177,6 +180,7 @@ class Evaluator:
         """Begin an evaluation. Return its client-side weights, and their version unless it is the newest."""
         self._rows.clear()
         self._row_dimensions, self._undecided_outputs, self._has_pairwise_output = [], {}, False
+        self._rows_per_sample = {}
         self._layout, thread_count = layout, torch.get_num_threads()
         modes = {module: module.training for module in self._trained_model.modules()}
         trees = decode_state(state)
@@ -235,14 +239,47 @@ class Evaluator:
                 self._check_pairwise_sample_count(len(batch))
             elif self._undecided_outputs:
                 self._update_row_orders(batch)
+                self._check_single_pass_bytes(len(batch))
+            self._check_row_counts(tree_leaves(outputs), torch.cat([batch] * 2) if copy_count > 1 else batch)
             keeps_pass = self._has_pairwise_output or self._undecided_outputs
             forward = _ForwardPass(batch.clone(), outputs, copy_count) if keeps_pass else None
             selected = self._select_outputs(outputs, len(batch), copy_count)
             self._rows[client].append(_Batch(selected, batch_labels, loss, forward))
 
+    def _count_stored_samples(self) -> int:
+        return sum(len(batch.labels) for batches in self._rows.values() for batch in batches)
+
+    def _check_single_pass_bytes(self, added_count: int) -> None:
+        if RowOrder.UNKNOWN not in self._undecided_outputs.values():
+            return
+        max_count = self._training.max_in_flight_bytes // self._layout.activation.row_bytes
+        if self._count_stored_samples() + added_count > max_count:
+            raise TaskError(
+                "the server model's outputs cannot be concatenated, so validation needs one forward pass, "
+                f"and training.max_in_flight_bytes holds the activations of only {max_count} samples; "
+                "return padded outputs with the samples in the first dimension"
+            )
+
+    def _check_row_counts(self, leaves: list[Any], activations: torch.Tensor) -> None:
+        """The activations of the earlier batches, which a single pass would need, are no longer stored."""
+        for index, leaf in enumerate(leaves):
+            if not (length := self._rows_per_sample.get(index)) or leaf is None or leaf.ndim == 0:
+                continue
+            dimension, expected_count = self._row_dimensions[index], length * len(activations)
+            if length == 1 and dimension == 0 and len(leaf) > expected_count:
+                del self._rows_per_sample[index]
+                is_valid = self._probe_variable_rows(index, activations) is not RowOrder.UNKNOWN
+            else:
+                is_valid = dimension != _FLATTENED_TIME_MAJOR or len(leaf) == expected_count
+            if not is_valid:
+                raise TaskError(
+                    f"the server model returned {length} time-major rows for each sample of one batch, but "
+                    f"{len(leaf)} rows for the {len(activations)} samples of another; return padded "
+                    "outputs with the samples in the first dimension"
+                )
+
     def _check_pairwise_sample_count(self, added_count: int) -> None:
-        stored_count = sum(len(batch.labels) for batches in self._rows.values() for batch in batches)
-        if stored_count + added_count > MAX_PAIRWISE_SAMPLES:
+        if self._count_stored_samples() + added_count > MAX_PAIRWISE_SAMPLES:
             raise TaskError(
                 "the server model returns a value for each pair of samples, which allows at most "
                 f"{MAX_PAIRWISE_SAMPLES} validation samples; return embeddings, and pair them in compute_loss"
@@ -272,8 +309,21 @@ class Evaluator:
     def _probe_row_orders(self, rows: torch.Tensor) -> None:
         """The probe uses real activations, because other values may be outside the model's domain."""
         permutations = build_permutations(sample_count := max(len(rows), MIN_PROBE_SAMPLES))
-        probes = [self._run_probe(rows[permutation % len(rows)]) for permutation in permutations]
+        batches = [rows[permutation % len(rows)] for permutation in permutations]
+        run_probe = functools.cache(lambda index: self._run_probe(batches[index]))
         for index in list(self._undecided_outputs):
+            length = self._rows_per_sample.get(index)
+            if length and len(run_probe(0)[index]) != length * sample_count:
+                del self._rows_per_sample[index]
+                self._row_dimensions[index], self._undecided_outputs[index] = 0, RowOrder.EQUAL_SAMPLES
+            if index not in self._rows_per_sample:
+                # `UNKNOWN` is final, because a later batch may have only samples with a single row.
+                if self._undecided_outputs[index] is not RowOrder.UNKNOWN:
+                    self._undecided_outputs[index] = self._probe_variable_rows(index, batches[0])
+                if self._undecided_outputs[index] is RowOrder.BATCH_MAJOR:
+                    del self._undecided_outputs[index]
+                continue
+            probes = list(map(run_probe, range(len(batches))))
             order = find_row_order([leaves[index] for leaves in probes], permutations)
             if order is RowOrder.EQUAL_SAMPLES:  # A later batch with different samples may revise this.
                 order = find_order_of_equal_samples(probes[0][index], sample_count)
@@ -283,6 +333,10 @@ class Evaluator:
                 self._undecided_outputs[index] = order
             elif order is not RowOrder.EQUAL_SAMPLES:
                 self._row_dimensions[index] = _FLATTENED_TIME_MAJOR if order is RowOrder.TIME_MAJOR else 0
+
+    def _probe_variable_rows(self, index: int, rows: torch.Tensor) -> RowOrder:
+        batches = rows, rows.flip(0), torch.cat([rows, rows.flip(0)])
+        return find_order_of_variable_rows(*(self._run_probe(batch)[index] for batch in batches))
 
     def _run_model(self, activations: torch.Tensor) -> Any:
         inputs = activations.to(self._device, get_torch_dtype(self._layout.compute_dtype))
@@ -304,22 +358,27 @@ class Evaluator:
         """Compare the shapes with those for another number of rows."""
         self._row_dimensions = [None if x is not None and x.ndim == 0 else 0 for x in leaves]
         if len(leaves) == 1 and (leaves[0] is None or _has_only_leading_rows(leaves[0], row_count)):
+            self._rows_per_sample[0] = 1
             return
         counts = row_count, (other_count := 3 if row_count == 2 else 2)
         with contextlib.suppress(Exception):  # The model may need a full batch.
             other_leaves = self._run_probe(torch.cat([row] * other_count))
+            run_copies = functools.cache(lambda: self._run_probe(torch.cat([row] * row_count)))
             for index, (leaf, other) in enumerate(list(zip(leaves, other_leaves, strict=True))):
-                if leaf is None:
+                if leaf is None or leaf.ndim == 0:
                     continue
                 if not _is_concatenable(leaf.shape, other.shape, counts):
                     # A shape that depends on the values, as after a mask, is no evidence of pairs.
-                    copies_shape = self._run_probe(torch.cat([row] * row_count))[index].shape
-                    self._has_pairwise_output |= copies_shape == leaf.shape
-                if leaf.shape[:1] == other.shape[:1]:
+                    self._has_pairwise_output |= run_copies()[index].shape == leaf.shape
+                if leaf.shape[:1] == other.shape[:1] == run_copies()[index].shape[:1]:
                     lengths = list(zip(leaf.shape, other.shape, strict=False))
                     self._row_dimensions[index] = lengths.index(counts) if counts in lengths else None
-                elif len(leaf) * other_count == len(other) * row_count and len(leaf) > row_count:
+                elif len(leaf) * other_count != len(other) * row_count:
                     self._undecided_outputs[index] = RowOrder.EQUAL_SAMPLES
+                elif len(leaf) >= row_count:
+                    self._rows_per_sample[index] = len(leaf) // row_count
+                    if len(leaf) > row_count:
+                        self._undecided_outputs[index] = RowOrder.EQUAL_SAMPLES
 
     @contextlib.contextmanager
     def _evaluate_shared_modules(self) -> Iterator[None]:
@@ -441,10 +500,12 @@ class Evaluator:
         sample_count, values = self._compute_values(clients)
         return sample_count, _select_finite(values)
 
-    def count_row_bytes(self, client: int) -> int:
-        """Return the size of the outputs and labels that are stored for `client`."""
+    def count_max_copies(self, client: int, max_bytes: int) -> int:
+        """Return for how many copies of the rows of `client` the metrics' tensors fit in `max_bytes`."""
         leaves = tree_leaves([_concatenate_rows([(b.outputs, b.labels)]) for b in self._rows[client]])
-        return sum(leaf.nbytes for leaf in leaves if leaf is not None)
+        leaves += [b.forward_pass.activations for b in self._rows[client] if b.forward_pass]
+        copy_count: int = max_bytes // sum(leaf.nbytes for leaf in leaves if leaf is not None)
+        return math.isqrt(copy_count) if self._has_pairwise_output else copy_count
 
     def _compute_values(self, clients: Iterable[int]) -> tuple[int, dict[str, float]]:
         if not (batches := [batch for client in clients for batch in self._rows[client]]):

@@ -2,6 +2,7 @@
 
 A permutation of some samples of a batch preserves the batch's statistics and its random numbers. So it does
 not change the rows of the other samples, and a layout that assigns a changed row to one of them is wrong.
+If the number of rows varies between the samples, a probe only shows whether outputs can be concatenated.
 """
 
 import enum
@@ -33,9 +34,7 @@ def build_permutations(sample_count: int) -> torch.Tensor:
 
 def find_row_order(outputs: Sequence[torch.Tensor], permutations: torch.Tensor) -> RowOrder:
     """`outputs` has the model's output for each of `permutations`, from the same random state."""
-    length, remainder = divmod(len(outputs[0]), permutations.shape[1])
-    if remainder:  # The number of rows varies between the samples, so they can only be concatenated.
-        return RowOrder.BATCH_MAJOR
+    length = len(outputs[0]) // permutations.shape[1]
     changes = torch.stack([_compute_row_distances(output, outputs[0]) for output in outputs[1:]])
     if not changes.any():
         return RowOrder.EQUAL_SAMPLES
@@ -53,6 +52,21 @@ def find_order_of_equal_samples(output: torch.Tensor, sample_count: int) -> RowO
         output.unflatten(0, (-1, sample_count)).movedim(1, 0),
     )
     return _select_order(*(_compute_row_distances(samples, samples[:1]).norm() for samples in candidates))
+
+
+def find_order_of_variable_rows(first: torch.Tensor, second: torch.Tensor, joint: torch.Tensor) -> RowOrder:
+    """The arguments are the outputs for a batch, for the reversed batch, and for both in one pass."""
+    if not first.shape[1:] == second.shape[1:] == joint.shape[1:]:
+        return RowOrder.UNKNOWN
+    if len(first) + len(second) != len(joint):  # As after a random mask. No position identifies a sample.
+        return RowOrder.BATCH_MAJOR
+    error, shifted_error, swapped_error = (
+        _compute_row_distances(rows, joint).norm()
+        for rows in (torch.cat([first, second]), joint.roll(1, 0), torch.cat([second, first]))
+    )
+    if _MIN_ERROR_RATIO * error > shifted_error:
+        return RowOrder.UNKNOWN
+    return RowOrder.BATCH_MAJOR if _MIN_ERROR_RATIO * error < swapped_error else RowOrder.EQUAL_SAMPLES
 
 
 def _select_order(batch_major_error: torch.Tensor, time_major_error: torch.Tensor) -> RowOrder:

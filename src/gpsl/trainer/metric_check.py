@@ -36,7 +36,7 @@ def check_metrics(evaluator: Evaluator, row_count: int) -> None:
         _compute_repeated_metrics(evaluator, 1)
     except RuntimeError as error:
         max_copy_count = min(
-            MAX_REPEATED_ROWS // row_count, MAX_REPEATED_BYTES // evaluator.count_row_bytes(0)
+            MAX_REPEATED_ROWS // row_count, evaluator.count_max_copies(0, MAX_REPEATED_BYTES)
         )
         copy_count = 1
         while copy_count < max_copy_count:
