@@ -5,6 +5,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
+from gpsl.coordinator.core import HANDOVER_TIMEOUT_S
 from gpsl.ledger import commands
 from gpsl.protocol import operator_messages as api
 from gpsl.protocol import trainer_messages as trainer
@@ -69,19 +70,47 @@ def test_leader_with_old_code_accepts_the_build_of_a_restarted_replica():
     assert "does not train" in replica.coordinator.get_status().problem
 
 
-@pytest.mark.parametrize("task_digest", ["old", "new"])
-def test_only_the_recorded_code_evaluates_a_finished_run(task_digest):
+def restart_finished_replica(replica_count, has_evaluation=False, **changes):
+    """The Task that the replica loads after the run has finished differs by `changes`."""
     replica = Replica(has_validation=True)
+    replica.coordinator._replicas = Mock(voter_ids=range(replica_count))
     replica.start_run()
+    if has_evaluation:
+        replica.commit_commands(commands.RecordEvaluation(0, 1, {"loss": 1.0}, [], []))
     prepared = replace(replica.coordinator._prepared, task_digest="old")
     replica.send_trainer_reply(prepared)
     replica.send_trainer_reply(trainer.TrainerStarted(BUILD))
     replica.finish_run()
     replica.coordinator.handle_worker_restart()
     replica.send_trainer_reply(trainer.TrainerStarted(BUILD))
-    replica.send_trainer_reply(replace(prepared, task_digest=task_digest))
+    replica.send_trainer_reply(replace(prepared, **changes))
+    return replica
+
+
+@pytest.mark.parametrize("task_digest", ["old", "new"])
+def test_only_the_recorded_code_evaluates_a_finished_run(task_digest):
+    replica = restart_finished_replica(1, task_digest=task_digest)
     if task_digest == "old":
         assert replica.coordinator._run_leader.evaluation and not replica.state.run.evaluation
     else:
         assert "other code" in replica.state.run.evaluation.error
         assert replica.send_request(api.StartRun(b"second", RunSettings())) == api.Done()
+
+
+@pytest.mark.parametrize("has_validation", [True, False])
+def test_leader_with_other_code_waits_for_a_handover_before_the_final_evaluation_fails(has_validation):
+    replica = restart_finished_replica(3, True, task_digest="new", has_validation=has_validation)
+    replica.now += HANDOVER_TIMEOUT_S - 1
+    assert "final evaluation" in replica.send_request(api.StartRun(b"second", RunSettings())).detail
+    assert "other code" in replica.health_reports[-1].problem and replica.state.run.evaluation.step == 0
+    replica.now += 1
+    replica.commit_proposals()
+    assert "other code" in replica.state.run.evaluation.error
+    assert not replica.coordinator.get_status().problem
+    assert replica.send_request(api.StartRun(b"second", RunSettings())) == api.Done()
+
+
+def test_other_code_is_no_problem_without_any_validation():
+    replica = restart_finished_replica(3, task_digest="new", has_validation=False)
+    assert not (replica.health_reports[-1].problem or replica.state.run.evaluation)
+    assert replica.send_request(api.StartRun(b"second", RunSettings())) == api.Done()

@@ -51,7 +51,10 @@ LEDGER_PAGE_BYTES = 2**20
 MAX_STEP_REQUESTS = 64
 READ_RETRY_INTERVAL_S = 2.0
 HANDOVER_TIMEOUT_S = 10.0
-"""For this long, a leader that cannot load a Task which has trained waits for a ready follower."""
+"""For this long, a leader that cannot load a Task which has trained waits for a ready follower.
+
+So does one whose Task has other code than a finished run that lacks its final evaluation.
+"""
 
 _Requester = tuple[int, int]
 """Gateway and connection id."""
@@ -157,7 +160,7 @@ class Coordinator:
         self.health.check_processes()
         if self._read_retry_time is not None and self._environment.get_time() >= self._read_retry_time:
             self._read_retry_time = None
-        if not (self._proposer and self._prepare_error):
+        if not (self._proposer and (self._prepare_error or self._has_other_evaluation_code())):
             self._handover_deadline = None
         self._report_health()
         if self.health.is_consensus_suspected:
@@ -215,6 +218,8 @@ class Coordinator:
         if self._describe_build_problem():
             if self._run_leader:
                 self._end_run_leadership()
+            if proposer and proposer.is_idle and self._has_other_evaluation_code():
+                self._fail_final_evaluation(proposer)
         elif run and proposer and proposer.is_idle and self._run_leader is None:
             if self._prepared and self._read_retry_time is None:
                 self._run_leader = RunLeader(proposer, self._prepared, self._environment, self.spans)
@@ -274,12 +279,24 @@ class Coordinator:
         run = self.state.run
         return bool(self._prepare_error and run and run.is_stopped and run.run_id == self._preparing_run_id)
 
+    def _wait_for_handover(self) -> bool:
+        """Start the timeout unless it runs. Return whether a ready follower may still take over."""
+        if len(self._replicas.voter_ids) < 2:
+            return False
+        now = self._environment.get_time()
+        self._handover_deadline = self._handover_deadline or now + HANDOVER_TIMEOUT_S
+        return now < self._handover_deadline
+
+    def _fail_final_evaluation(self, proposer: Proposer) -> None:
+        assert proposer.proposed.run
+        if not self._wait_for_handover():
+            step = proposer.proposed.run.latest_checkpoint.step
+            error = "the leader's Task has other code than the run; validate the export instead"
+            proposer.propose(commands.RecordEvaluation(step, 0, {}, [], [], error))
+
     def _pause_for_prepare_error(self, proposer: Proposer, run: RunState) -> None:
-        if run.initialization and len(self._replicas.voter_ids) > 1:
-            now = self._environment.get_time()
-            self._handover_deadline = self._handover_deadline or now + HANDOVER_TIMEOUT_S
-            if now < self._handover_deadline:
-                return
+        if run.initialization and self._wait_for_handover():
+            return
         proposer.propose(
             commands.PauseRun(run.step_count, f"replica {self._replica_id}: {self._prepare_error}")
         )
@@ -346,7 +363,19 @@ class Coordinator:
 
     def _awaits_final_evaluation(self, run: RunState | None) -> bool:
         may_validate = self._prepared.has_validation if self._prepared else not self._prepare_error
+        may_validate = may_validate or self._has_other_evaluation_code()
         return bool(may_validate and run and run.is_finished and find_unevaluated_checkpoint(run))
+
+    def _has_other_evaluation_code(self) -> bool:
+        """Return whether a final evaluation is due, and needs other code. 0.3.0 recorded no digest."""
+        run, prepared = (self._proposer.proposed if self._proposer else self.state).run, self._prepared
+        if not (run and run.is_finished and run.build and prepared):
+            return False
+        return (
+            run.build.task_digest not in ("", prepared.task_digest)
+            and bool(prepared.has_validation or run.evaluation or run.early_stopping)
+            and find_unevaluated_checkpoint(run) is not None
+        )
 
     def _record_build(self, proposer: Proposer) -> None:
         run = proposer.proposed.run
@@ -355,6 +384,8 @@ class Coordinator:
 
     def _describe_build_problem(self) -> str:
         """P6: an election must not decide how a run rounds."""
+        if self._has_other_evaluation_code():
+            return "it cannot compute the final evaluation, because its Task has other code than the run"
         run, build = (self._proposer.proposed if self._proposer else self.state).run, self._build
         if not (run and run.build and build) or run.is_finished or build.has_same_arithmetic(run.build):
             return ""

@@ -396,15 +396,6 @@ class RunLeader:
             and (now >= self._next_evaluation_at or run.awaits_evaluation or self.phase is LeaderPhase.IDLE)
             and (checkpoint := select_checkpoint(self._committed, run, self._proposer.is_idle))
         ):
-            # Any build may lead a finished run. Release 0.3.0 recorded no digest.
-            if (
-                run.is_finished
-                and run.build
-                and run.build.task_digest not in ("", self._prepared.task_digest)
-            ):
-                error = "the leader's Task has other code than the run; validate the export instead"
-                self._proposer.propose(commands.RecordEvaluation(checkpoint.step, 0, {}, [], [], error))
-                return
             interval_count = max(1, len(run.holdings) / CLIENTS_PER_EVALUATION_INTERVAL)
             self._next_evaluation_at = now + interval_count * MIN_EVALUATION_INTERVAL_S
             self.evaluation = Evaluation(next(self._ids), run, checkpoint, self._environment, self.sessions)
