@@ -3,6 +3,7 @@
 import itertools
 
 import pytest
+import torch
 from msgspec.structs import replace
 
 from gpsl.coordinator.evaluation import DISCONNECTED_TIMEOUT_S, Evaluation, select_checkpoint
@@ -12,6 +13,8 @@ from gpsl.ledger.layout import RowType
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import trainer_messages as trainer
 from gpsl.settings import RunSettings, TrainingSettings
+from tests.cli.image_task import IMAGE_SIZE
+from tests.client.test_worker import run_validation, start_worker
 from tests.coordinator.test_pipeline import CLIENTS, STEP_COUNT, Leader
 
 
@@ -300,3 +303,21 @@ def test_reply_with_larger_validation_labels_fits_the_frame_limit(monkeypatch, s
     _, request, reply_bytes = requests[0]
     assert layout.activation.row_bytes + RowType("int64", (256,)).row_bytes <= request.max_row_bytes
     assert request.max_rows * request.max_row_bytes <= reply_bytes
+
+
+@pytest.mark.parametrize("is_required", [False, True])
+def test_layout_without_rows_from_a_client_is_refused_by_name(tmp_path, is_required):
+    samples = list(zip(torch.rand(5, IMAGE_SIZE**2), torch.zeros(5, 256), strict=True))
+    worker = start_worker(tmp_path, load_validation_dataset=lambda _: samples)
+    leader, evaluation = begin_evaluation(is_required)
+    evaluation._layout = layout = replace(run_validation(worker).layout, label=SOFT_LABEL)
+    reply = run_validation(worker, layout.activation.row_bytes + SOFT_LABEL.row_bytes)
+    assert (reply.total_rows, len(reply.activations), len(reply.labels)) == (5, 0, 0)
+    problem = evaluation.handle_client_reply(0, reply)
+    assert "float32[256]" in problem.detail and not problem.is_outage
+    assert not (send_row(evaluation, 1, False) or send_row(evaluation, 2, False))
+    result = finish_evaluation(leader, evaluation)
+    if is_required:
+        assert result is None and evaluation.get_awaited_clients() == {0}
+    else:
+        assert (result.missing_clients, result.is_partial, result.unreadable_samples) == ([0], True, {})
