@@ -155,3 +155,24 @@ class RateTableTask(SharedValueTask):
 def test_scheduler_that_reads_a_dict_subclass_is_independent_of_timing():
     weights, expected = (train_windows("count_call", n, RateTableTask)[0] for n in (2, 0))
     assert_weights_close(weights, expected, 0)
+
+
+class TaskReadingScheduler(torch.optim.lr_scheduler.LRScheduler):
+    def __init__(self, optimizer, task):
+        self.task = task
+        super().__init__(optimizer)
+
+    def get_lr(self):
+        return [self.task.rates["client"]]
+
+
+class SchedulerReferenceTask(SharedValueTask):
+    def build_scheduler(self, optimizer, total_steps):
+        return TaskReadingScheduler(optimizer, self)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="dicts are not undone")
+@pytest.mark.filterwarnings("ignore:Detected call of")
+def test_scheduler_that_reads_a_dict_through_the_task_is_independent_of_timing():
+    weights, expected = (train_windows("count_call", n, SchedulerReferenceTask)[0] for n in (2, 0))
+    assert_weights_close(weights, expected, 0)
