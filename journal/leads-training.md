@@ -37,3 +37,6 @@
 
 The last six leads came from reading the code, and were reproduced in one process. No fix was attempted. Each is a known
 issue, with an `xfail` test and a passing control in tests/training/test_known_issues.py.
+
+A client-side scheduler whose method reads a dict through the Task still depends on timing: a bias differs by 0.028. Its `xfail` test is in tests/training/test_hook_values.py.
+The transformer's loss at 8 × 2 has no test. It is deterministic (82.48% against 80.58% for seed 1, twice), but takes over two minutes on one core and needs Fashion-MNIST.

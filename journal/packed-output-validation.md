@@ -1,6 +1,6 @@
 # Validation was wrong for packed outputs
 
-Case `packed_output_validation`, found by an independent reading of the evaluator, and reproduced in one process.
+Case `packed_output_validation`, found by an independent reading of the evaluator, and shown by an independent test on real processes.
 
 **Symptom.** A model that returned `PackedSequence.data`, or time-major rows under a mask, reported a loss such as 1.37 instead of 1.75.
 Time-major rows that were trimmed to the batch's longest sample raised in the loss.
@@ -12,8 +12,7 @@ the metrics come from one forward pass on all samples. Masked batch-major rows, 
 A single pass for an unknown order had no limit, and now fails with the cause above `max_in_flight_bytes` of activations.
 
 If the first batch shows a fixed length and a later one another, the earlier activations are gone, and the evaluation fails with the cause.
-Of 400 random cases with batches of 1 to 6 samples, none was wrong. It failed for 0 of 103 batch-major, 10 of 197 packed or masked
-time-major, and 33 of 100 trimmed ones.
+See [trimmed outputs](trimmed-output-validation.md) for how often.
 
 **Rejected.** Keeping the activations of every time-major output would avoid that failure, but may exhaust the memory of a Task that works.
 Permutations cannot show this order, because packing sorts the samples.

@@ -399,6 +399,9 @@ SELECT_FUNCTIONS = {
     "packed": pack_sequences,
     "time-major mask": lambda x, lengths: x.transpose(0, 1)[build_mask(lengths).T],
     "time-major prefix": lambda x, lengths: x[:, : lengths.max()].transpose(0, 1).flatten(0, 1),
+    "batch-major prefix": lambda x, lengths: x[:, : lengths.max()].flatten(0, 1),
+    "trimmed": lambda x, lengths: x[:, : lengths.max()],
+    "trimmed time-major": lambda x, lengths: x[:, : lengths.max()].transpose(0, 1),
     "batch-major mask": lambda x, lengths: x[build_mask(lengths)],
 }
 
@@ -411,7 +414,8 @@ def evaluate_sequences(name, batch_lengths):
         return select_rows((rows[:, None, :CLASSES] * (1 + steps[:, None])).sin(), rows[:, 0].long())
 
     def compute_loss(outputs, labels):
-        return cross_entropy(outputs, select_rows((labels[:, None] + steps) % CLASSES, labels))
+        targets = select_rows((labels[:, None] + steps) % CLASSES, labels)
+        return cross_entropy(outputs.flatten(0, -2), targets.flatten())
 
     run = build_run(RecipeTask, recipe="sum")
     run.train_window(run.batches[:1])
@@ -431,9 +435,9 @@ def evaluate_sequences(name, batch_lengths):
     [
         [[3, 6, 2, 4], [5, 1, 3]],
         [[3, 2, 4], [6, 1, 4, 2], [5]],
-        [[4], [6, 1, 3, 2]],
+        [[6, 6, 2, 6], [3, 1]],
+        [[3, 1, 2], [6, 4]],
         [[1, 5, 3], [1], [1, 1]],
-        [[2], [5], [3]],
     ],
 )
 @pytest.mark.parametrize("name", SELECT_FUNCTIONS)
@@ -443,24 +447,38 @@ def test_metrics_are_right_if_the_row_count_varies_between_samples(name, batch_l
     assert any(batch.forward_pass for batch in evaluator._rows[0]) == (name != "batch-major mask")
 
 
-@pytest.mark.parametrize("name", ["packed", "time-major mask", "batch-major mask"])
-def test_variable_rows_may_be_as_many_as_those_of_the_shape_probe(name):
-    evaluator, expected = evaluate_sequences(name, [[3, 1, 2], [6, 4]])
+@pytest.mark.parametrize("batch_lengths", [[[4], [6, 1, 3, 2]], [[2], [5], [3]]])
+@pytest.mark.parametrize("name", ["packed", "time-major mask", "time-major prefix", "batch-major mask"])
+def test_flattened_output_may_begin_with_a_single_sample(name, batch_lengths):
+    evaluator, expected = evaluate_sequences(name, batch_lengths)
     assert evaluator.compute_metrics([0])[1]["pooled"] == pytest.approx(expected)
 
 
 @pytest.mark.parametrize(
     ("name", "first_lengths"),
-    [("packed", [4, 4, 4, 4]), ("packed", [1]), ("time-major prefix", [4, 1, 3, 2])],
+    [("packed", [4, 4, 4, 4]), ("packed", [1]), ("time-major prefix", [4, 4, 4, 4])],
 )
 def test_time_major_output_whose_length_first_varies_in_a_later_batch_is_refused(name, first_lengths):
     with pytest.raises(TaskError, match=f"{first_lengths[0]} time-major rows"):
         evaluate_sequences(name, [first_lengths, [6, 2, 1, 3]])
 
 
+@pytest.mark.parametrize("name", ["trimmed", "trimmed time-major"])
+def test_trimmed_output_whose_length_first_varies_in_a_later_batch_is_refused(name):
+    with pytest.raises(TaskError, match="fixed length"):
+        evaluate_sequences(name, [[4, 4, 4, 4], [6, 2, 1, 3]])
+
+
 @pytest.mark.parametrize("first_lengths", [[4, 4, 4, 4], [1]])
 def test_batch_major_output_may_first_vary_in_a_later_batch(first_lengths):
     evaluator, expected = evaluate_sequences("batch-major mask", [first_lengths, [6, 2, 1, 3], [5]])
+    assert evaluator.compute_metrics([0])[1]["pooled"] == pytest.approx(expected)
+
+
+@pytest.mark.xfail(strict=True, raises=(TaskError, ValueError), reason="earlier activations are not stored")
+@pytest.mark.parametrize("name", ["packed", "trimmed", "batch-major prefix"])
+def test_output_length_may_first_vary_in_a_later_batch(name):
+    evaluator, expected = evaluate_sequences(name, [[4, 4, 4, 4], [6, 2, 1, 3]])
     assert evaluator.compute_metrics([0])[1]["pooled"] == pytest.approx(expected)
 
 

@@ -128,6 +128,8 @@ class Evaluator:
         """By index, the flattened outputs whose order of rows no batch has shown yet."""
         self._rows_per_sample: dict[int, int] = {}
         """By index, for the outputs whose number of rows has not varied between samples."""
+        self._inner_shapes: dict[int, list[int]] = {}
+        """By index, the shape of an output without its row dimension."""
         self._has_pairwise_output = False
         """Whether no concatenation of the batches' outputs has the right shape, as for (B, B) logits."""
         self._generators = PrivateGenerators(())
@@ -180,7 +182,7 @@ class Evaluator:
         """Begin an evaluation. Return its client-side weights, and their version unless it is the newest."""
         self._rows.clear()
         self._row_dimensions, self._undecided_outputs, self._has_pairwise_output = [], {}, False
-        self._rows_per_sample = {}
+        self._rows_per_sample, self._inner_shapes = {}, {}
         self._layout, thread_count = layout, torch.get_num_threads()
         modes = {module: module.training for module in self._trained_model.modules()}
         trees = decode_state(state)
@@ -234,7 +236,7 @@ class Evaluator:
             outputs = self._run_model(torch.cat([batch] * copy_count))
             loss = self._compute_batch_loss(outputs, torch.cat([batch_labels] * copy_count))
             if not self._row_dimensions:
-                self._find_row_dimensions(tree_leaves(outputs), batch[:1], len(batch) * copy_count)
+                self._find_row_dimensions(tree_leaves(outputs), batch, len(batch) * copy_count)
             if self._has_pairwise_output:
                 self._check_pairwise_sample_count(len(batch))
             elif self._undecided_outputs:
@@ -244,6 +246,7 @@ class Evaluator:
             keeps_pass = self._has_pairwise_output or self._undecided_outputs
             forward = _ForwardPass(batch.clone(), outputs, copy_count) if keeps_pass else None
             selected = self._select_outputs(outputs, len(batch), copy_count)
+            self._check_inner_shapes(tree_leaves(outputs))
             self._rows[client].append(_Batch(selected, batch_labels, loss, forward))
 
     def _count_stored_samples(self) -> int:
@@ -257,7 +260,7 @@ class Evaluator:
             raise TaskError(
                 "the server model's outputs cannot be concatenated, so validation needs one forward pass, "
                 f"and training.max_in_flight_bytes holds the activations of only {max_count} samples; "
-                "return padded outputs with the samples in the first dimension"
+                "pad the outputs to a fixed length, with the samples in the first dimension"
             )
 
     def _check_row_counts(self, leaves: list[Any], activations: torch.Tensor) -> None:
@@ -274,9 +277,26 @@ class Evaluator:
             if not is_valid:
                 raise TaskError(
                     f"the server model returned {length} time-major rows for each sample of one batch, but "
-                    f"{len(leaf)} rows for the {len(activations)} samples of another; return padded "
-                    "outputs with the samples in the first dimension"
+                    f"{len(leaf)} rows for the {len(activations)} samples of another; pad the outputs "
+                    "to a fixed length, with the samples in the first dimension"
                 )
+
+    def _check_inner_shapes(self, leaves: list[Any]) -> None:
+        """Otherwise the clients with other shapes would count as missing."""
+        if self._needs_single_pass:
+            return
+        for index, (leaf, dimension) in enumerate(zip(leaves, self._row_dimensions, strict=False)):
+            if leaf is not None and dimension is not None and leaf.ndim:
+                shape = [n for axis, n in enumerate(leaf.shape) if axis != max(dimension, 0)]
+                if leaf.numel() and shape != (first_shape := self._inner_shapes.setdefault(index, shape)):
+                    raise TaskError(
+                        f"the server model's output has the shape {first_shape} for the samples of one "
+                        f"batch, but {shape} for those of another; pad it to a fixed length"
+                    )
+
+    @property
+    def _needs_single_pass(self) -> bool:
+        return self._has_pairwise_output or RowOrder.UNKNOWN in self._undecided_outputs.values()
 
     def _check_pairwise_sample_count(self, added_count: int) -> None:
         if self._count_stored_samples() + added_count > MAX_PAIRWISE_SAMPLES:
@@ -354,31 +374,44 @@ class Evaluator:
         loss = self._compute_batch_loss(outputs, labels)
         return _Batch(self._select_outputs(outputs, len(labels), 1), labels, loss)
 
-    def _find_row_dimensions(self, leaves: list[Any], row: torch.Tensor, row_count: int) -> None:
-        """Compare the shapes with those for another number of rows."""
+    def _find_row_dimensions(self, leaves: list[Any], rows: torch.Tensor, row_count: int) -> None:
+        """Compare the shapes with those for another number of rows, and for copies of single samples."""
         self._row_dimensions = [None if x is not None and x.ndim == 0 else 0 for x in leaves]
         if len(leaves) == 1 and (leaves[0] is None or _has_only_leading_rows(leaves[0], row_count)):
             self._rows_per_sample[0] = 1
             return
         counts = row_count, (other_count := 3 if row_count == 2 else 2)
         with contextlib.suppress(Exception):  # The model may need a full batch.
-            other_leaves = self._run_probe(torch.cat([row] * other_count))
-            run_copies = functools.cache(lambda: self._run_probe(torch.cat([row] * row_count)))
-            for index, (leaf, other) in enumerate(list(zip(leaves, other_leaves, strict=True))):
-                if leaf is None or leaf.ndim == 0:
-                    continue
-                if not _is_concatenable(leaf.shape, other.shape, counts):
-                    # A shape that depends on the values, as after a mask, is no evidence of pairs.
-                    self._has_pairwise_output |= run_copies()[index].shape == leaf.shape
-                if leaf.shape[:1] == other.shape[:1] == run_copies()[index].shape[:1]:
-                    lengths = list(zip(leaf.shape, other.shape, strict=False))
-                    self._row_dimensions[index] = lengths.index(counts) if counts in lengths else None
-                elif len(leaf) * other_count != len(other) * row_count:
-                    self._undecided_outputs[index] = RowOrder.EQUAL_SAMPLES
-                elif len(leaf) >= row_count:
-                    self._rows_per_sample[index] = len(leaf) // row_count
-                    if len(leaf) > row_count:
-                        self._undecided_outputs[index] = RowOrder.EQUAL_SAMPLES
+            samples = rows.split(1) if any(_may_have_steps(x, row_count) for x in leaves) else [rows[:1]]
+            shapes = [_list_shapes(self._run_probe(torch.cat([x] * other_count))) for x in samples]
+            probe_copies = functools.cache(
+                lambda sample: _list_shapes(self._run_probe(torch.cat([samples[sample]] * row_count)))
+            )
+            for index, (leaf, *others) in enumerate(list(zip(leaves, *shapes, strict=True))):
+                if leaf is not None and leaf.ndim:
+                    smallest, largest = (select(others, key=math.prod) for select in (min, max))
+                    copies_shape = probe_copies(others.index(smallest))[index]
+                    if copies_shape == leaf.shape:
+                        self._find_row_dimension(index, leaf.shape, smallest, counts)
+                    else:  # The shape depends on the values, as after a mask.
+                        is_trimmed = copies_shape[1:] != leaf.shape[1:] or (
+                            smallest != largest and len(leaf) * other_count == largest[0] * row_count
+                        )
+                        order = RowOrder.UNKNOWN if is_trimmed else RowOrder.EQUAL_SAMPLES
+                        self._undecided_outputs[index] = order
+
+    def _find_row_dimension(
+        self, index: int, shape: torch.Size, other_shape: torch.Size, counts: tuple[int, int]
+    ) -> None:
+        """The output has the two shapes for the two `counts` of samples."""
+        self._has_pairwise_output |= not _is_concatenable(shape, other_shape, counts)
+        if shape[:1] == other_shape[:1]:
+            lengths = list(zip(shape, other_shape, strict=False))
+            self._row_dimensions[index] = lengths.index(counts) if counts in lengths else None
+        elif shape[0] * counts[1] == other_shape[0] * counts[0]:
+            self._rows_per_sample[index] = shape[0] // counts[0]
+            if shape[0] > counts[0]:
+                self._undecided_outputs[index] = RowOrder.EQUAL_SAMPLES
 
     @contextlib.contextmanager
     def _evaluate_shared_modules(self) -> Iterator[None]:
@@ -512,7 +545,7 @@ class Evaluator:
             return 0, {}
         self._load_variables()
         self._seed_generators("metrics")
-        if self._has_pairwise_output or RowOrder.UNKNOWN in self._undecided_outputs.values():
+        if self._needs_single_pass:
             batches = [self._run_single_batch(batches)]
         loss = self._compute_loss(batches)
         outputs, labels = _concatenate_rows([(batch.outputs, batch.labels) for batch in batches])
@@ -533,7 +566,18 @@ def _set_modes(modes: dict[torch.nn.Module, bool]) -> None:
 
 def _has_only_leading_rows(output: torch.Tensor, row_count: int) -> bool:
     """A dimension over the other samples of the batch has at least `row_count - 1` elements."""
+    if _may_have_steps(output, row_count):
+        return False
     return output.shape[:1] == (row_count,) and all(length < row_count - 1 for length in output.shape[1:])
+
+
+def _may_have_steps(output: torch.Tensor | None, row_count: int) -> bool:
+    """Return whether `output` is more than a vector for each sample, as that of a sequence model is."""
+    return output is not None and output.ndim > 0 and (output.ndim > 2 or len(output) != row_count)
+
+
+def _list_shapes(leaves: list[Any]) -> list[torch.Size]:
+    return [torch.Size() if leaf is None else leaf.shape for leaf in leaves]
 
 
 def _is_concatenable(shape: torch.Size, other_shape: torch.Size, counts: tuple[int, int]) -> bool:
