@@ -5,7 +5,7 @@
 **Cause.** [The fix of the split](stored-random-split-leaks.md) loads each epoch with the seed of epoch 0, also if the ledger
 holds the list of another seed.
 
-**Fix.** In a stored run, a client uses the epoch's own seed if only that reproduces the committed list. Later epochs use the
+**Fix.** In a stored run, a client uses the epoch's own seed if [0.3.0 committed the list](upgrade-stored-split-repeats-samples.md). Later epochs use the
 first epoch's split. A continuation finds the borrowed samples by content. What 0.3.0 has trained on cannot be undone, so that
 run's validation results stay optimistic, as the changelog says.
 

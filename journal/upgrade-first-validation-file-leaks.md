@@ -9,3 +9,5 @@
 **Test.** `test_committed_ids_replace_a_missing_split_file`. **Cost.** None.
 
 **Failed attempt.** Doing so for a stored `random_split` refused an epoch that 0.3.0 had opened on another split (`test_open_epoch_keeps_its_samples`). Such a split is exempt.
+
+That fix had [further holes](upgrade-first-load-misses-trained-ids.md).

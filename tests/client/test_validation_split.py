@@ -12,6 +12,7 @@ from gpsl.client.validation_split import SPLITS_DIRECTORY_NAME
 from gpsl.errors import DataError
 from gpsl.protocol import client_messages as wire
 from tests.cli.image_task import load_images, write_clinic, write_labels
+from tests.client.test_sample_identity import NumberedSamples, open_epoch, request_rows
 from tests.client.test_worker import commit_allocation, run_validation, start_worker
 
 MOVING_SPLITS = {
@@ -175,6 +176,54 @@ def test_committed_ids_replace_a_missing_split_file(tmp_path):
     write_split(tmp_path, rows[:16], rows[16:])
     with pytest.raises(DataError, match="samples moved between"):
         start_worker(tmp_path).check_allocation(allocation)
+
+
+@pytest.mark.parametrize("first_load", ["inventory", "repeated_inventory", "validation"])
+def test_trained_ids_replace_a_missing_split_file_in_every_first_load(tmp_path, first_load):
+    rows = write_clinic(tmp_path, 24, 1, seed=0)
+    write_split(tmp_path, rows[:20], rows[20:])
+    allocation = commit_allocation(worker := start_worker(tmp_path))
+    if first_load == "validation":
+        request_rows(worker, allocation, range(20))
+    shutil.rmtree(tmp_path / SPLITS_DIRECTORY_NAME)
+    worker = start_worker(tmp_path)
+    if first_load == "repeated_inventory":
+        open_epoch(worker, 1, allocation)
+    write_split(tmp_path, rows[:16], rows[16:])
+    with pytest.raises(DataError, match="samples moved between"):
+        run_validation(worker) if first_load == "validation" else open_epoch(worker, 1, allocation)
+    write_split(tmp_path, rows[:20], rows[20:])
+    assert open_epoch(worker, 1, allocation).digest == allocation.digest
+
+
+def test_trained_ids_replace_a_missing_split_file_if_validation_is_random(tmp_path):
+    def start_split_worker(training_count):
+        return start_worker(
+            tmp_path,
+            load_dataset=lambda _: NumberedSamples(range(training_count), has_ids=True),
+            load_validation_dataset=lambda _: NumberedSamples(95 + torch.randperm(5), has_ids=True),
+        )
+
+    worker = start_worker(tmp_path, load_dataset=lambda _: NumberedSamples(range(100), has_ids=True))
+    allocation = open_epoch(worker, 1)
+    shutil.rmtree(tmp_path / SPLITS_DIRECTORY_NAME)
+    with pytest.raises(DataError, match="samples moved between"):
+        start_split_worker(95).check_allocation(allocation)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing stored identifies the samples")
+def test_samples_without_ids_cannot_move_without_a_split_file(tmp_path):
+    def start_split_worker(training_count):
+        return start_worker(
+            tmp_path,
+            load_dataset=lambda _: NumberedSamples(range(training_count)),
+            load_validation_dataset=lambda _: NumberedSamples(range(training_count, 100)),
+        )
+
+    allocation = open_epoch(start_split_worker(100), 0)
+    shutil.rmtree(tmp_path / SPLITS_DIRECTORY_NAME)
+    with pytest.raises(DataError, match="samples moved between"):
+        open_epoch(start_split_worker(95), 1, allocation)
 
 
 @pytest.mark.xfail(strict=True, raises=DataError, reason="only the length identifies the committed list")

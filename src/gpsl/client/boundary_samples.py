@@ -25,6 +25,7 @@ from gpsl.client.sample_search import (
 from gpsl.client.state_file import StateFile
 from gpsl.errors import DataError
 from gpsl.ledger.commands import Allocation
+from gpsl.protocol.client_messages import FIRST_SPLIT_SUFFIX
 
 BORROWED_SAMPLES_DIRECTORY_NAME = "borrowed-samples"
 _LAST_PROBES = slice(-3, None)
@@ -69,7 +70,7 @@ class BorrowedSamples:
                     raise SamplesReorderedError
                 return [found_rows[row] for row in head if row in found_rows]  # The others were removed.
         if 2 * len(found_rows) < len(head):  # The ledger's probes tolerate a new normalization.
-            committed = allocation.content_probes
+            committed = allocation.content_probes.removesuffix(FIRST_SPLIT_SUFFIX)
             current = probe_content(loader, SampleList.from_dataset(former_count, None)).values
             if any(is_other_content(committed[part], current[part]) for part in (slice(None), _LAST_PROBES)):
                 raise SamplesReorderedError

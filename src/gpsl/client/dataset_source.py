@@ -29,6 +29,8 @@ class DatasetSource:
     """Receives the duration in seconds of each call of a dataset method that returns."""
     open_readers: weakref.WeakSet[RowReader] = dataclasses.field(default_factory=weakref.WeakSet)
     """Those whose `has_new_setting` a call of a dataset method may set."""
+    _is_validation_random: bool = False
+    """Whether `load_validation_dataset` itself has drawn random numbers."""
     _deterministic_epoch: int | None = None
     """The epoch that was loaded last, if loading it drew no random numbers."""
     _last_call: tuple[int, int] | None = None
@@ -39,6 +41,14 @@ class DatasetSource:
     def has_validation(self) -> bool:
         method = self.engine.task.load_validation_dataset
         return getattr(method, "__func__", method) is not Task.load_validation_dataset
+
+    @property
+    def has_redrawn_split(self) -> bool:
+        """Whether the run is one of 0.3.0, which redrew a split that `load_dataset` stores in each epoch.
+
+        Only the load of an epoch above 0 detects such a split.
+        """
+        return self.is_split_random and not (self._is_validation_random or self.engine.has_independent_seeds)
 
     def load_training_dataset(self, epoch: int) -> Dataset[Any]:
         validation = self._try_load_validation_dataset() if epoch and not self.is_split_random else None
@@ -88,7 +98,8 @@ class DatasetSource:
         try:
             return self._call_load_validation_dataset()
         finally:
-            self.is_split_random |= self._encode_states() != initial_states
+            self._is_validation_random |= self._encode_states() != initial_states
+            self.is_split_random |= self._is_validation_random
 
     def call_load_dataset(self, epoch: int, seed_epoch: int) -> tuple[Dataset[Any], bool]:
         """Return the dataset, and whether loading it drew random numbers."""

@@ -7,10 +7,11 @@ directory. Format 2 is `_Split` in MessagePack. Format 1 lacks its last five fie
 
 import contextlib
 import copy
+import itertools
 import math
 from collections.abc import Collection, Sized
 from pathlib import Path
-from typing import Any, Literal, NamedTuple, cast
+from typing import Any, Literal, cast
 
 import msgspec
 import torch
@@ -19,7 +20,9 @@ from torch.overrides import TorchFunctionMode
 from torch.utils.data import ConcatDataset, Dataset, Subset
 
 from gpsl.client.dataset_source import DatasetSource
+from gpsl.client.records import read_used_lists
 from gpsl.client.row_reader import RowReader
+from gpsl.client.sample_list import SAMPLE_LISTS_DIRECTORY_NAME, read_sample_ids
 from gpsl.client.sample_search import (
     Signature,
     compute_signature,
@@ -30,6 +33,7 @@ from gpsl.client.sample_search import (
 from gpsl.client.sample_similarity import are_same_samples
 from gpsl.client.state_file import StateFile
 from gpsl.errors import DataError, TaskError
+from gpsl.ledger.commands import Allocation
 
 MIN_MOVED_SAMPLES = 2
 """A single sample whose content appears in the other dataset may be a duplicate."""
@@ -66,17 +70,6 @@ class _Split(msgspec.Struct, frozen=True, array_like=True):
     """The `training_keys` that only the inventory of that epoch has listed, until its allocation arrives."""
 
 
-class CommittedSamples(NamedTuple):
-    sample_count: int
-    ids: list[str] | None
-    """None if the samples have no ids, or if the saved list is lost."""
-
-    def matches_dataset(self, source: DatasetSource, dataset: Dataset[Any]) -> bool:
-        return len(cast(Sized, dataset)) == self.sample_count and (
-            self.ids is None or _list_keys(source, dataset).keys() == set(self.ids)
-        )
-
-
 class _PermutationRecorder(TorchFunctionMode):
     """Sees `random_split` with any generator, and inside any wrapper."""
 
@@ -94,37 +87,47 @@ class _PermutationRecorder(TorchFunctionMode):
 class CheckedDatasets:
     """Loads the datasets of `source`, and raises `SplitChangedError` if a sample has changed its role."""
 
-    def __init__(self, source: DatasetSource, state_directory: Path, run_id: bytes, is_synced: bool) -> None:
-        self._source = source
-        self._file = StateFile(state_directory / SPLITS_DIRECTORY_NAME / run_id.hex(), _Split, is_synced)
+    def __init__(
+        self, source: DatasetSource, state_directory: Path, run_directory: Path, is_synced: bool
+    ) -> None:
+        """`run_directory` holds the run's records, and has its id as its name."""
+        self._source, self._run_directory = source, run_directory
+        self._lists_directory = state_directory / SAMPLE_LISTS_DIRECTORY_NAME
+        self._file = StateFile(
+            state_directory / SPLITS_DIRECTORY_NAME / run_directory.name, _Split, is_synced
+        )
 
     def load_training_dataset(
-        self, epoch: int, previous_count: int = 0, committed: CommittedSamples | None = None
+        self, epoch: int, previous_allocation: Allocation | None = None, allocation: Allocation | None = None
     ) -> Dataset[Any]:
-        """`previous_count`, the last epoch's committed length, replaces a split that was lost with a disk.
+        """The length of `previous_allocation` replaces a split that was lost with a disk.
 
-        An epoch with `committed` samples trains on no others, so a dataset that differs is not recorded.
+        An epoch with a committed `allocation` trains on no other samples, so a dataset that differs is not
+        recorded.
         """
-        source, saved = self._source, self._file.read_value()
-        source.is_split_random |= bool(saved and saved.is_random)
-        training = source.load_training_dataset(epoch)
+        source = self._source
+        training, used_ids = self._load_with_history(epoch, allocation or previous_allocation)
         if not source.has_validation:
             return training
         validation, sizes = None, list[int]()
         with contextlib.suppress(Exception):  # An evaluation reports the error, and training continues.
             validation, sizes = self._load_validation_dataset()
-        if saved is None and validation is not None and previous_count not in (0, len(cast(Sized, training))):
+        row_count = len(cast(Sized, training))
+        previous_count = previous_allocation.sample_count if previous_allocation else 0
+        if validation is not None and previous_count not in (0, row_count) and not self._file.read_value():
             with _PermutationRecorder() as recorder:
                 training, _ = source.call_load_dataset(epoch, 0 if source.is_split_random else epoch)
             counts = [len(cast(Sized, dataset)) for dataset in (training, validation)]
             if all(counts) and not {*sizes, sum(counts)}.isdisjoint(recorder.sizes):
                 raise SplitChangedError  # Both datasets are parts of one permutation.
-        if committed is None:
-            self._check_split(training, validation, sizes, inventory_epoch=epoch)
-        elif committed.matches_dataset(source, training):
-            self._check_split(training, validation, sizes)
-        else:
-            self._check_split(training, validation, sizes, committed.ids or ())
+        if allocation is None:
+            self._check_split(training, validation, sizes, used_ids, inventory_epoch=epoch)
+            return training
+        ids = read_sample_ids(self._lists_directory, allocation.digest)
+        is_committed = row_count == allocation.sample_count and (
+            ids is None or _list_keys(source, training).keys() == set(ids)
+        )
+        self._check_split(training, validation, sizes, used_ids, None if is_committed else ids or ())
         return training
 
     def record_commit(self, epoch: int) -> None:
@@ -148,12 +151,12 @@ class CheckedDatasets:
             or compute_signature(self._open_reader(validation)) != saved.validation_signature
         ):
             try:
-                training = self._source.load_training_dataset(0)
+                training, used_ids = self._load_with_history(0)
             except Exception:
                 if saved:
                     raise
                 return validation  # No training sample is known.
-            if shared_keys := self._check_split(training, validation, sizes, trained_keys=()):
+            if shared_keys := self._check_split(training, validation, sizes, used_ids, trained_keys=()):
                 raise SplitOverlapError(len(shared_keys))
         return validation
 
@@ -161,6 +164,33 @@ class CheckedDatasets:
         """Return whether a load in this run has found validation samples."""
         saved = self._file.read_value()
         return bool(saved and (saved.validation_keys or saved.validation_signature.row_count))
+
+    def _load_with_history(
+        self, epoch: int, allocation: Allocation | None = None
+    ) -> tuple[Dataset[Any], frozenset[str]]:
+        """Return the training dataset and, if no split is stored, the ids of the run's committed lists.
+
+        If 0.3.0 has redrawn the split, those ids and its split file mix several splits, and are discarded.
+        """
+        source, saved = self._source, self._file.read_value()
+        source.is_split_random |= bool(saved and saved.is_random)
+        if not source.has_validation or (saved and saved.format_version > 1):
+            return source.load_training_dataset(epoch), frozenset()
+        lists = read_used_lists(self._run_directory)
+        if allocation:
+            lists.add((allocation.epoch, allocation.digest))
+        last_epoch = max((index for index, _ in lists), default=0)
+        if last_epoch and not (epoch or source.engine.has_independent_seeds):
+            source.load_training_dataset(last_epoch)  # This sets `has_redrawn_split`.
+        training = source.load_training_dataset(epoch)
+        if last_epoch and source.has_redrawn_split:
+            if saved and allocation and allocation.sample_count != len(cast(Sized, training)):
+                raise SplitChangedError
+            self._file.path.unlink(missing_ok=True)
+            return training, frozenset()
+        digests = set() if saved else {digest for _, digest in lists}
+        id_lists = (read_sample_ids(self._lists_directory, digest) or () for digest in digests)
+        return training, frozenset(itertools.chain.from_iterable(id_lists))
 
     def _load_validation_dataset(self) -> tuple[Dataset[Any] | None, list[int]]:
         self._source.restore_task_datasets()
@@ -172,11 +202,13 @@ class CheckedDatasets:
         training: Dataset[Any],
         validation: Dataset[Any] | None,
         sizes: list[int],
+        used_ids: frozenset[str],
         trained_keys: Collection[str] | None = None,
         inventory_epoch: int | None = None,
     ) -> list[str]:
         """Return the keys of the samples that are in both datasets.
 
+        `used_ids` replace the training keys of a missing split.
         With `trained_keys`, only those are known to be trained, and `training` may yet be restored. It is
         then recorded only if no split is stored, and without the other keys that `validation` lists too.
         """
@@ -187,9 +219,7 @@ class CheckedDatasets:
             _list_keys(self._source, d).keys() for d in (training, validation)
         )
         empty = _Split(2, frozenset(), frozenset(), [])
-        saved = stored or empty
-        if stored is None and not self._source.is_split_random:  # 0.3.0 redrew a random split in each epoch.
-            saved = replace(empty, training_keys=frozenset(trained_keys or ()).difference(all_training_keys))
+        saved = stored or replace(empty, training_keys=used_ids.difference(all_training_keys))
         if inventory_epoch is not None and inventory_epoch == saved.uncommitted_epoch:
             saved = replace(saved, training_keys=saved.training_keys - saved.uncommitted_keys)
         training_keys = all_training_keys - all_validation_keys
@@ -204,7 +234,9 @@ class CheckedDatasets:
         if saved.training_keys and saved.validation_keys:  # Row numbers as ids leave one of them empty.
             exclusive_keys = saved.training_keys | saved.validation_keys
         shared_keys = find_shared_samples(self._source, training, validation, exclusive_keys)
-        training_keys |= set(shared_keys).intersection(shared_keys if trained_keys is None else trained_keys)
+        training_keys |= set(shared_keys).intersection(
+            shared_keys if trained_keys is None else used_ids.union(trained_keys)
+        )
         split = _Split(
             2,
             saved.training_keys.union(training_keys) if is_trained else saved.training_keys,
@@ -217,7 +249,7 @@ class CheckedDatasets:
             saved.uncommitted_keys,
         )
         if inventory_epoch is not None:
-            added_keys = split.training_keys - saved.training_keys
+            added_keys = split.training_keys - saved.training_keys - used_ids
             split = replace(
                 split, uncommitted_epoch=inventory_epoch if added_keys else None, uncommitted_keys=added_keys
             )

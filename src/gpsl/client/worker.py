@@ -51,7 +51,7 @@ from gpsl.client.sample_loader import (
 )
 from gpsl.client.sample_search import compute_fingerprints, find_samples
 from gpsl.client.sealed_labels import SealedLabels
-from gpsl.client.validation_split import CheckedDatasets, CommittedSamples
+from gpsl.client.validation_split import CheckedDatasets
 from gpsl.errors import DataError, DatasetLoadError, TaskError
 from gpsl.ledger.chain import ChainFile
 from gpsl.ledger.commands import Allocation, Withdrawal
@@ -83,6 +83,8 @@ class _EpochData:
     loader: SampleLoader
     current_list: SampleList
     """The list of the dataset as it was loaded."""
+    is_former_split: bool = False
+    """Whether the dataset is the result of `_load_former_split`."""
     content_probes: bytes = b""
     """Those of `current_list`, once an inventory has reported them."""
     label_magnitude: float = 0.0
@@ -169,7 +171,7 @@ class ClientWorker:
         self._engine = engine
         self._client_index = announcement.client_index
         self._source = DatasetSource(engine, context, announcement.client_index, on_load=on_load)
-        self._datasets = CheckedDatasets(self._source, state_directory, announcement.run_id, syncs_records)
+        self._datasets = CheckedDatasets(self._source, state_directory, run_directory, syncs_records)
         self._borrowed_samples = BorrowedSamples(state_directory, announcement.run_id, syncs_records)
         self._salt = salt
         self._syncs_records = syncs_records
@@ -201,8 +203,8 @@ class ClientWorker:
         previous_count = request.previous_allocation.sample_count if request.previous_allocation else 0
         data = (
             self._epochs[request.epoch]
-            if is_repeated
-            else self._load_epoch(request.epoch, previous_count, self._list_tail_rows(request))
+            if is_repeated and not self._epochs[request.epoch].is_former_split
+            else self._load_epoch(request.epoch, request.previous_allocation, self._list_tail_rows(request))
         )
         samples, previous_allocation = data.current_list, request.previous_allocation
         # The epoch after the last one only lends samples to the last step, so it may be empty.
@@ -215,6 +217,8 @@ class ClientWorker:
         self._restore_dataset_state(data.loader, request.epoch)
         data.content_probes, input_magnitude, data.label_magnitude = probe_content(data.loader, samples)
         data_key = samples.digest, data.content_probes, input_magnitude
+        if self._may_have_former_split(request.epoch):
+            data.content_probes += wire.FIRST_SPLIT_SUFFIX
         if data_key not in self._recurring_magnitudes:
             self._recurring_magnitudes = {data_key: probe_recurring_magnitude(data.loader, samples)}
         input_magnitude = max(input_magnitude, self._recurring_magnitudes[data_key])
@@ -436,18 +440,15 @@ class ClientWorker:
     def _load_epoch(
         self,
         epoch: int,
-        previous_count: int = 0,
+        previous_allocation: Allocation | None = None,
         tail_rows: Sequence[int] = (),
         allocation: Allocation | None = None,
     ) -> _EpochData:
         """`allocation` is that of `epoch`, if it is already committed."""
-        started_at, committed = time.monotonic(), None
-        if allocation and self._source.has_validation:
-            ids = read_sample_ids(self._lists_directory, allocation.digest)
-            committed = CommittedSamples(allocation.sample_count, ids)
+        started_at = time.monotonic()
         try:
             with self._preserve_orders(epoch - 1, tail_rows), convert_task_errors("load_dataset"):
-                dataset = self._datasets.load_training_dataset(epoch, previous_count, committed)
+                dataset = self._datasets.load_training_dataset(epoch, previous_allocation, allocation)
                 loader = SampleLoader(dataset, self._engine)
             samples = self._list_samples(loader)
         except TaskError as error:
@@ -494,7 +495,9 @@ class ClientWorker:
             yield chunk
 
     def _open_allocation(self, allocation: Allocation) -> _EpochData:
-        data = self._epochs.get(allocation.epoch) or self._load_epoch(allocation.epoch, allocation=allocation)
+        data = self._epochs.get(allocation.epoch)
+        if data is None or (data.is_former_split and data.allocation != allocation):
+            data = self._load_epoch(allocation.epoch, allocation=allocation)
         data.loader.check_order()
         if data.allocation != allocation:
             data = self._epochs[allocation.epoch] = self._load_former_split(data, allocation) or data
@@ -507,23 +510,37 @@ class ClientWorker:
             data.order, data.allocation = self._build_order(allocation), allocation
         return data
 
+    def _may_have_former_split(self, epoch: int) -> bool:
+        return epoch > 0 and self._source.is_split_random and not self._engine.has_independent_seeds
+
     def _load_former_split(self, data: _EpochData, allocation: Allocation) -> _EpochData | None:
-        """Return the data of `allocation`, if 0.3.0 committed it for another random split than `data`."""
+        """Return the data of `allocation`, if 0.3.0 committed it for another random split than `data`.
+
+        Both splits can have equal digests and probes, so those only overrule the seed that 0.3.0 would use.
+        """
 
         def is_committed(candidate: _EpochData) -> bool:
             return candidate.current_list.digest == allocation.digest and not is_other_content(
                 allocation.content_probes, probe_content(candidate.loader, candidate.current_list).values
             )
 
-        may_differ = (
-            allocation.epoch and self._source.is_split_random and not self._engine.has_independent_seeds
-        )
-        if not may_differ or is_committed(data):
+        if (
+            not self._may_have_former_split(allocation.epoch)
+            or allocation.content_probes.endswith(wire.FIRST_SPLIT_SUFFIX)
+            or (not self._source.has_redrawn_split and is_committed(data))
+        ):
             return None
         with self._preserve_orders(), convert_task_errors("load_dataset"):
             loader = SampleLoader(self._source.load_with_epoch_seed(allocation.epoch), self._engine)
-        former = _EpochData(loader, self._list_samples(loader))
-        return former if is_committed(former) else None
+        former = _EpochData(loader, self._list_samples(loader), is_former_split=True)
+        if is_committed(former) or (self._source.has_redrawn_split and not is_committed(data)):
+            logger.warning(
+                "0.3.0 drew another split for epoch index %d, so this run validates on trained samples; "
+                "validate its export on other data",
+                allocation.epoch,
+            )
+            return former
+        return None
 
     def _list_samples(self, loader: SampleLoader) -> SampleList:
         with convert_task_errors("get_sample_ids"):
