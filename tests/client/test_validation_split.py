@@ -168,6 +168,19 @@ def test_restored_labels_replace_an_uncommitted_list_of_validation_rows(tmp_path
     assert inventory.digest == allocation.digest and run_validation(worker).total_rows == 8
 
 
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_later_epoch_keeps_the_ids_of_an_unused_list_only_if_it_has_committed(tmp_path, is_committed):
+    rows = write_clinic(tmp_path, 24, 1, seed=0)
+    write_split(tmp_path, rows[:20], rows[20:])
+    allocation = open_epoch(start_worker(tmp_path), 1)
+    write_split(tmp_path, rows[:16], rows[16:])
+    if is_committed:
+        with pytest.raises(DataError, match="samples moved between"):
+            open_epoch(start_worker(tmp_path), 2, allocation)
+    else:
+        assert open_epoch(start_worker(tmp_path), 2).sample_count == 16
+
+
 def test_committed_ids_replace_a_missing_split_file(tmp_path):
     rows = write_clinic(tmp_path, 24, 1, seed=0)
     write_split(tmp_path, rows[:20], rows[20:])

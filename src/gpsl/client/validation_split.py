@@ -121,6 +121,8 @@ class CheckedDatasets:
             if all(counts) and not {*sizes, sum(counts)}.isdisjoint(recorder.sizes):
                 raise SplitChangedError  # Both datasets are parts of one permutation.
         if allocation is None:
+            if previous_allocation and previous_allocation.epoch < epoch:
+                self.record_commit(previous_allocation.epoch)  # The boundary step may be its first use.
             self._check_split(training, validation, sizes, used_ids, inventory_epoch=epoch)
             return training
         ids = read_sample_ids(self._lists_directory, allocation.digest)
@@ -220,8 +222,11 @@ class CheckedDatasets:
         )
         empty = _Split(2, frozenset(), frozenset(), [])
         saved = stored or replace(empty, training_keys=used_ids.difference(all_training_keys))
-        if inventory_epoch is not None and inventory_epoch == saved.uncommitted_epoch:
-            saved = replace(saved, training_keys=saved.training_keys - saved.uncommitted_keys)
+        committed_keys = saved.training_keys | used_ids
+        if inventory_epoch is not None and inventory_epoch >= (saved.uncommitted_epoch or 0):
+            committed_keys -= saved.uncommitted_keys
+            unlisted_keys = saved.uncommitted_keys.difference(all_training_keys)
+            saved = replace(saved, training_keys=saved.training_keys - unlisted_keys)
         training_keys = all_training_keys - all_validation_keys
         validation_keys = all_validation_keys - all_training_keys
         if all_training_keys and all_validation_keys:
@@ -249,7 +254,7 @@ class CheckedDatasets:
             saved.uncommitted_keys,
         )
         if inventory_epoch is not None:
-            added_keys = split.training_keys - saved.training_keys - used_ids
+            added_keys = split.training_keys - committed_keys
             split = replace(
                 split, uncommitted_epoch=inventory_epoch if added_keys else None, uncommitted_keys=added_keys
             )
