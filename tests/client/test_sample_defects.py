@@ -144,7 +144,8 @@ def test_input_magnitude_covers_a_zero_inflated_column_but_no_single_value(tmp_p
     inputs[::29, 0] = 1  # The rows of the content probes.
     worker = start_worker(tmp_path, load_dataset=lambda _: TensorDataset(inputs, torch.ones(204)))
     worker._engine.departure_timeout_s = 1e6
-    assert worker.take_inventory(wire.InventoryRequest(1, 0, None, [])).input_magnitude == expected
+    inventory = worker.take_inventory(wire.InventoryRequest(1, 0, None, []))
+    assert (inventory.input_magnitude, inventory.probe_magnitude) == (expected, 1)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="fewer than 3 probed inputs are large")

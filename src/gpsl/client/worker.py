@@ -215,13 +215,13 @@ class ClientWorker:
         self._inventory_id = request.request_id
         samples.save(self._lists_directory)
         self._restore_dataset_state(data.loader, request.epoch)
-        data.content_probes, input_magnitude, data.label_magnitude = probe_content(data.loader, samples)
-        data_key = samples.digest, data.content_probes, input_magnitude
+        data.content_probes, probe_magnitude, data.label_magnitude = probe_content(data.loader, samples)
+        data_key = samples.digest, data.content_probes, probe_magnitude
         if self._may_have_former_split(request.epoch):
             data.content_probes += wire.FIRST_SPLIT_SUFFIX
         if data_key not in self._recurring_magnitudes:
             self._recurring_magnitudes = {data_key: probe_recurring_magnitude(data.loader, samples)}
-        input_magnitude = max(input_magnitude, self._recurring_magnitudes[data_key])
+        input_magnitude = max(probe_magnitude, self._recurring_magnitudes[data_key])
         unreadable = {
             index
             for index, is_final in self._unreadable_heads.get((request.epoch, samples.digest), {}).items()
@@ -251,6 +251,7 @@ class ClientWorker:
             input_magnitude,
             data.label_magnitude,
             samples.ids is None and set(tail) != {i for i in previous_tail if i < samples.sample_count},
+            probe_magnitude,
         )
 
     def check_allocation(self, allocation: Allocation) -> None:

@@ -175,7 +175,8 @@ def build_allocation(
     if client in run.accepted_input_clients:
         input_limit = label_limit = None
     # The client must correct such inputs, and the corrected ones would not match their probes.
-    is_outlier = input_limit and inventory.input_magnitude > input_limit
+    magnitude = inventory.input_magnitude if inventory.probe_magnitude is None else inventory.probe_magnitude
+    is_outlier = input_limit and magnitude > input_limit
     suffix = FIRST_SPLIT_SUFFIX if inventory.content_probes.endswith(FIRST_SPLIT_SUFFIX) else b""
     return Allocation(
         epoch,

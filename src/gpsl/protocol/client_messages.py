@@ -110,10 +110,12 @@ class Inventory(Message):
     """`find_head_ranks` of the unreadable samples in `excluded`."""
     content_probes: Annotated[bytes, Meta(max_length=64)] = b""
     input_magnitude: Annotated[float, Meta(ge=0, le=1e300)] = 0.0
-    """The largest absolute input value of the probed samples."""
+    """The largest absolute input value of the probed samples, or a larger one that recurs in others."""
     label_magnitude: Annotated[float, Meta(ge=0, le=1e300)] = 0.0
     is_reordered: bool = False
     """Whether samples without ids have other indices than in the request's `previous_allocation`."""
+    probe_magnitude: Annotated[float, Meta(ge=0, le=1e300)] | None = None
+    """The largest absolute input value behind `content_probes`. None stands for `input_magnitude`."""
 
 
 class ActivationRows(Message):
