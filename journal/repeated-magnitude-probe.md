@@ -10,4 +10,4 @@ reported magnitude only after a restart. Every trained input is still compared w
 The calibration then gave 6.4 to 6.6 ms on a loaded machine, and 0.3.0 gave 5.9. Counting the loads on real processes showed
 that the test's expected value was wrong as well: the checks of repeatability, order and content load 126 samples in each
 epoch, so the true cost is 5.98 ms. The test now expects that, with its former tolerance of 1.5 ms. It still fails with the
-repeated probe.
+repeated probe. An independent check noted that its ceiling no longer bounds the probes' cost, so the test of the probe counts the loads.

@@ -170,7 +170,7 @@ def test_input_magnitude_is_probed_again_only_if_the_data_has_changed(tmp_path):
     assert worker.take_inventory(wire.InventoryRequest(1, 0, None, [])).input_magnitude == 3000
     loaded_rows.clear()
     assert worker.take_inventory(wire.InventoryRequest(2, 1, None, [])).input_magnitude == 3000
-    assert len(set(loaded_rows)) < len(inputs)
+    assert len(set(loaded_rows)) < len(inputs) and len(loaded_rows) <= 150
     inputs /= 1000
     assert worker.take_inventory(wire.InventoryRequest(3, 2, None, [])).input_magnitude == 3
 
