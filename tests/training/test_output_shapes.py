@@ -482,6 +482,63 @@ def test_output_length_may_first_vary_in_a_later_batch(name):
     assert evaluator.compute_metrics([0])[1]["pooled"] == pytest.approx(expected)
 
 
+def sort_rows(scores):
+    return scores[order := scores[:, 0].argsort()], order
+
+
+SORTED_RECIPES = {
+    "indices": (sort_rows, lambda x, y: cross_entropy(x[0], y[x[1]])),
+    "noisy rows": (
+        lambda x: (sort_rows(x)[0] + 1e-6 * torch.randn_like(x), sort_rows(x)[1]),
+        lambda x, y: cross_entropy(x[0], y[x[1]]),
+    ),
+    "shuffled": (
+        lambda x: (x[order := torch.randperm(len(x))], order),
+        lambda x, y: cross_entropy(x[0], y[x[1]]),
+    ),
+    "keys": (lambda x: (sort_rows(x)[0], x[:, 0]), lambda x, y: cross_entropy(x[0], y[x[1].argsort()])),
+}
+
+
+@pytest.mark.parametrize("name", SORTED_RECIPES)
+def test_metrics_are_right_if_the_model_sorts_its_batch(monkeypatch, name):
+    assert_metrics_of_single_pass(monkeypatch, SORTED_RECIPES[name], [[0, 1, 2], [3, 4, 5]])
+
+
+def test_sort_indices_may_begin_with_a_single_sample(monkeypatch):
+    assert_metrics_of_single_pass(monkeypatch, SORTED_RECIPES["indices"], [[0], [1, 2, 3, 4]])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first batch is probed")
+def test_sorted_output_without_indices_may_begin_with_equal_keys(monkeypatch):
+    assert_metrics_of_single_pass(monkeypatch, SORTED_RECIPES["keys"], [[0, 0], [1, 2, 3], [4, 5]])
+
+
+def test_loss_with_sort_indices_is_not_grouped(monkeypatch):
+    monkeypatch.setattr("gpsl.trainer.evaluator.MAX_GROUP_ROWS", 2)
+    monkeypatch.setattr("gpsl.trainer.evaluator.has_superlinear_memory", None)
+    assert_metrics_of_single_pass(monkeypatch, SORTED_RECIPES["indices"], [[0, 1, 2], [3, 4, 5]])
+
+
+CONCATENATED_FUNCTIONS = {
+    "classes": lambda x: x.argmax(1),
+    "sampled classes": lambda x: torch.randint(10**6, (len(x), 9)),
+    "noise": lambda x: torch.randn(len(x), 1),
+    "dropout": nn.functional.dropout,
+    "rounding": lambda x: x + 1e-3 * len(x),
+    "rounded classes": lambda x: torch.cat([x.argsort(1).repeat(1, 20), x[:, :1].long() + len(x)], 1),
+    "batch statistics": lambda x: x - x.mean(0),
+    "earlier rows": lambda x: x.cumsum(0),
+}
+
+
+@pytest.mark.parametrize("name", CONCATENATED_FUNCTIONS)
+def test_random_or_batch_dependent_output_needs_no_single_pass(monkeypatch, name):
+    recipe = lambda x: (x, CONCATENATED_FUNCTIONS[name](x)), lambda x, y: cross_entropy(x[0], y)
+    evaluator = assert_metrics_of_single_pass(monkeypatch, recipe, [[0, 1, 2, 3, 4], [5, 0]])
+    assert not any(batch.forward_pass for batch in evaluator._rows[0])
+
+
 def test_single_pass_above_the_memory_limit_is_refused():
     evaluator, _ = evaluate_sequences("packed", [[3, 6, 2, 4]])
     evaluator._training = TrainingSettings(BATCH_SIZE, max_in_flight_bytes=2**20)
@@ -521,3 +578,4 @@ def assert_metrics_of_single_pass(monkeypatch, recipe, batch_rows):
         expected = task.compute_loss(model.server(model.client(inputs[rows])), labels[rows]).item()
         metrics = evaluator.compute_metrics(clients)[1]
         assert metrics == pytest.approx({"loss": expected, "pooled": expected}, rel=1e-5)
+    return evaluator

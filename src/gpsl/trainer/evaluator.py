@@ -48,6 +48,8 @@ from gpsl.trainer.flattened_layout import (
     find_order_of_equal_samples,
     find_order_of_variable_rows,
     find_row_order,
+    has_batch_indices,
+    has_reordered_rows,
 )
 from gpsl.trainer.grouped_loss import MAX_GROUP_ROWS, compute_grouped_loss, has_superlinear_memory
 from gpsl.trainer.halves import SplitModel
@@ -132,6 +134,8 @@ class Evaluator:
         """By index, the shape of an output without its row dimension."""
         self._has_pairwise_output = False
         """Whether no concatenation of the batches' outputs has the right shape, as for (B, B) logits."""
+        self._has_positional_output = False
+        """Whether an output is sorted within the batch, or holds indices into it."""
         self._generators = PrivateGenerators(())
 
     @functools.cached_property
@@ -182,7 +186,7 @@ class Evaluator:
         """Begin an evaluation. Return its client-side weights, and their version unless it is the newest."""
         self._rows.clear()
         self._row_dimensions, self._undecided_outputs, self._has_pairwise_output = [], {}, False
-        self._rows_per_sample, self._inner_shapes = {}, {}
+        self._rows_per_sample, self._inner_shapes, self._has_positional_output = {}, {}, False
         self._layout, thread_count = layout, torch.get_num_threads()
         modes = {module: module.training for module in self._trained_model.modules()}
         trees = decode_state(state)
@@ -260,7 +264,8 @@ class Evaluator:
             raise TaskError(
                 "the server model's outputs cannot be concatenated, so validation needs one forward pass, "
                 f"and training.max_in_flight_bytes holds the activations of only {max_count} samples; "
-                "pad the outputs to a fixed length, with the samples in the first dimension"
+                "pad the outputs to a fixed length, with the samples in the first dimension and in the "
+                "order of the input"
             )
 
     def _check_row_counts(self, leaves: list[Any], activations: torch.Tensor) -> None:
@@ -363,8 +368,8 @@ class Evaluator:
         with self._evaluate_shared_modules(), select_precision(self._training, self._device):
             return tree_map(functools.partial(_convert_output, len(inputs)), self._model(inputs))
 
-    def _run_probe(self, activations: torch.Tensor) -> list[Any]:
-        self._seed_generators("layout")
+    def _run_probe(self, activations: torch.Tensor, seed_key: str = "layout") -> list[Any]:
+        self._seed_generators(seed_key)
         return tree_leaves(self._run_model(activations))
 
     def _run_single_batch(self, batches: list[_Batch]) -> _Batch:
@@ -399,6 +404,30 @@ class Evaluator:
                         )
                         order = RowOrder.UNKNOWN if is_trimmed else RowOrder.EQUAL_SAMPLES
                         self._undecided_outputs[index] = order
+            self._find_positional_outputs(rows if len(rows) == row_count else torch.cat([rows] * row_count))
+
+    def _find_positional_outputs(self, rows: torch.Tensor) -> None:
+        """Compare the concatenated outputs for a batch and its reverse with the output for both."""
+        joint_rows = torch.cat([rows, rows.flip(0)])
+        probes = [self._run_probe(batch) for batch in (rows, rows.flip(0), joint_rows)]
+        for index, (dimension, *outputs) in enumerate(zip(self._row_dimensions, *probes, strict=True)):
+            if dimension is None or outputs[0] is None:
+                continue
+            first, second, joint = (output.movedim(dimension, 0) for output in outputs)
+            if (
+                first.shape[1:] != second.shape[1:]
+                or (both := torch.cat([first, second])).shape != joint.shape
+            ):
+                continue
+            is_positional = has_batch_indices(both, joint) or (
+                index not in self._undecided_outputs and has_reordered_rows(both, joint)
+            )
+            if is_positional and (  # A random output differs between any two passes.
+                torch.equal(outputs[2], self._run_probe(joint_rows, "other layout")[index])
+                or (joint.ndim == 1 and sorted(joint.tolist()) == list(range(len(joint_rows))))
+            ):
+                self._has_positional_output, self._undecided_outputs[index] = True, RowOrder.UNKNOWN
+                self._rows_per_sample.pop(index, None)
 
     def _find_row_dimension(
         self, index: int, shape: torch.Size, other_shape: torch.Size, counts: tuple[int, int]
@@ -451,7 +480,8 @@ class Evaluator:
             return float(self._task.compute_loss(*tree_unflatten(group, structure)))
 
         has_single_rows = all(d is None or x.shape[d] == row_count for x, d in pairs)
-        if row_count > MAX_GROUP_ROWS and has_single_rows and not self._has_pairwise_output:
+        is_separable = has_single_rows and not (self._has_pairwise_output or self._has_positional_output)
+        if row_count > MAX_GROUP_ROWS and is_separable:
             if has_superlinear_memory(compute_group_loss, row_count):
                 return compute_grouped_loss(compute_group_loss, row_count)
             self._load_variables()

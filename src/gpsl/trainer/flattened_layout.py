@@ -69,6 +69,28 @@ def find_order_of_variable_rows(first: torch.Tensor, second: torch.Tensor, joint
     return RowOrder.BATCH_MAJOR if _MIN_ERROR_RATIO * error < swapped_error else RowOrder.EQUAL_SAMPLES
 
 
+def has_batch_indices(concatenated: torch.Tensor, joint: torch.Tensor) -> bool:
+    """The arguments are the outputs of two passes and of one pass, for a batch and its reverse.
+
+    An index into the batch has a greater maximum in `joint`. Rounding changes only a few predicted classes.
+    """
+    if joint.is_floating_point() or joint.is_complex() or not joint.numel():
+        return False
+    error, shifted_error = ((rows != joint).sum() for rows in (concatenated, joint.roll(1, 0)))
+    return bool(_MIN_ERROR_RATIO * error > shifted_error and (joint.amax(0) > concatenated.amax(0)).any())
+
+
+def has_reordered_rows(concatenated: torch.Tensor, joint: torch.Tensor) -> bool:
+    """Return whether the outputs differ by more than rounding, but only in the order of their rows."""
+    if joint.is_complex() or torch.allclose(concatenated, joint, equal_nan=True):
+        return False
+    error, shifted_error = (_compute_row_distances(x, joint).norm() for x in (concatenated, joint.roll(1, 0)))
+    if _MIN_ERROR_RATIO * error <= shifted_error:
+        return False
+    sorted_error = _compute_row_distances(concatenated.sort(0).values, joint.sort(0).values).norm()
+    return bool(_MIN_ERROR_RATIO * sorted_error < error)
+
+
 def _select_order(batch_major_error: torch.Tensor, time_major_error: torch.Tensor) -> RowOrder:
     if _MIN_ERROR_RATIO * batch_major_error < time_major_error:
         return RowOrder.BATCH_MAJOR
