@@ -10,8 +10,8 @@ Case `trimmed_output_validation`, found by an independent test of validation, on
 selects [one pass on all samples](packed-output-validation.md). A shape that first changes later fails the evaluation with the cause, and omits no client.
 
 **Open.** The first batch may have equal lengths, and a single (B, T) output is not probed, because every classifier would pay for that.
-Keeping all activations would solve both, but may exhaust the leader's memory. Flattened batch-major rows then look like masked ones, and are concatenated.
-Of 350 random cases of 7 layouts, with batches of only 1 to 6 samples, 315 were right, 23 failed with the cause, and 12 of that last kind raised in the loss.
+Keeping all activations would solve both, but may exhaust the leader's memory.
+Of 350 random cases of 7 layouts, with batches of only 1 to 6 samples, 315 were right, 23 failed with the cause, and 12 with [flattened batch-major rows](flattened-trimmed-output-validation.md) raised in the loss.
 
 **Test.** The `trimmed` and `prefix` cases in tests/training/test_output_shapes.py, and the expected failure `test_output_length_may_first_vary_in_a_later_batch`.
 

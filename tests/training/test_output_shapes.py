@@ -448,7 +448,7 @@ def test_metrics_are_right_if_the_row_count_varies_between_samples(name, batch_l
 
 
 @pytest.mark.parametrize("batch_lengths", [[[4], [6, 1, 3, 2]], [[2], [5], [3]]])
-@pytest.mark.parametrize("name", ["packed", "time-major mask", "time-major prefix", "batch-major mask"])
+@pytest.mark.parametrize("name", [name for name in SELECT_FUNCTIONS if "trimmed" not in name])
 def test_flattened_output_may_begin_with_a_single_sample(name, batch_lengths):
     evaluator, expected = evaluate_sequences(name, batch_lengths)
     assert evaluator.compute_metrics([0])[1]["pooled"] == pytest.approx(expected)
@@ -469,13 +469,19 @@ def test_trimmed_output_whose_length_first_varies_in_a_later_batch_is_refused(na
         evaluate_sequences(name, [[4, 4, 4, 4], [6, 2, 1, 3]])
 
 
+@pytest.mark.parametrize("batch_lengths", [[[4, 4], [6, 2], [2, 1]], [[4, 4], [2]], [[1, 1], [3, 1]]])
+def test_flattened_trimmed_output_whose_length_first_varies_in_a_later_batch_is_refused(batch_lengths):
+    with pytest.raises(TaskError, match="fixed length"):
+        evaluate_sequences("batch-major prefix", batch_lengths)
+
+
 @pytest.mark.parametrize("first_lengths", [[4, 4, 4, 4], [1]])
 def test_batch_major_output_may_first_vary_in_a_later_batch(first_lengths):
     evaluator, expected = evaluate_sequences("batch-major mask", [first_lengths, [6, 2, 1, 3], [5]])
     assert evaluator.compute_metrics([0])[1]["pooled"] == pytest.approx(expected)
 
 
-@pytest.mark.xfail(strict=True, raises=(TaskError, ValueError), reason="earlier activations are not stored")
+@pytest.mark.xfail(strict=True, raises=TaskError, reason="earlier activations are not stored")
 @pytest.mark.parametrize("name", ["packed", "trimmed", "batch-major prefix"])
 def test_output_length_may_first_vary_in_a_later_batch(name):
     evaluator, expected = evaluate_sequences(name, [[4, 4, 4, 4], [6, 2, 1, 3]])

@@ -130,6 +130,8 @@ class Evaluator:
         """By index, the flattened outputs whose order of rows no batch has shown yet."""
         self._rows_per_sample: dict[int, int] = {}
         """By index, for the outputs whose number of rows has not varied between samples."""
+        self._first_sample: torch.Tensor
+        """The activations of a sample that has `_rows_per_sample` rows."""
         self._inner_shapes: dict[int, list[int]] = {}
         """By index, the shape of an output without its row dimension."""
         self._has_pairwise_output = False
@@ -240,13 +242,16 @@ class Evaluator:
             outputs = self._run_model(torch.cat([batch] * copy_count))
             loss = self._compute_batch_loss(outputs, torch.cat([batch_labels] * copy_count))
             if not self._row_dimensions:
+                self._first_sample = batch[:1].clone()
                 self._find_row_dimensions(tree_leaves(outputs), batch, len(batch) * copy_count)
+            model_inputs = torch.cat([batch] * 2) if copy_count > 1 else batch
+            self._find_trimmed_outputs(tree_leaves(outputs), model_inputs)
             if self._has_pairwise_output:
                 self._check_pairwise_sample_count(len(batch))
             elif self._undecided_outputs:
                 self._update_row_orders(batch)
                 self._check_single_pass_bytes(len(batch))
-            self._check_row_counts(tree_leaves(outputs), torch.cat([batch] * 2) if copy_count > 1 else batch)
+            self._check_row_counts(tree_leaves(outputs), model_inputs)
             keeps_pass = self._has_pairwise_output or self._undecided_outputs
             forward = _ForwardPass(batch.clone(), outputs, copy_count) if keeps_pass else None
             selected = self._select_outputs(outputs, len(batch), copy_count)
@@ -267,6 +272,25 @@ class Evaluator:
                 "pad the outputs to a fixed length, with the samples in the first dimension and in the "
                 "order of the input"
             )
+
+    def _find_trimmed_outputs(self, leaves: list[Any], activations: torch.Tensor) -> None:
+        """Unlike a mask, trimming gives all samples of a joint batch the greater of two lengths."""
+        for index, leaf in enumerate(leaves):
+            if not (length := self._rows_per_sample.get(index)) or leaf is None or leaf.ndim == 0:
+                continue
+            batch_length, remainder = divmod(len(leaf), len(activations))
+            if self._row_dimensions[index] != 0 or remainder or batch_length == length:
+                continue
+            joint = self._run_probe(torch.cat([self._first_sample, activations]))[index]
+            if len(joint) != max(length, batch_length) * (len(activations) + 1):
+                continue
+            if not self._undecided_outputs and not self._has_pairwise_output:  # No activations are stored.
+                raise TaskError(
+                    f"the server model returned {length} rows for each sample of one batch, but "
+                    f"{batch_length} for each sample of another; pad the outputs to a fixed length"
+                )
+            del self._rows_per_sample[index]
+            self._undecided_outputs[index] = RowOrder.UNKNOWN
 
     def _check_row_counts(self, leaves: list[Any], activations: torch.Tensor) -> None:
         """The activations of the earlier batches, which a single pass would need, are no longer stored."""
