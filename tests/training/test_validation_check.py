@@ -27,6 +27,11 @@ METRICS = {
     "top_k_classes": lambda scores: scores.topk(CLASSES + 1).values.mean(),
     "absent_class_min": lambda scores: scores[scores > 1e6].min(),
     "absent_class_quantile": lambda scores: torch.quantile(scores[scores > 1e6], 0.95),
+    "absent_class_key": lambda scores: {0: scores.mean()}[1],
+    "absent_class_text_key": lambda scores: {"0.0": scores.mean()}["1.0"],
+    "absent_class_stack": lambda scores: torch.stack(list(scores[scores > 1e6])).mean(),
+    "class_name": lambda scores: {"benign": scores.mean()}["malignant"],
+    "wrong_key": lambda scores: {"logits": scores}["logit"],
     "vector": lambda scores: scores.mean(0),
     "precision": lambda scores: scores[:0].mean(),
 }
@@ -95,6 +100,7 @@ def test_validation_equals_that_of_the_exported_model(config, options):
         ({"output": "number"}, "returned float for 6 samples"),
         ({"metric": "wrong_shape"}, "validation on the first batch failed"),
         ({"metric": "top_k_classes"}, "k out of range"),
+        ({"metric": "wrong_key"}, "KeyError"),
         ({"metric": "vector"}, "compute_metrics to numbers"),
     ],
 )
@@ -126,9 +132,14 @@ def test_metric_that_always_raises_is_refused_for_label_vectors(monkeypatch, row
         train_first_step({})
 
 
-@pytest.mark.parametrize("metric", ["undefined", "top_k", "absent_class_min", "absent_class_quantile"])
+@pytest.mark.parametrize("metric", ["undefined", "top_k", *(name for name in METRICS if "absent" in name)])
 def test_metric_may_be_undefined_on_the_first_batch(metric):
     assert train_first_step({"metric": metric}).completed_steps == 1
+
+
+@pytest.mark.xfail(strict=True, raises=TrainerFailedError, reason="a class name looks like a wrong key")
+def test_metric_may_read_the_name_of_an_absent_class():
+    assert train_first_step({"metric": "class_name"}).completed_steps == 1
 
 
 def test_validation_leaves_the_global_variables_of_training_unchanged():

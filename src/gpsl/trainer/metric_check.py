@@ -19,13 +19,15 @@ MAX_REPEATED_BYTES = 2**28
 
 class _EmptyOperandMonitor(TorchFunctionMode):
     error: RuntimeError | None = None
-    """The last one from an operation on an empty tensor, such as the scores of an absent class."""
+    """The last one from an operation on an empty tensor or list, such as the scores of an absent class."""
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         try:
             return func(*args, **(kwargs or {}))
         except RuntimeError as error:
-            if any(isinstance(x, torch.Tensor) and not x.numel() for x in tree_leaves((args, kwargs))):
+            tensors = [x for x in tree_leaves((args, kwargs)) if isinstance(x, torch.Tensor)]
+            has_empty_list = any(isinstance(x, list | tuple) and not x for x in args[:1])
+            if has_empty_list or any(not x.numel() for x in tensors):
                 self.error = error
             raise
 
@@ -51,10 +53,17 @@ def check_metrics(evaluator: Evaluator, row_count: int) -> None:
 def _compute_repeated_metrics(evaluator: Evaluator, copy_count: int) -> None:
     try:
         evaluator.compute_metrics([0] * copy_count)
-    except (ValueError, ArithmeticError, IndexError, RuntimeError) as error:  # One batch may lack a class.
+    except (ValueError, ArithmeticError, LookupError, RuntimeError) as error:  # One batch may lack a class.
+        if isinstance(error, KeyError) and not _has_numeric_key(error):
+            raise
         if isinstance(error, RuntimeError) and not _fails_on_empty_tensor(evaluator, copy_count):
             raise
         logger.warning("the first batch has no validation metrics: %s", describe_exception(error))
+
+
+def _has_numeric_key(error: KeyError) -> bool:
+    """A class is a key such as `1` or `"1.0"`. A wrong name of an output would raise in every evaluation."""
+    return any(str(key).replace(".", "", 1).isdigit() for key in error.args)
 
 
 def _fails_on_empty_tensor(evaluator: Evaluator, copy_count: int) -> bool:
