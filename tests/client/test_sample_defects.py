@@ -1,14 +1,18 @@
 """A defective sample is reported alone, and the rows of a reply have the layout that it states."""
 
+import contextlib
+
 import numpy as np
 import pytest
 import torch
 from torch.utils.data import TensorDataset
 
+from gpsl.client import sample_loader
 from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.engine import ClientEngine
 from gpsl.client.sample_loader import SampleLoader
 from gpsl.deployment.cluster_file import ClusterFile
+from gpsl.errors import TaskError
 from gpsl.ledger.layout import RowType
 from gpsl.model.task import ClientContext
 from gpsl.model.tensors import WeightsCodec
@@ -186,3 +190,33 @@ def test_chunks_keep_their_labels_if_load_batch_reuses_a_buffer(tmp_path):
     worker = start_worker(tmp_path, load_dataset=lambda _: BufferedSamples(range(100)))
     reply = request_rows(worker, open_epoch(worker, 0), range(100))
     assert sorted(get_numbers(reply)) == list(range(100))
+
+
+class CutoutSamples(TensorDataset):
+    def __init__(self, is_in_place):
+        super().__init__(torch.rand(10, IMAGE_SIZE**2), torch.arange(10))
+        self.is_in_place = is_in_place
+
+    def __getitem__(self, index):
+        inputs, label = super().__getitem__(index)
+        inputs = inputs if self.is_in_place else inputs.clone()
+        inputs[torch.randint(len(inputs), (2,))] = 0
+        return inputs, label
+
+
+@pytest.mark.parametrize("chunk_bytes", [1, sample_loader.CHUNK_BYTES])
+def test_augmentation_of_a_stored_sample_is_refused_only_in_place(tmp_path, monkeypatch, chunk_bytes):
+    monkeypatch.setattr(sample_loader, "CHUNK_BYTES", chunk_bytes)
+    engine = start_worker(tmp_path)._engine
+    assert SampleLoader(CutoutSamples(is_in_place=False), engine).layout
+    with pytest.raises(TaskError, match="in-place augmentation"):
+        SampleLoader(CutoutSamples(is_in_place=True), engine)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the first check has erased the sample")
+def test_in_place_augmentation_of_a_cached_dataset_is_refused_again(tmp_path):
+    engine, dataset = start_worker(tmp_path)._engine, CutoutSamples(is_in_place=True)
+    with contextlib.suppress(TaskError):
+        SampleLoader(dataset, engine)
+    with pytest.raises(TaskError, match="in-place augmentation"):
+        SampleLoader(dataset, engine)

@@ -161,20 +161,24 @@ class SampleLoader(RowReader):
             yield pair
 
     def _check_repeatability(self, rows: Array) -> None:
-        """Load many rows twice, because an augmentation may apply with a low probability."""
+        """`rows` repeats one row. An in-place augmentation shows only after loads with other draws."""
         with convert_task_errors("loading a batch"):
-            try:
-                first, second = (self._encode_rows(rows) for _ in range(2))
-            except Exception:  # The augmentation of this sample may fail for some draws.
-                if len(rows) < 4:
-                    raise
-                return self._check_repeatability(rows[: len(rows) // 2])
-        if first != second:
+            first = self._encode_rows(rows[:1])
+            is_repeatable = self._is_batch_repeatable(rows[1:]) and self._encode_rows(rows[:1]) == first
+        if not is_repeatable:
             raise TaskError(
                 "the dataset returns different inputs from the same random state, so a backward pass could "
                 "not repeat its forward pass; build its transforms and generators once, not for each sample, "
-                "and keep no other state between samples"
+                "copy a sample before an in-place augmentation, and keep no other state between samples"
             )
+
+    def _is_batch_repeatable(self, rows: Array) -> bool:
+        """Load many rows twice, because an augmentation may apply with a low probability."""
+        try:
+            first, second = (self._encode_rows(rows, "repetition") for _ in range(2))
+        except Exception:  # The augmentation of this sample may fail for some draws.
+            return len(rows) == 1 or self._is_batch_repeatable(rows[: len(rows) // 2])
+        return first == second
 
     def _check_weight_independence(self, rows: Array) -> None:
         try:
@@ -189,8 +193,8 @@ class SampleLoader(RowReader):
                 "gradient from that use; move that computation into the client model, or use a copy of them"
             )
 
-    def _encode_rows(self, rows: Array) -> list[bytes]:
-        return list(map(bytes, _encode_tensors(self.load_rows(rows, "probe"))))
+    def _encode_rows(self, rows: Array, key: str = "probe") -> list[bytes]:
+        return list(map(bytes, _encode_tensors(self.load_rows(rows, key))))
 
     def _probe_rows(self) -> tuple[int | None, Exception | None]:
         """Return the first readable one of a few evenly spaced rows, or else the last with its error."""
