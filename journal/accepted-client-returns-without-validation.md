@@ -15,3 +15,7 @@ Rejected: no return while the evaluation is open, which only moves the second ho
 
 **Cost.** One field in client protocol 4. A validation set that loads, but whose pass fails with an outage, still needs a second acceptance.
 The client enters each new epoch with its training data alone, so a validation file that stays missing needs one acceptance in each epoch, or `gpsl clients drop`.
+
+**Open.** An independent test of the clients confirmed that (`missing_validation_file`: 3 acceptances in 3 epochs, each on record, as in 0.3.0).
+A fix needs the same field in `InventoryRequest`, and would keep the client's readable training data out of every later epoch. It was not attempted.
+Test: `test_missing_validation_set_needs_one_acceptance`.

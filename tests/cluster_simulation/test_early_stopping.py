@@ -1,16 +1,20 @@
 """With early stopping, only a departure removes a client from an evaluation. `RunChecker` checks each one."""
 
+import math
 from dataclasses import replace
 
 import msgspec
 import pytest
 
+from gpsl.errors import DataError
 from gpsl.ledger import commands
+from gpsl.protocol import operator_messages as api
 from gpsl.settings import ClusterSettings, RunSettings, TrainingSettings
 from tests.cluster_simulation.faults import ClusterFaultInjector
 from tests.cluster_simulation.scenario import draw_scenario
-from tests.cluster_simulation.simulation import run_scenario
+from tests.cluster_simulation.simulation import Simulation, run_scenario
 from tests.cluster_simulation.test_liveness import SCENARIO, disable_logging  # noqa: F401
+from tests.cluster_simulation.worker import HashWorker
 
 EARLY_STOPPING = {"early_stopping_metric": "hash:min", "early_stopping_evaluations": 1000}
 TIMEOUT_S = 60
@@ -68,3 +72,38 @@ def test_evaluations_omit_only_departed_clients_under_random_faults(seed):
     ]
     simulation = run_scenario(seed, replace(scenario, runs=runs, has_validation=True), ClusterFaultInjector)
     assert simulation.coverage["entries: RecordEvaluation"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="an epoch's opening checks only the training data"
+)
+def test_missing_validation_set_needs_one_acceptance(monkeypatch):
+    class InactiveInjector(ClusterFaultInjector):
+        def __init__(self, simulation):
+            super().__init__(simulation)
+            self._is_active = False
+            simulation.clients[1].mark_disturbed(math.inf)
+
+    def check_dataset(worker):
+        if worker._index == 1:
+            raise DataError("no validation file")
+
+    def run_checked_validation(worker, request):
+        check_dataset(worker)
+        return (yield from run_validation(worker, request))
+
+    def accept_loss(simulation, status):
+        if status.leader and status.leader.guarded_loss:
+            simulation.operator.submit_request(api.AcceptLoss(status.leader.guarded_loss))
+
+    run_validation = HashWorker.run_validation
+    monkeypatch.setattr(HashWorker, "check_validation_dataset", check_dataset)
+    monkeypatch.setattr(HashWorker, "run_validation", run_checked_validation)
+    monkeypatch.setattr(Simulation, "_handle_status", accept_loss)
+    training = TrainingSettings(4, epochs=3, checkpoint_interval_steps=4, window_steps=1, **EARLY_STOPPING)
+    settings = RunSettings(training, ClusterSettings(departure_timeout_s=3.0))
+    scenario = replace(SCENARIO, sample_counts=[24, 24, 0, 0], runs=[settings], has_validation=True)
+    acceptance_count = run_scenario(1, scenario, InactiveInjector).coverage["departures: accepted"]
+    assert acceptance_count
+    if acceptance_count > 1:
+        pytest.fail(f"the operator has accepted the absence {acceptance_count} times")
