@@ -11,6 +11,8 @@ class GuardChecker:
         self.holdings = Counter()
         self.accepted_shortfalls = {}
         self.accepted_unreadable_counts = {}
+        self.missed_counts = Counter()
+        """By client, the samples of this epoch that stay dropped after a guarded absence."""
         self.max_drop_fraction = max_drop_fraction
 
     def record_sample_counts(self, sample_counts):
@@ -18,12 +20,16 @@ class GuardChecker:
             self.holdings[client] = max(self.holdings[client], count)
 
     def close_epoch(self, departures, unreadable_counts):
+        self.missed_counts.clear()
         for client in self.accepted_unreadable_counts.keys() - departures.keys():
             count = min(self.accepted_unreadable_counts[client], unreadable_counts[client])
             self.accepted_unreadable_counts[client] = count
 
-    def find_violation(self, sample_counts, departures, unreadable_counts, holdings=None):
-        """`sample_counts` has an epoch's members, and `departures` the clients that are not present in it."""
+    def find_violation(self, sample_counts, departures, unreadable_counts, holdings=None, used_counts=None):
+        """`sample_counts` has an epoch's members, and `departures` the clients that are not present in it.
+
+        `used_counts` is None for an epoch that has not begun.
+        """
         holdings, fraction = holdings or self.holdings, self.max_drop_fraction
         absent = {
             client
@@ -31,6 +37,9 @@ class GuardChecker:
             if departure.reason in GUARDED_REASONS and client in holdings
         }
         affected_count, lost_count = len(absent), sum(holdings[client] for client in absent)
+        if used_counts is not None:
+            missed_count = sum(count for client, count in self.missed_counts.items() if client not in absent)
+            lost_count += max(missed_count - sum(used_counts[client] for client in absent), 0)
         for client in sample_counts.keys() - departures.keys():
             shortfall = holdings[client] - sample_counts[client] - self.accepted_shortfalls.get(client, 0)
             unreadable = unreadable_counts.get(client, 0) - self.accepted_unreadable_counts.get(client, 0)

@@ -200,6 +200,10 @@ def ignore_sums_of_earlier_leaders(monkeypatch):
     monkeypatch.setattr(Seals, "__init__", initialize_without_exposure)
 
 
+def hold_sealed_windows_without_a_timeout(monkeypatch):
+    monkeypatch.setattr(seals, "get_departure_limit_s", lambda _: 0.0)
+
+
 def ignore_deferral_limits(monkeypatch):
     monkeypatch.setattr(Pipeline, "find_overdue_clients", lambda *_: set())
 

@@ -159,6 +159,8 @@ class RunChecker:
                     and self.epoch.drop_missed_samples(command.client) == command.sample_count,
                     f"P4: {command} drops samples that could come back, or miscounts them",
                 )
+                if self.departures[command.client].reason in GUARDED_REASONS:
+                    self._guard.missed_counts[command.client] += command.sample_count
             case commands.ReadmitClient():
                 self._extend_horizon(command.total_steps)
                 self._check_return(command)
@@ -168,6 +170,7 @@ class RunChecker:
             case commands.AcceptLoss():
                 self._guard.accepted_shortfalls |= command.shortfalls
                 self._guard.accepted_unreadable_counts |= command.unreadable_counts
+                self._guard.missed_counts.clear()
             case commands.PauseRun():
                 require(command.error in ("", INJECTED_ERROR), f"the run failed: {command.error}")
                 self._pause_step = command.step
@@ -190,6 +193,7 @@ class RunChecker:
         require(self._training == replace(previous._training, trial=False), "the settings have changed")
         previous.is_stopped, self.continuation_count = True, previous.continuation_count
         self.departures, self._guard = dict(previous.departures), deepcopy(previous._guard)
+        self._guard.missed_counts.clear()
         self.barred_clients, self.ever_departed_clients = set(previous.barred_clients), set(self.departures)
         self._pause_step, self._has_membership_events = previous._pause_step, bool(self.departures)
         self._coverage["abandoned runs"] += 1
@@ -244,6 +248,7 @@ class RunChecker:
         self._guard.record_sample_counts(counts)
         self.departures = {c: d for c, d in self.departures.items() if c not in counts}
         self._check_loss(counts, self.departures, {})
+        self._guard.missed_counts.clear()
         self._recorded_drops = Counter({c: self._recorded_drops[c] for c in self.departures})
         self.epoch, self._provisional_index = self.epoch.reopen_epoch(counts), None
         self._missing_counts, self._epoch_holdings = (
@@ -321,15 +326,17 @@ class RunChecker:
         )
         return Counter(holdings) - Counter(self.epoch.sample_counts)
 
+    def _count_used_samples(self):
+        """A reopened epoch may no longer list a sample of its head."""
+        epoch = self.epoch
+        return Counter(c for e, c, i in self.used_samples if e == epoch.index and i < epoch.sample_counts[c])
+
     def _close_epoch(self):
         epoch = self.epoch
         if epoch.index < self._training.epochs:
             self.dropped_count += self._missing_counts.total()
             self._coverage["epochs that open without known samples"] += self._missing_counts.total() > 0
-        # A reopened epoch may no longer list a sample of its head.
-        used_counts = Counter(
-            c for e, c, i in self.used_samples if e == epoch.index and i < epoch.sample_counts[c]
-        )
+        used_counts = self._count_used_samples()
         for client, sample_count in epoch.sample_counts.items():
             dropped_count = self._recorded_drops[client]
             self.dropped_count += dropped_count
@@ -455,6 +462,7 @@ class RunChecker:
                 self.departures | dict(absences),
                 unreadable_counts,
                 self._epoch_holdings,
+                self._count_used_samples(),
             )
         else:
             counts = {c: n for c, n in self._guard.holdings.items() if c not in self.departures}
@@ -488,7 +496,11 @@ class RunChecker:
         if self._missing_counts[client]:
             departures = {c: d for c, d in self.departures.items() if c != client}
             self._check_loss(
-                self.epoch.sample_counts, departures, self._count_unreadable_samples(), self._epoch_holdings
+                self.epoch.sample_counts,
+                departures,
+                self._count_unreadable_samples(),
+                self._epoch_holdings,
+                self._count_used_samples(),
             )
 
     def _check_return(self, command):

@@ -112,6 +112,7 @@ class Simulation:
             self.operator.submit_request(api.ResumeRun())
         elif leader.guarded_loss and (attempt := leader.guarded_loss.sealed_attempt):
             self.coverage["status replies with a sealed window"] += 1
+            self._check_sealed_loss(leader.blocked_reason)
             self.operator.submit_request(api.AcceptLoss(api.GuardedLoss(sealed_attempt=attempt)))
         elif leader.timed_out_clients:
             self.coverage["status replies with the drop guard"] += 1
@@ -135,6 +136,19 @@ class Simulation:
             for index, is_valid in self.history.roster.items():
                 if index in run.barred_clients or not is_valid:
                     self.register_client(self.clients[index])
+
+    def _check_sealed_loss(self, reason):
+        """Each client that `reason` names must have had a fault within the timeout, or have changed data."""
+        clients = [client for client in self.clients if repr(client.name) in reason]
+        is_unreadable = "is now unreadable" in reason and any(c.unreadable_indices for c in self.clients)
+        require(clients or is_unreadable, f"a sealed window is held without a fault: {reason}")
+        for client in clients:
+            require(
+                client.disturbed_until > self.cluster.scheduler.now - self.scenario.departure_timeout
+                or client.unreadable_indices
+                or client.sample_count != self.scenario.sample_counts[client.index],
+                f"a sealed window is held without a fault of client {client.name}: {reason}",
+            )
 
     def _is_unavailable(self, index):
         return self.clients[index].has_failed_permanently or not self.history.roster[index]

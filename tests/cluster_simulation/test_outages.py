@@ -43,6 +43,7 @@ def test_outages_break_no_promise(seed_count, events):
         (planted_bugs.unseal_windows_after_their_key, "two different complete sums"),
         (planted_bugs.keep_samples_of_discarded_windows, "two different complete sums"),
         (planted_bugs.ignore_sums_of_earlier_leaders, "two different complete sums"),
+        (planted_bugs.hold_sealed_windows_without_a_timeout, "held without a fault"),
         (planted_bugs.ignore_deferral_limits, "limits of the deferral"),
         (planted_bugs.ignore_total_of_deferrals, "limits of the deferral"),
         (planted_bugs.keep_windows_beyond_the_return_limit, "returns with"),
