@@ -350,3 +350,33 @@ class ServerViewTask(LateViewTask):
 )
 def test_view_keeps_a_base_with_the_same_owner(kind):
     assert_same_weights(ServerViewTask, kind=kind)
+
+
+class AccumulatorTask(CountingTask):
+    """Between two steps, both sums have their initial values."""
+
+    def build_server_model(self):
+        self.server = server = super().build_server_model()
+        server.first_sum, server.second_sum = torch.zeros(2), torch.zeros(2)
+        server.latest = torch.zeros(2) if self.config["assigns_data"] else server.first_sum
+        return server
+
+    def change_loss(self, loss):
+        server = self.server
+        if not self.config["assigns_data"]:
+            server.latest = server.second_sum
+        elif self.step == CHANGE_STEP:
+            server.latest.data = server.second_sum.data
+        server.second_sum.add_(1)
+        factor = (1 + server.latest.mean().item()) / (1 + server.first_sum.mean().item())
+        server.second_sum.zero_()
+        return loss * factor
+
+
+def test_restored_view_does_not_merge_its_base_with_an_equal_initial_tensor():
+    assert_same_weights(AccumulatorTask, assigns_data=False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an initial tensor is never listed as a view")
+def test_initial_tensor_keeps_the_data_that_a_step_has_assigned():
+    assert_same_weights(AccumulatorTask, assigns_data=True)

@@ -199,7 +199,12 @@ class AttributeStore:
     def load_views(self, tree: dict[str, Any]) -> None:
         """Call this when the attributes and the model's tensors have the values of `tree`."""
         if views := tree.get(f"{self.name}_views"):
-            restore_views(views, self._index_tensors(_flatten_namespaces(self._list_namespaces())))
+            namespaces = self._list_namespaces()
+            for (key, name, _), *_ in views:  # `load_attributes` may have kept an equal initial tensor.
+                value = namespaces[key].values.get(name) if key in namespaces else None
+                if type(value) is torch.Tensor and value is self._initial_values.get((key, name)):
+                    namespaces[key].values[name] = value.detach()
+            restore_views(views, self._index_tensors(_flatten_namespaces(namespaces)))
 
     def begin_attempt(self, tree: dict[str, Any]) -> None:
         """Call this when a restore from `tree` is complete."""
