@@ -115,3 +115,29 @@ def test_validation_has_no_sample_that_was_trained_on_before_the_upgrade(tmp_pat
     allocation = open_epoch(worker := start_split_worker(tmp_path, True, False), 1)
     trained = set(get_numbers(request_rows(worker, allocation, range(80))))
     assert trained.isdisjoint(get_numbers(run_validation(start_split_worker(tmp_path, True, True))))
+
+
+def test_split_whose_length_depends_on_the_seed_continues(tmp_path):
+    def start_masking_worker(is_upgraded):
+        stored = {}
+
+        def load_dataset(_):
+            mask = torch.rand(200) < 0.5
+            stored["validation"] = NumberedSamples(torch.arange(200)[~mask], True)
+            return NumberedSamples(torch.arange(200)[mask], True)
+
+        def load_validation_dataset(_):
+            return stored["validation"] if is_upgraded else None
+
+        return start_worker(
+            tmp_path, 3, load_dataset=load_dataset, load_validation_dataset=load_validation_dataset
+        )
+
+    worker = start_masking_worker(False)
+    worker._datasets.load_training_dataset = lambda epoch, *_: worker._source.load_training_dataset(epoch)
+    first, allocation = open_epoch(worker, 0), open_epoch(worker, 1)
+    assert first.sample_count != allocation.sample_count
+    expected = get_numbers(request_rows(worker, allocation, range(allocation.sample_count)))
+    write_former_split(tmp_path, expected)
+    reply = request_rows(start_masking_worker(True), allocation, range(allocation.sample_count))
+    assert get_numbers(reply) == expected

@@ -187,7 +187,9 @@ class CheckedDatasets:
         training = source.load_training_dataset(epoch)
         if last_epoch and source.has_redrawn_split:
             if saved and allocation and allocation.sample_count != len(cast(Sized, training)):
-                raise SplitChangedError
+                if allocation.sample_count != len(cast(Sized, source.load_with_epoch_seed(allocation.epoch))):
+                    raise SplitChangedError
+                training = source.load_training_dataset(epoch)  # The length depends on the seed.
             self._file.path.unlink(missing_ok=True)
             return training, frozenset()
         digests = set() if saved else {digest for _, digest in lists}
