@@ -1,0 +1,43 @@
+"""A client that corrects inputs above `max_input_ratio` continues its epoch."""
+
+import pytest
+
+from gpsl.client.sample_list import SampleListChangedError
+from gpsl.protocol import client_messages as wire
+from tests.client.test_sample_identity import NumberedSamples
+from tests.client.test_worker import start_worker
+from tests.coordinator.test_client_data_reports import build_allocations
+
+
+class SkewedSamples(NumberedSamples):
+    """None of the content probes has a large value in the first column."""
+
+    def __init__(self, has_ids, unit):
+        super().__init__(range(204), has_ids)
+        self.unit = unit
+
+    def __getitem__(self, index):
+        inputs, number = super().__getitem__(index)
+        inputs[0] = self.unit * (1 if number % 12 == 5 and number % 29 else 0.001)
+        return inputs, number
+
+
+@pytest.mark.parametrize(
+    "has_ids",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=SampleListChangedError, reason="only the probes identify the rows"
+            ),
+        ),
+    ],
+)
+def test_corrected_unit_of_a_skewed_column_is_accepted(tmp_path, has_ids):
+    worker = start_worker(tmp_path, load_dataset=lambda _: SkewedSamples(has_ids, 10_000))
+    worker._engine.departure_timeout_s = 1e6
+    [allocation] = build_allocations(worker.take_inventory(wire.InventoryRequest(1, 0, None, [])))
+    worker = start_worker(tmp_path, load_dataset=lambda _: SkewedSamples(has_ids, 1))
+    worker.check_allocation(allocation)
+    assert worker._epochs[0].allocation == allocation
