@@ -19,3 +19,5 @@ an ordinary address. That is a known issue.
 
 **Cost.** One `stat` for each line of a multi-line value that has enough separators. A value that really holds a table of
 image paths with as many columns as the file is refused.
+
+An independent check found a further cost: a clinic list of two columns is refused if an address has three lines, each of which could be a row. The error names the line.
