@@ -202,7 +202,7 @@ class AttributeStore:
             namespaces = self._list_namespaces()
             for (key, name, _), *_ in views:  # `load_attributes` may have kept an equal initial tensor.
                 value = namespaces[key].values.get(name) if key in namespaces else None
-                if type(value) is torch.Tensor and value is self._initial_values.get((key, name)):
+                if value is self._initial_values.get((key, name)) and type(value) is torch.Tensor:
                     namespaces[key].values[name] = value.detach()
             restore_views(views, self._index_tensors(_flatten_namespaces(namespaces)))
 
