@@ -8,6 +8,7 @@ Test: `test_input_magnitude_is_probed_again_only_if_the_data_has_changed`. Cost:
 reported magnitude only after a restart. Every trained input is still compared with the limit.
 
 The calibration then gave 6.4 to 6.6 ms on a loaded machine, and 0.3.0 gave 5.9. Counting the loads on real processes showed
-that the test's expected value was wrong as well: the checks of repeatability, order and content load 126 samples in each
-epoch, so the true cost is 5.98 ms. The test now expects that, with its former tolerance of 1.5 ms. It still fails with the
-repeated probe. An independent check noted that its ceiling no longer bounds the probes' cost, so the test of the probe counts the loads.
+that the test was wrong as well: the checks of repeatability, order and content load 126 samples whenever an epoch opens, which its
+expected value omitted. Adding them to that value failed once under contention, at 8.0 ms, because a slow period holds few trained
+samples beside one opening. The test now has an epoch that outlasts the measurement, and its original limits. The test of the probe
+bounds the loads of an opening.

@@ -21,8 +21,6 @@ from tests.training.tasks import ClientDataset, ConfigurableTask
 from tests.tuning.test_rehearsed_data import EpochTask, build_epoch_workload
 
 SAMPLE_CPU_S = 0.005
-PROBE_LOAD_COUNT = 126
-"""In each epoch of 640 samples, for the checks of repeatability, order and content."""
 CLIENTS = "name,samples,uplink_mbit_s,downlink_mbit_s\nNorth,48000,0.01,1\nSouth,16000,0.02,1\n"
 CLUSTER = '[training]\nbatch_size = 64\nwindow_steps = 10\npipeline_depth = 4\n[[replicas]]\nhost = "a"\n'
 
@@ -139,10 +137,11 @@ def test_noise_of_a_replaced_step_is_no_cost_of_the_window(monkeypatch):
     assert measured.window_s + measured.stale_update_s < 0.001
 
 
-def write_workload(directory, task_table):
+def write_workload(directory, task_table, sample_count=640):
     training = f'[training]\ntask = "{__name__}:BusyTask"\nbatch_size = 8\nwindow_steps = 4\n'
     path = directory / "workload.toml"
-    path.write_text(f"{training}[cluster]\nreplicas = 1\n[population]\nsample_counts = [640]\n{task_table}")
+    population = f"[population]\nsample_counts = [{sample_count}]\n"
+    path.write_text(f"{training}[cluster]\nreplicas = 1\n{population}{task_table}")
     return path
 
 
@@ -165,11 +164,12 @@ class BusyTask(ConfigurableTask):
 
 @pytest.mark.slow
 def test_calibration_measures_the_cpu_time_of_the_clients(tmp_path):
-    plan = json.loads(run_gpsl("plan", write_workload(tmp_path, ""), "--iterations", "0", "--json").stdout)
+    sample_count = 6400  # No epoch opens during the measurement, since its checks load further samples.
+    workload_path = write_workload(tmp_path, "", sample_count)
+    plan = json.loads(run_gpsl("plan", workload_path, "--iterations", "0", "--json").stdout)
     request_s, sample_s = plan["machine"]["hosts"]
-    expected_s = SAMPLE_CPU_S * (640 + PROBE_LOAD_COUNT) / 640
-    assert (request_s + 32 * sample_s) / 32 == pytest.approx(expected_s, abs=0.3 * SAMPLE_CPU_S)
-    assert plan["simulation_s"] > 640 * SAMPLE_CPU_S
+    assert (request_s + 32 * sample_s) / 32 == pytest.approx(SAMPLE_CPU_S, rel=0.3)
+    assert plan["simulation_s"] > sample_count * SAMPLE_CPU_S
 
 
 @pytest.mark.slow
