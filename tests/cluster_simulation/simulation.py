@@ -112,7 +112,7 @@ class Simulation:
             self.operator.submit_request(api.ResumeRun())
         elif leader.guarded_loss and (attempt := leader.guarded_loss.sealed_attempt):
             self.coverage["status replies with a sealed window"] += 1
-            self._check_sealed_loss(leader.blocked_reason)
+            self._check_sealed_loss(leader.blocked_reason.split("; training waits")[0])
             self.operator.submit_request(api.AcceptLoss(api.GuardedLoss(sealed_attempt=attempt)))
         elif leader.timed_out_clients:
             self.coverage["status replies with the drop guard"] += 1
