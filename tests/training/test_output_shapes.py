@@ -13,6 +13,7 @@ from gpsl.client.engine import ClientEngine
 from gpsl.errors import GpslError, TaskError
 from gpsl.model.tensors import decode_rows, encode_tensor
 from gpsl.settings import RunSettings, TrainingSettings
+from gpsl.trainer.flattened_layout import has_reordered_rows
 from gpsl.trainer.grouped_loss import MAX_GROUP_ROWS, compute_grouped_loss
 from tests.training.tasks import CLASSES, CUT, ConfigurableTask
 from tests.training.test_late_changes import build_run
@@ -511,6 +512,21 @@ def test_metrics_are_right_if_the_model_sorts_its_batch(monkeypatch, name):
     assert_metrics_of_single_pass(monkeypatch, SORTED_RECIPES[name], [[0, 1, 2], [3, 4, 5]])
 
 
+def test_sorted_rows_of_a_large_output_are_compared_in_few_columns(monkeypatch):
+    def compare_rows(concatenated, joint):
+        column_counts.append(joint[0].numel())
+        return has_reordered_rows(concatenated, joint)
+
+    column_counts = []
+    monkeypatch.setattr("gpsl.trainer.evaluator.has_reordered_rows", compare_rows)
+    recipe = (
+        lambda x: (sort_rows(x)[0][..., None].repeat(1, 1, 2**14), x[:, 0]),
+        lambda x, y: cross_entropy(x[0][..., 0], y[x[1].argsort()]),
+    )
+    assert_metrics_of_single_pass(monkeypatch, recipe, [[0, 1, 2], [3, 4, 5]])
+    assert max(column_counts) < 2**13
+
+
 def test_sort_indices_may_begin_with_a_single_sample(monkeypatch):
     assert_metrics_of_single_pass(monkeypatch, SORTED_RECIPES["indices"], [[0], [1, 2, 3, 4]])
 
@@ -542,6 +558,30 @@ CONCATENATED_FUNCTIONS = {
 def test_random_or_batch_dependent_output_needs_no_single_pass(monkeypatch, name):
     recipe = lambda x: (x, CONCATENATED_FUNCTIONS[name](x)), lambda x, y: cross_entropy(x[0], y)
     evaluator = assert_metrics_of_single_pass(monkeypatch, recipe, [[0, 1, 2, 3, 4], [5, 0]])
+    assert not any(batch.forward_pass for batch in evaluator._rows[0])
+
+
+@pytest.mark.parametrize("first_lengths", [[0, 1, 0, 0], [0, 0, 0, 0], [1, 0]])
+def test_mask_may_select_at_most_one_row_of_the_first_batch(monkeypatch, first_lengths):
+    def select_rows(sequences, lengths):
+        rows = sequences[build_mask(lengths)]
+        return rows + 1e-6 * len(rows) if rows.is_floating_point() else rows  # As a kernel's rounding.
+
+    monkeypatch.setitem(SELECT_FUNCTIONS, "rare", select_rows)
+    evaluator, expected = evaluate_sequences("rare", [first_lengths, [1, 0, 1, 1], [0, 1]])
+    assert evaluator.compute_metrics([0])[1]["pooled"] == pytest.approx(expected, rel=1e-4)
+    assert not any(batch.forward_pass for batch in evaluator._rows[0])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such rows show no order")
+@pytest.mark.parametrize("change_rows", [lambda x: x + 10 * torch.randn_like(x), torch.zeros_like])
+def test_random_or_constant_masked_rows_need_no_stored_activations(monkeypatch, change_rows):
+    def select_rows(sequences, lengths):
+        rows = sequences[build_mask(lengths)]
+        return change_rows(rows) if rows.is_floating_point() else rows
+
+    monkeypatch.setitem(SELECT_FUNCTIONS, "changed", select_rows)
+    evaluator, _ = evaluate_sequences("changed", [[3, 6, 2, 4], [5, 1, 3]])
     assert not any(batch.forward_pass for batch in evaluator._rows[0])
 
 

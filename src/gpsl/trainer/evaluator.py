@@ -62,6 +62,7 @@ _FLATTENED_TIME_MAJOR = -1
 """The row dimension of an output of shape (T, B, ...) whose first two dimensions are flattened."""
 MAX_PAIRWISE_SAMPLES = 16_384
 """An output with a float32 value for each pair of this many samples takes 1 GiB."""
+_PROBE_COLUMN_COUNT = 4096
 
 
 @dataclass(frozen=True)
@@ -433,25 +434,26 @@ class Evaluator:
     def _find_positional_outputs(self, rows: torch.Tensor) -> None:
         """Compare the concatenated outputs for a batch and its reverse with the output for both."""
         joint_rows = torch.cat([rows, rows.flip(0)])
-        probes = [self._run_probe(batch) for batch in (rows, rows.flip(0), joint_rows)]
-        for index, (dimension, *outputs) in enumerate(zip(self._row_dimensions, *probes, strict=True)):
-            if dimension is None or outputs[0] is None:
+        probes = [self._probe_columns(batch) for batch in (rows, rows.flip(0), joint_rows)]
+        for index, (first, second, joint) in enumerate(zip(*probes, strict=True)):
+            if first is None or first.shape[1:] != second.shape[1:]:
                 continue
-            first, second, joint = (output.movedim(dimension, 0) for output in outputs)
-            if (
-                first.shape[1:] != second.shape[1:]
-                or (both := torch.cat([first, second])).shape != joint.shape
-            ):
+            if (both := torch.cat([first, second])).shape != joint.shape:
                 continue
             is_positional = has_batch_indices(both, joint) or (
                 index not in self._undecided_outputs and has_reordered_rows(both, joint)
             )
             if is_positional and (  # A random output differs between any two passes.
-                torch.equal(outputs[2], self._run_probe(joint_rows, "other layout")[index])
+                torch.equal(joint, self._probe_columns(joint_rows, "other layout")[index])
                 or (joint.ndim == 1 and sorted(joint.tolist()) == list(range(len(joint_rows))))
             ):
                 self._has_positional_output, self._undecided_outputs[index] = True, RowOrder.UNKNOWN
                 self._rows_per_sample.pop(index, None)
+
+    def _probe_columns(self, activations: torch.Tensor, seed_key: str = "layout") -> list[Any]:
+        """Return a few columns of each output's rows, because comparing them takes about 20 copies."""
+        pairs = zip(self._run_probe(activations, seed_key), self._row_dimensions, strict=True)
+        return [None if x is None or d is None else _select_columns(x.movedim(d, 0)) for x, d in pairs]
 
     def _find_row_dimension(
         self, index: int, shape: torch.Size, other_shape: torch.Size, counts: tuple[int, int]
@@ -460,7 +462,10 @@ class Evaluator:
         self._has_pairwise_output |= not _is_concatenable(shape, other_shape, counts)
         if shape[:1] == other_shape[:1]:
             lengths = list(zip(shape, other_shape, strict=False))
-            self._row_dimensions[index] = lengths.index(counts) if counts in lengths else None
+            if counts in lengths:
+                self._row_dimensions[index] = lengths.index(counts)
+            elif shape[0]:  # A mask that selects no row of the first batch may select later rows.
+                self._row_dimensions[index] = None
         elif shape[0] * counts[1] == other_shape[0] * counts[0]:
             self._rows_per_sample[index] = shape[0] // counts[0]
             if shape[0] > counts[0]:
@@ -628,6 +633,12 @@ def _has_only_leading_rows(output: torch.Tensor, row_count: int) -> bool:
 def _may_have_steps(output: torch.Tensor | None, row_count: int) -> bool:
     """Return whether `output` is more than a vector for each sample, as that of a sequence model is."""
     return output is not None and output.ndim > 0 and (output.ndim > 2 or len(output) != row_count)
+
+
+def _select_columns(rows: torch.Tensor) -> torch.Tensor:
+    """An odd stride covers all positions of a dimension whose length is a power of two."""
+    stride = (math.prod(rows.shape[1:]) // _PROBE_COLUMN_COUNT) | 1
+    return rows if stride == 1 else rows.flatten(1)[:, ::stride].clone()
 
 
 def _list_shapes(leaves: list[Any]) -> list[torch.Size]:
