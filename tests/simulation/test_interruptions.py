@@ -45,3 +45,32 @@ def test_full_disk_ends_the_wait_for_a_leader(monkeypatch):
     injector = Mock(recoveries=set(), has_permanent_replica_fault=False)
     with pytest.raises(GpslError, match="No space left"):
         asyncio.run(simulation._wait_until_finished(Mock(operator=operator), injector, Mock()))
+
+
+@pytest.mark.parametrize(
+    ("replica_count", "full_disk_count", "is_blocked"),
+    [(3, 2, True), (3, 1, False), (2, 1, True), (5, 2, False)],
+)
+def test_full_disks_without_a_writing_majority_end_the_wait_for_a_commit(
+    monkeypatch, replica_count, full_disk_count, is_blocked
+):
+    monkeypatch.setattr(launcher, "DEADLOCK_GRACE_S", 0)
+    simulation = launcher._Launcher.__new__(launcher._Launcher)
+    simulation.display, simulation.has_observed_step, operator = Mock(), False, AsyncMock()
+    simulation._diagnose_blockage = Mock(return_value=("", 0.0))
+    leader = Mock(commit_age_s=1.0, guarded_loss=None, is_evaluating=False)
+    training, finished = (
+        Mock(run=Mock(error="", phase=phase), leader=leader) for phase in ("training", "finished")
+    )
+    operator.get_leader_status.side_effect = [training] * 3 + [finished]
+    operator.get_statuses.return_value = {
+        index: Mock(problem="cannot write: No space left on device" if index < full_disk_count else "")
+        for index in range(replica_count)
+    }
+    firing = Mock(result=Mock(return_value=None))
+    waiting = simulation._wait_until_finished(Mock(operator=operator), Mock(recoveries=set()), firing)
+    if is_blocked:
+        with pytest.raises(GpslError, match="No space left"):
+            asyncio.run(waiting)
+    else:
+        assert asyncio.run(waiting) is finished.run

@@ -6,6 +6,7 @@ import errno
 import json
 import logging
 import os
+import re
 import signal
 import sys
 import time
@@ -230,8 +231,9 @@ class _Launcher:
                 request = api.AcceptLoss(api.GuardedLoss(sealed_attempt=loss.sealed_attempt))
                 await cluster.operator.call_leader(request, api.Done)
             cause, grace_s = self._diagnose_blockage(status, injector)
-            if status is None and (problems := await _list_storage_problems(cluster)):
-                cause = problems[0]
+            is_stalled = status is None or (leader is not None and leader.commit_age_s > DEADLOCK_GRACE_S)
+            if is_stalled and (problems := await _list_storage_problems(cluster, status is not None)):
+                cause, grace_s = problems[0], max(grace_s, DEADLOCK_GRACE_S)
             progress = cause, run and run.committed_steps, leader and leader.awaited_count
             if not cause or injector.recoveries or progress != last_progress:
                 unblocked_at, last_progress = time.monotonic(), progress
@@ -265,10 +267,13 @@ class _Launcher:
         return "", 0.0
 
 
-async def _list_storage_problems(cluster: LocalCluster) -> list[str]:
+async def _list_storage_problems(cluster: LocalCluster, has_leader: bool) -> list[str]:
+    """Return each replica's storage error, or nothing if a leader still has a majority that can write."""
     statuses = (await cluster.operator.get_statuses()).values()
-    problems = " ".join(status.problem for status in statuses if not isinstance(status, str))
-    return [text for text in map(os.strerror, STORAGE_ERRORS) if text in problems]
+    pattern = "|".join(re.escape(os.strerror(code)) for code in STORAGE_ERRORS)
+    matches = (re.search(pattern, status.problem) for status in statuses if not isinstance(status, str))
+    problems = [match[0] for match in matches if match]
+    return [] if has_leader and 2 * len(problems) < len(statuses) else problems
 
 
 async def _accept_local_build(cluster: LocalCluster) -> None:
