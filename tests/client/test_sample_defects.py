@@ -1,6 +1,7 @@
 """A defective sample is reported alone, and the rows of a reply have the layout that it states."""
 
 import contextlib
+import itertools
 
 import numpy as np
 import pytest
@@ -220,3 +221,23 @@ def test_in_place_augmentation_of_a_cached_dataset_is_refused_again(tmp_path):
         SampleLoader(dataset, engine)
     with pytest.raises(TaskError, match="in-place augmentation"):
         SampleLoader(dataset, engine)
+
+
+class RenormalizedSamples(TensorDataset):
+    """As under a repeated in-place normalization, the last bits cycle with `period` loads."""
+
+    def __init__(self, period):
+        super().__init__(torch.ones(10, IMAGE_SIZE**2), torch.arange(10))
+        self.errors = itertools.cycle(torch.arange(period) * torch.finfo().eps)
+
+    def __getitem__(self, index):
+        inputs, label = super().__getitem__(index)
+        return inputs.fill_(1 + next(self.errors)), label
+
+
+@pytest.mark.parametrize(
+    "period",
+    [2, pytest.param(3, marks=pytest.mark.xfail(strict=True, raises=TaskError, reason="two passes differ"))],
+)
+def test_in_place_normalization_that_changes_only_the_rounding_is_accepted(tmp_path, period):
+    assert SampleLoader(RenormalizedSamples(period), start_worker(tmp_path)._engine).layout

@@ -27,6 +27,8 @@ logger = logging.getLogger(__name__)
 
 FURTHER_PAIR_COUNT = 4
 """Whether a model mixes two samples may depend on them, as on their lengths."""
+ROUNDING_TOLERANCE = 1e-5
+"""Relative to the largest magnitude of a tensor."""
 PROBE_ROW_COUNT = 32
 MIN_ROWS_FOR_OUTAGE = 4
 """If no probe of a dataset with this many rows is readable, the cause is taken to be the dataset."""
@@ -163,13 +165,14 @@ class SampleLoader(RowReader):
     def _check_repeatability(self, rows: Array) -> None:
         """`rows` repeats one row. An in-place augmentation shows only after loads with other draws."""
         with convert_task_errors("loading a batch"):
-            first = self._encode_rows(rows[:1])
-            is_repeatable = self._is_batch_repeatable(rows[1:]) and self._encode_rows(rows[:1]) == first
+            first = self._copy_rows(rows[:1])
+            is_repeatable = self._is_batch_repeatable(rows) and _are_close(first, self._copy_rows(rows[:1]))
         if not is_repeatable:
             raise TaskError(
                 "the dataset returns different inputs from the same random state, so a backward pass could "
                 "not repeat its forward pass; build its transforms and generators once, not for each sample, "
-                "copy a sample before an in-place augmentation, and keep no other state between samples"
+                "copy a sample before an in-place augmentation or normalization, and keep no other state "
+                "between samples"
             )
 
     def _is_batch_repeatable(self, rows: Array) -> bool:
@@ -192,6 +195,10 @@ class SampleLoader(RowReader):
                 "the dataset's samples depend on the client model's trainable parameters, which would get no "
                 "gradient from that use; move that computation into the client model, or use a copy of them"
             )
+
+    def _copy_rows(self, rows: Array) -> list[torch.Tensor]:
+        leaves = tree_leaves(self.load_rows(rows, "probe"))
+        return [leaf.detach().to_dense().clone() for leaf in leaves if isinstance(leaf, torch.Tensor)]
 
     def _encode_rows(self, rows: Array, key: str = "probe") -> list[bytes]:
         return list(map(bytes, _encode_tensors(self.load_rows(rows, key))))
@@ -225,6 +232,22 @@ def _list_shapes(batch: Any) -> list[torch.Size]:
 def _find_non_finite_row(batch: Any, row_count: int) -> int | None:
     tensors = (tensor for tensor in iterate_tensors(batch) if tensor.shape[:1] == (row_count,))
     return min((row for t in tensors for row in (~t.isfinite()).nonzero()[:1, 0].tolist()), default=None)
+
+
+def _are_close(first: list[torch.Tensor], second: list[torch.Tensor]) -> bool:
+    """Repeating an in-place normalization changes only the last bits of a stored sample."""
+
+    def is_close(x: torch.Tensor, y: torch.Tensor) -> bool:
+        if (x.shape, x.dtype) != (y.shape, y.dtype):
+            return False
+        if encode_tensor(x) == encode_tensor(y):
+            return True
+        if not x.is_floating_point():
+            return False
+        tolerance = ROUNDING_TOLERANCE * float(x.double().nan_to_num(0, 0, 0).abs().max())
+        return torch.allclose(x.double(), y.double(), 0, tolerance, equal_nan=True)
+
+    return len(first) == len(second) and all(map(is_close, first, second))
 
 
 def _encode_tensors(inputs: Any) -> list[memoryview]:
