@@ -123,3 +123,41 @@ def test_only_the_client_with_an_invalid_label_is_left_out():
 def test_shared_layer_and_thread_count_are_unchanged():
     run_evaluation([([0, 0], [1, 0])], threads=2)
     assert DROPOUT.training and torch.get_num_threads() == 1
+
+
+def test_pooled_metrics_are_computed_without_gradients(monkeypatch):
+    def compute_metrics(self, outputs, _):
+        return {"scaled": (self.server.scale * outputs).numpy().mean()}
+
+    monkeypatch.setattr(RegressionTask, "compute_metrics", compute_metrics)
+    assert run_evaluation([[[1, 3], [1, 1]]]).metrics["scaled"] == 2
+
+
+def test_metric_that_is_none_is_omitted(monkeypatch):
+    monkeypatch.setattr(RegressionTask, "compute_metrics", lambda *_: {"f1": 0, "threshold": None})
+    result = run_evaluation([[[1, 3], [1, 1]]])
+    assert (set(result.metrics), result.non_finite_metrics) == ({"loss", "f1"}, ["threshold"])
+
+
+@pytest.mark.parametrize("convert", [int, torch.tensor])
+@pytest.mark.parametrize("get_owner", [lambda task: task, lambda task: task.server], ids=["task", "model"])
+@pytest.mark.parametrize("direction", [1, -1])
+def test_loss_that_counts_its_calls_starts_from_the_committed_count(
+    monkeypatch, convert, get_owner, direction
+):
+    def build_server_model(self):
+        self.server = Server()
+        get_owner(self).call_count = convert(0)
+        return self.server
+
+    def compute_loss(self, outputs, _):
+        get_owner(self).call_count += 1
+        return outputs.max() * get_owner(self).call_count
+
+    monkeypatch.setattr(RegressionTask, "build_server_model", build_server_model)
+    monkeypatch.setattr(RegressionTask, "compute_loss", compute_loss)
+    monkeypatch.setattr(
+        RegressionTask, "compute_metrics", lambda self, *_: {"count": get_owner(self).call_count}
+    )
+    result = run_evaluation([[[1, 2, 3, 4], [1] * 4], [[5, 6], [1, 1]]][::direction])
+    assert result.metrics == {"loss": 6, "count": 1}

@@ -527,6 +527,18 @@ def test_sorted_rows_of_a_large_output_are_compared_in_few_columns(monkeypatch):
     assert max(column_counts) < 2**13
 
 
+@pytest.mark.parametrize("name", ["indices", "keys"])
+def test_probes_leave_the_activations_of_an_in_place_model_unchanged(monkeypatch, name):
+    def build_in_place_model(self):
+        layer = build_server_model(self)
+        layer.register_forward_pre_hook(lambda _, inputs: inputs[0].add_(1))
+        return layer
+
+    build_server_model = RecipeTask.build_server_model
+    monkeypatch.setattr(RecipeTask, "build_server_model", build_in_place_model)
+    assert_metrics_of_single_pass(monkeypatch, SORTED_RECIPES[name], [[0, 1, 2], [3, 4, 5]])
+
+
 def test_sort_indices_may_begin_with_a_single_sample(monkeypatch):
     assert_metrics_of_single_pass(monkeypatch, SORTED_RECIPES["indices"], [[0], [1, 2, 3, 4]])
 

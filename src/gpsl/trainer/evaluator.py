@@ -30,7 +30,7 @@ from gpsl.model.loading import (
     load_task,
 )
 from gpsl.model.module_state import load_model_state
-from gpsl.model.namespaces import list_namespaces
+from gpsl.model.namespaces import list_model_namespaces, list_namespaces
 from gpsl.model.precision import select_precision
 from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import seed_generators
@@ -53,6 +53,7 @@ from gpsl.trainer.flattened_layout import (
 )
 from gpsl.trainer.grouped_loss import MAX_GROUP_ROWS, compute_grouped_loss, has_superlinear_memory
 from gpsl.trainer.halves import SplitModel
+from gpsl.trainer.loss_writes import LossWrites
 from gpsl.trainer.task_state import TaskState, create_local_objects
 from gpsl.trainer.validation_optimizers import build_validation_optimizers
 
@@ -140,6 +141,7 @@ class Evaluator:
         self._has_positional_output = False
         """Whether an output is sorted within the batch, or holds indices into it."""
         self._generators = PrivateGenerators(())
+        self._loss_writes = LossWrites(())
 
     @functools.cached_property
     def _task(self) -> Task:
@@ -223,6 +225,9 @@ class Evaluator:
         self._generators = PrivateGenerators((self._model, self._task))
         self._shared_modules = [module for module in self._model.modules() if module in modes]
         _set_modes(modes)
+        model_namespaces = list_model_namespaces(self._model, self._task)
+        task_namespaces = list_namespaces({"": self._task}, self._task, self._halves)
+        self._loss_writes = LossWrites([*model_namespaces.values(), *task_namespaces.values()])
         set_trainer_threads(thread_count, self._device)  # The Task's constructor may set another count.
         weights = WeightsCodec(client_model).encode_weights(trees["client"].get("average"))
         return memoryview(weights), paired_client.get("version")
@@ -389,13 +394,14 @@ class Evaluator:
         return find_order_of_variable_rows(*(self._run_probe(batch)[index] for batch in batches))
 
     def _run_model(self, activations: torch.Tensor) -> Any:
+        self._loss_writes.undo_writes()
         inputs = activations.to(self._device, get_torch_dtype(self._layout.compute_dtype))
         with self._evaluate_shared_modules(), select_precision(self._training, self._device):
             return tree_map(functools.partial(_convert_output, len(inputs)), self._model(inputs))
 
     def _run_probe(self, activations: torch.Tensor, seed_key: str = "layout") -> list[Any]:
         self._seed_generators(seed_key)
-        return tree_leaves(self._run_model(activations))
+        return tree_leaves(self._run_model(activations.clone()))  # The model may change them in place.
 
     def _run_single_batch(self, batches: list[_Batch]) -> _Batch:
         """The outputs of one forward pass need no concatenation, so their rows may have any order."""
@@ -485,10 +491,14 @@ class Evaluator:
         seed_generators(self._device, self._training.seed, "validation", *keys)
         self._generators.seed_all(self._training.seed, "validation", *keys)
 
+    def _call_loss(self, outputs: Any, labels: torch.Tensor) -> float:
+        with self._loss_writes.record_writes():
+            return float(self._task.compute_loss(outputs, labels))
+
     def _compute_batch_loss(self, outputs: Any, labels: torch.Tensor) -> float:
         self._seed_generators("loss")
         try:
-            return float(self._task.compute_loss(*_concatenate_rows([(outputs, labels)])))
+            return self._call_loss(*_concatenate_rows([(outputs, labels)]))
         except Exception:  # The loss may be undefined for few rows. An error of all rows recurs when pooling.
             return math.nan
 
@@ -506,7 +516,7 @@ class Evaluator:
 
         def compute_group_loss(rows: torch.Tensor) -> float:
             group = [copy.deepcopy(x) if d is None else x.index_select(d, rows) for x, d in pairs]
-            return float(self._task.compute_loss(*tree_unflatten(group, structure)))
+            return self._call_loss(*tree_unflatten(group, structure))
 
         has_single_rows = all(d is None or x.shape[d] == row_count for x, d in pairs)
         is_separable = has_single_rows and not (self._has_pairwise_output or self._has_positional_output)
@@ -515,7 +525,7 @@ class Evaluator:
                 return compute_grouped_loss(compute_group_loss, row_count)
             self._load_variables()
             self._seed_generators("metrics")
-        return float(self._task.compute_loss(*pooled))  # It may change this copy.
+        return self._call_loss(*pooled)  # It may change this copy.
 
     def _compute_loss(self, batches: list[_Batch]) -> float:
         defined = [batch for batch in batches if not math.isnan(batch.loss)]
@@ -586,7 +596,6 @@ class Evaluator:
             logger.warning("the client with index %d has no metrics: %s", client, describe_exception(error))
             return ClientMetrics(client, sum(len(batch.labels) for batch in self._rows[client]), {})
 
-    @torch.no_grad()
     def compute_metrics(self, clients: Iterable[int]) -> tuple[int, dict[str, float]]:
         """Return the number of rows of `clients`, and the finite metrics of all those rows together."""
         sample_count, values = self._compute_values(clients)
@@ -599,6 +608,7 @@ class Evaluator:
         copy_count: int = max_bytes // sum(leaf.nbytes for leaf in leaves if leaf is not None)
         return math.isqrt(copy_count) if self._has_pairwise_output else copy_count
 
+    @torch.no_grad()
     def _compute_values(self, clients: Iterable[int]) -> tuple[int, dict[str, float]]:
         if not (batches := [batch for client in clients for batch in self._rows[client]]):
             return 0, {}
@@ -614,7 +624,8 @@ class Evaluator:
         }
         with convert_task_errors("converting the results of compute_metrics to numbers"):
             return len(labels), {
-                escape_surrogates(str(name)): float(value) for name, value in metrics.items()
+                escape_surrogates(str(name)): math.nan if value is None else float(value)
+                for name, value in metrics.items()
             }
 
 

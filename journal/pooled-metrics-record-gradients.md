@@ -1,0 +1,12 @@
+# The pooled metrics ran with gradients
+
+Found by reading the evaluator. It has no case, and 0.3.0 did not have it.
+
+**Symptom.** A metric that called `numpy()` on a result of the model's parameters passed the first batch's check, and then failed every evaluation.
+A single forward pass on all samples also kept its graph.
+
+**Cause.** Recording the non-finite metrics had moved the pooled call out of the function that disabled gradients.
+
+**Fix.** The function that both paths share disables them.
+
+**Test.** `test_pooled_metrics_are_computed_without_gradients`. **Cost.** None.
