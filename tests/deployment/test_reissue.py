@@ -7,6 +7,7 @@ import uvloop
 
 from gpsl.client.check import check_connections
 from gpsl.deployment.bundle import ClientRegistration, load_bundle, read_bundle_file
+from gpsl.deployment.operator import Operator
 from gpsl.deployment.provision import reissue_cluster
 from tests.cli.harness import Deployment, run_gpsl, wait_until
 
@@ -104,3 +105,15 @@ def test_unsafe_name_in_the_roster_gets_no_bundle(tmp_path):
     assert reissue_cluster(tmp_path / "new", template, template.clients, clients) == ["../../escaped"]
     assert read_client_identities(tmp_path / "new").keys() == {"North"}
     assert not (tmp_path / "escaped").exists()
+
+
+def test_replica_bundle_is_reissued_without_a_leader_if_a_replica_answers(tmp_path):
+    with Deployment(tmp_path, 3, ["North"]) as deployment:
+        arguments = "reissue", "--replica", 2, "--output-dir", tmp_path / "reissued", "--timeout", 1
+        assert "no leader" in deployment.run_operator(*arguments, exit_code=1).stderr
+        deployment.start_replica(0)
+        operator = Operator(load_bundle(deployment.bundles / "operator", "operator"))
+        wait_until(lambda: not isinstance(uvloop.run(operator.get_statuses())[0], str))
+        deployment.run_operator(*arguments)
+        reissued, original = map(read_bundle_file, (tmp_path / "reissued", deployment.bundles / "replicas/2"))
+        assert (reissued.clients, reissued.replicas) == (original.clients, original.replicas)

@@ -37,8 +37,9 @@ def run_reissue(
 
     from gpsl.deployment.bundle import read_bundle_file
     from gpsl.deployment.cluster_description import export_description, read_description
+    from gpsl.deployment.operator import NoLeaderError
     from gpsl.deployment.provision import issue_replica_bundle, reissue_cluster
-    from gpsl.deployment.roster import replay_roster
+    from gpsl.deployment.roster import Roster, replay_roster
     from gpsl.processes import run_event_loop
 
     def require_bundle() -> Path:
@@ -62,8 +63,16 @@ def run_reissue(
         template, roster = description.template, description.roster
     else:
         operator = load_operator(require_bundle(), timeout_s)
-        roster = replay_roster(run_event_loop(operator.read_ledger()))
-        template = replace(read_bundle_file(require_bundle()), replicas=operator.replicas)
+        template = read_bundle_file(require_bundle())
+        try:
+            roster = replay_roster(run_event_loop(operator.read_ledger()))
+        except NoLeaderError:  # The others may be waiting for the replica that has lost its bundle.
+            if replica is None or not template.clients:
+                raise
+            if all(isinstance(status, str) for status in run_event_loop(operator.get_statuses()).values()):
+                raise  # The bundle's set of replicas may be obsolete.
+            roster = Roster(template.clients, [])
+        template = replace(template, replicas=operator.replicas)
     if replica is not None:
         issue_replica_bundle(
             require_bundle(), replica, template.get_replicas(), roster.initial_clients, output_dir
