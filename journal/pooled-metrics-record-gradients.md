@@ -1,6 +1,6 @@
 # The pooled metrics ran with gradients
 
-Found by reading the evaluator. It has no case, and 0.3.0 did not have it.
+Case `pooled_validation_has_gradients`, found by reading the evaluator, and by an independent test of Tasks.
 
 **Symptom.** A metric that called `numpy()` on a result of the model's parameters passed the first batch's check, and then failed every evaluation.
 A single forward pass on all samples also kept its graph.

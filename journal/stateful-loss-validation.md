@@ -7,8 +7,12 @@ Case `stateful_loss_validation`, found by an independent test of Tasks.
 **Cause.** Each batch advanced the counter, in the order of the clients' replies. That also looked like [an auxiliary loss](validation-stale-auxiliary-loss.md), so the loss was not pooled.
 
 **Fix.** Before each forward pass or loss, an attribute that the previous `compute_loss` changed gets its committed value again.
-That covers numbers, None and tensors of up to 64 KiB, in the Task, the server half and their objects.
+That covers the Task, the server half and their objects, with containers of up to 1,000 items and tensors of up to 128 MiB.
+A first version restored only numbers and small tensors, which separated a cache from its key.
 
 Rejected: restoring the value from before the call. A loss that clears what the forward pass has accumulated would then see the sum of all batches.
 
 **Test.** `test_loss_that_counts_its_calls_starts_from_the_committed_count`. **Cost.** Two reads of each such attribute for each call.
+
+**Open.** Quantization observers update in `forward`, and equal runs reported 0.467 to 0.475. Undoing the forward pass's writes too was rejected:
+a layer that merges an adapter into its weight once, and sets a flag, would merge it in every batch.

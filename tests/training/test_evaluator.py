@@ -161,3 +161,44 @@ def test_loss_that_counts_its_calls_starts_from_the_committed_count(
     )
     result = run_evaluation([[[1, 2, 3, 4], [1] * 4], [[5, 6], [1, 1]]][::direction])
     assert result.metrics == {"loss": 6, "count": 1}
+
+
+def test_cache_of_a_loss_is_restored_together_with_its_key(monkeypatch):
+    def initialize_task(self):
+        self.row_count, self.cache = 2, {"weights": torch.ones(2)}
+
+    def compute_loss(self, outputs, _):
+        if self.row_count != len(outputs):
+            self.row_count, self.cache["weights"] = len(outputs), torch.ones(len(outputs))
+        return outputs @ self.cache["weights"]
+
+    monkeypatch.setattr(RegressionTask, "__init__", initialize_task)
+    monkeypatch.setattr(RegressionTask, "compute_loss", compute_loss)
+    result = run_evaluation([[[1, 2, 3, 4], [1] * 4], [[5, 6], [1, 1]]])
+    assert [x.metrics.get("loss") for x in (result, *result.clients)] == [21, 10, 11]
+
+
+def test_loss_may_replace_the_list_to_which_the_forward_pass_appends(monkeypatch):
+    def build_server_model(self):
+        self.server, self.penalties = Server(), []
+        self.server.register_forward_hook(lambda _, __, outputs: self.penalties.append(outputs.mean()))
+        return self.server
+
+    def compute_loss(self, *_):
+        penalties, self.penalties = self.penalties, []
+        return sum(penalties)
+
+    monkeypatch.setattr(RegressionTask, "build_server_model", build_server_model)
+    monkeypatch.setattr(RegressionTask, "compute_loss", compute_loss)
+    assert run_evaluation([[[1, 2, 3, 4], [1] * 4], [[5, 6], [1, 1]]]).metrics["loss"] == 3.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a forward pass's writes are not undone")
+def test_model_that_observes_its_inputs_gives_equal_metrics_in_any_reply_order(monkeypatch):
+    def run_forward_pass(self, inputs):
+        self.penalty = max(getattr(self, "penalty", 0), inputs.max())
+        return inputs.squeeze() / self.penalty
+
+    monkeypatch.setattr(Server, "forward", run_forward_pass)
+    client_rows = [[[1, 2], [1, 1]], [[5, 6], [1, 1]]]
+    assert run_evaluation(client_rows).metrics == run_evaluation(client_rows[::-1]).metrics

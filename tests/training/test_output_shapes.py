@@ -539,6 +539,28 @@ def test_probes_leave_the_activations_of_an_in_place_model_unchanged(monkeypatch
     assert_metrics_of_single_pass(monkeypatch, SORTED_RECIPES[name], [[0, 1, 2], [3, 4, 5]])
 
 
+@pytest.mark.parametrize("later_labels", [[0, 1, 0], [1, 0, 1, 1]])
+def test_indices_may_select_no_row_of_the_first_batch(later_labels):
+    def run_model(rows):
+        return rows[indices := torch.where(rows[:, 0] > 0)[0], :CLASSES], indices
+
+    def compute_loss(outputs, labels):
+        return cross_entropy(outputs[0], labels[outputs[1]])
+
+    run = build_run(RecipeTask, recipe="sum")
+    run.train_window(run.batches[:1])
+    evaluator = run.trainer._evaluator
+    evaluator.load_state(run.state, run.layout)
+    evaluator._model, evaluator._task.compute_loss = run_model, compute_loss
+    labels = torch.tensor([0, 0, 0, 0, *later_labels])
+    rows = torch.randn(len(labels), CUT, generator=torch.Generator().manual_seed(0))
+    rows[:, 0] = labels
+    for batch in zip(rows.split(4), labels.split(4), strict=True):
+        evaluator.add_rows(0, *map(encode_tensor, batch))
+    expected = compute_loss(run_model(rows), labels).item()
+    assert evaluator.compute_metrics([0])[1] == pytest.approx({"loss": expected, "pooled": expected})
+
+
 def test_sort_indices_may_begin_with_a_single_sample(monkeypatch):
     assert_metrics_of_single_pass(monkeypatch, SORTED_RECIPES["indices"], [[0], [1, 2, 3, 4]])
 

@@ -428,7 +428,7 @@ class Evaluator:
                     smallest, largest = (select(others, key=math.prod) for select in (min, max))
                     copies_shape = probe_copies(others.index(smallest))[index]
                     if copies_shape == leaf.shape:
-                        self._find_row_dimension(index, leaf.shape, smallest, counts)
+                        self._find_row_dimension(index, leaf, smallest, counts)
                     else:  # The shape depends on the values, as after a mask.
                         is_trimmed = copies_shape[1:] != leaf.shape[1:] or (
                             smallest != largest and len(leaf) * other_count == largest[0] * row_count
@@ -462,9 +462,10 @@ class Evaluator:
         return [None if x is None or d is None else _select_columns(x.movedim(d, 0)) for x, d in pairs]
 
     def _find_row_dimension(
-        self, index: int, shape: torch.Size, other_shape: torch.Size, counts: tuple[int, int]
+        self, index: int, leaf: torch.Tensor, other_shape: torch.Size, counts: tuple[int, int]
     ) -> None:
-        """The output has the two shapes for the two `counts` of samples."""
+        """`leaf` and `other_shape` are the output and its shape for the two `counts` of samples."""
+        shape = leaf.shape
         self._has_pairwise_output |= not _is_concatenable(shape, other_shape, counts)
         if shape[:1] == other_shape[:1]:
             lengths = list(zip(shape, other_shape, strict=False))
@@ -472,6 +473,8 @@ class Evaluator:
                 self._row_dimensions[index] = lengths.index(counts)
             elif shape[0]:  # A mask that selects no row of the first batch may select later rows.
                 self._row_dimensions[index] = None
+            elif not leaf.is_floating_point():  # They may be indices into the batch.
+                self._undecided_outputs[index] = RowOrder.EQUAL_SAMPLES
         elif shape[0] * counts[1] == other_shape[0] * counts[0]:
             self._rows_per_sample[index] = shape[0] // counts[0]
             if shape[0] > counts[0]:

@@ -60,6 +60,8 @@ def find_order_of_variable_rows(first: torch.Tensor, second: torch.Tensor, joint
         return RowOrder.UNKNOWN
     if len(first) + len(second) != len(joint):  # As after a random mask. No position identifies a sample.
         return RowOrder.BATCH_MAJOR
+    if has_batch_indices(torch.cat([first, second]), joint):
+        return RowOrder.UNKNOWN
     if len(first) < 2 or not _compute_row_distances(joint, joint[:1]).any():  # Any error is only rounding.
         return RowOrder.EQUAL_SAMPLES
     error, shifted_error, swapped_error = (

@@ -4,65 +4,105 @@ Otherwise each result would depend on the number and the order of the earlier ba
 """
 
 import contextlib
+import operator
+from collections import deque
 from collections.abc import Iterable, Iterator, MutableMapping
 from typing import Any
 
-import numpy as np
 import torch
 
-from gpsl.model.change_guard import MAX_COPIED_BYTES
+from gpsl.model.attributes import overwrite_value
 from gpsl.model.namespaces import Namespace
+from gpsl.model.object_kinds import MAX_SEARCHED_ITEMS
+
+MAX_CONTAINER_DEPTH = 3
+MAX_TENSOR_BYTES = 2**27
+
+
+class _TensorContent:
+    def __init__(self, tensor: torch.Tensor) -> None:
+        self.value, self._version = tensor, tensor._version
+
+    def has_changed(self) -> bool:
+        return bool(self.value._version != self._version)
+
+    def copy_content(self) -> torch.Tensor:
+        return self.value.detach().clone()
+
+
+class _ContainerContent:
+    def __init__(self, container: Any) -> None:
+        self.value, self._items = container, _list_items(container)
+
+    def has_changed(self) -> bool:
+        items = _list_items(self.value)
+        return len(items) != len(self._items) or any(map(operator.is_not, items, self._items))
+
+    def copy_content(self) -> Any:
+        return dict(self.value) if isinstance(self.value, dict) else self._items
 
 
 class _Attribute:
-    def __init__(self, values: MutableMapping[str, Any], name: str) -> None:
-        self._values, self._name = values, name
-        self._value, self._version = self.get_state()
-        self._content = None if self._version is None else self._value.detach().clone()
+    """The present value of an attribute, with the containers and tensors in it."""
 
-    def get_state(self) -> tuple[Any, int | None]:
-        value: Any = self._values.get(self._name)
-        return value, value._version if _is_small_tensor(value) else None
+    def __init__(self, values: MutableMapping[str, Any], name: str) -> None:
+        self.values, self.name, self.value = values, name, values.get(name)
+        self.contents = list(_iterate_contents(self.value))
+
+    def has_changed(self) -> bool:
+        return self.values.get(self.name) is not self.value or any(x.has_changed() for x in self.contents)
+
+
+class _CommittedAttribute(_Attribute):
+    def __init__(self, values: MutableMapping[str, Any], name: str) -> None:
+        super().__init__(values, name)
+        self._copies = [content.copy_content() for content in self.contents]
 
     def restore_value(self) -> None:
-        self._values[self._name] = self._value
-        if self._content is not None and self._value._version != self._version:
-            self._version = self._value.copy_(self._content)._version
+        self.values[self.name] = self.value
+        for content, saved in zip(self.contents, self._copies, strict=True):
+            if content.has_changed():
+                overwrite_value(content.value, saved.clone() if torch.is_tensor(saved) else saved)
 
 
 class LossWrites:
-    """Covers numbers, None and small tensors. What only a forward pass writes stays for the loss to read."""
+    """What only a forward pass writes stays for the loss to read."""
 
     def __init__(self, namespaces: Iterable[Namespace]) -> None:
         """`namespaces` have the committed values."""
         self._attributes = [
-            _Attribute(namespace.values, name)
+            _CommittedAttribute(namespace.values, name)
             for namespace in namespaces
             if not namespace.is_library_object
-            for name, value in namespace.list_items()
-            if isinstance(value, int | float | np.number | None) or _is_small_tensor(value)
+            for name, _ in namespace.list_items()
         ]
-        self._written: list[_Attribute] = []
+        self._written: list[_CommittedAttribute] = []
 
     @contextlib.contextmanager
     def record_writes(self) -> Iterator[None]:
         """The writes stay until the next call or `undo_writes`, because `compute_metrics` may report them."""
         self.undo_writes()
-        states = [attribute.get_state() for attribute in self._attributes]
+        pairs = [(attribute, _Attribute(attribute.values, attribute.name)) for attribute in self._attributes]
         try:
             yield
         finally:
-            for attribute, (value, version) in zip(self._attributes, states, strict=True):
-                new_value, new_version = attribute.get_state()
-                if new_value is not value or new_version != version:
-                    self._written.append(attribute)
+            self._written = [attribute for attribute, before in pairs if before.has_changed()]
 
     def undo_writes(self) -> None:
         while self._written:
             self._written.pop().restore_value()
 
 
-def _is_small_tensor(value: Any) -> bool:
-    if type(value) is not torch.Tensor or value.layout != torch.strided or value.is_inference():
-        return False
-    return value.nbytes <= MAX_COPIED_BYTES
+def _iterate_contents(value: Any, depth: int = 0) -> Iterator[_TensorContent | _ContainerContent]:
+    if type(value) is torch.Tensor:
+        if value.layout == torch.strided and not value.is_inference() and value.nbytes <= MAX_TENSOR_BYTES:
+            yield _TensorContent(value)
+    elif isinstance(value, dict | list | set | deque | tuple) and len(value) <= MAX_SEARCHED_ITEMS:
+        if not isinstance(value, tuple):
+            yield _ContainerContent(value)
+        for item in _list_items(value) if depth < MAX_CONTAINER_DEPTH else ():
+            yield from _iterate_contents(item, depth + 1)
+
+
+def _list_items(container: Any) -> list[Any]:
+    return [*container, *container.values()] if isinstance(container, dict) else list(container)
