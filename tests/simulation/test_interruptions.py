@@ -48,11 +48,18 @@ def test_full_disk_ends_the_wait_for_a_leader(monkeypatch):
 
 
 @pytest.mark.parametrize(
-    ("replica_count", "full_disk_count", "is_blocked"),
-    [(3, 2, True), (3, 1, False), (2, 1, True), (5, 2, False)],
+    ("replica_count", "full_disk_count", "other_statuses", "is_blocked"),
+    [
+        (3, 2, {}, True),
+        (3, 1, {}, False),
+        (2, 1, {}, True),
+        (5, 2, {}, False),
+        (3, 1, {2: "no answer"}, True),
+        (3, 1, {2: Mock(problem="", leader_id=None)}, True),
+    ],
 )
 def test_full_disks_without_a_writing_majority_end_the_wait_for_a_commit(
-    monkeypatch, replica_count, full_disk_count, is_blocked
+    monkeypatch, replica_count, full_disk_count, other_statuses, is_blocked
 ):
     monkeypatch.setattr(launcher, "DEADLOCK_GRACE_S", 0)
     simulation = launcher._Launcher.__new__(launcher._Launcher)
@@ -66,7 +73,7 @@ def test_full_disks_without_a_writing_majority_end_the_wait_for_a_commit(
     operator.get_statuses.return_value = {
         index: Mock(problem="cannot write: No space left on device" if index < full_disk_count else "")
         for index in range(replica_count)
-    }
+    } | other_statuses
     firing = Mock(result=Mock(return_value=None))
     waiting = simulation._wait_until_finished(Mock(operator=operator), Mock(recoveries=set()), firing)
     if is_blocked:

@@ -271,9 +271,15 @@ async def _list_storage_problems(cluster: LocalCluster, has_leader: bool) -> lis
     """Return each replica's storage error, or nothing if a leader still has a majority that can write."""
     statuses = (await cluster.operator.get_statuses()).values()
     pattern = "|".join(re.escape(os.strerror(code)) for code in STORAGE_ERRORS)
-    matches = (re.search(pattern, status.problem) for status in statuses if not isinstance(status, str))
-    problems = [match[0] for match in matches if match]
-    return [] if has_leader and 2 * len(problems) < len(statuses) else problems
+    problems, writer_count = [], 0
+    for status in statuses:
+        if isinstance(status, str):
+            continue
+        if match := re.search(pattern, status.problem):
+            problems.append(match[0])
+        elif status.leader_id is not None:
+            writer_count += 1
+    return [] if has_leader and 2 * writer_count > len(statuses) else problems
 
 
 async def _accept_local_build(cluster: LocalCluster) -> None:
