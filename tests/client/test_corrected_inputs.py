@@ -14,7 +14,7 @@ class SkewedSamples(NumberedSamples):
 
     def __init__(self, has_ids, unit):
         super().__init__(range(204), has_ids)
-        self.unit = unit
+        self.unit, self.sample_ids = unit, [f"sample-{n}" for n in self.numbers] if has_ids else None
 
     def __getitem__(self, index):
         inputs, number = super().__getitem__(index)
@@ -41,3 +41,15 @@ def test_corrected_unit_of_a_skewed_column_is_accepted(tmp_path, has_ids):
     worker = start_worker(tmp_path, load_dataset=lambda _: SkewedSamples(has_ids, 1))
     worker.check_allocation(allocation)
     assert worker._epochs[0].allocation == allocation
+
+
+@pytest.mark.parametrize("first_id", [0, 1])
+def test_reordered_rows_with_row_numbers_as_ids_are_refused(tmp_path, first_id):
+    original, reordered = SkewedSamples(False, 10_000), SkewedSamples(False, 1)
+    original.sample_ids = reordered.sample_ids = range(first_id, first_id + len(original))
+    reordered.numbers.reverse()
+    worker = start_worker(tmp_path, load_dataset=lambda _: original)
+    worker._engine.departure_timeout_s = 1e6
+    [allocation] = build_allocations(worker.take_inventory(wire.InventoryRequest(1, 0, None, [])))
+    with pytest.raises(SampleListChangedError):
+        start_worker(tmp_path, load_dataset=lambda _: reordered).check_allocation(allocation)
