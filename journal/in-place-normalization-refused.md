@@ -6,7 +6,8 @@ Case `inplace_normalization_refused`, found by an independent check of [an earli
 
 **Cause.** That normalization is idempotent only up to rounding. The check compared a row's bytes before and after 63 loads, and its two passes had an odd length.
 
-**Fix.** That comparison tolerates 1e-5 of the largest magnitude. The two passes have their former length, and must still be equal.
+**Fix.** That comparison tolerates 1e-5 of each value and of the median magnitude. The two passes have their former length, and must still be equal.
+A first version used the largest magnitude, so a column of 250,000 hid the erasure of binary ones (`erasure_below_tolerance`).
 
 **Test.** `test_in_place_normalization_that_changes_only_the_rounding_is_accepted`. **Cost.** Two more loads of one sample for each dataset.
 

@@ -9,10 +9,14 @@ Case `stateful_loss_validation`, found by an independent test of Tasks.
 **Fix.** Before each forward pass or loss, an attribute that the previous `compute_loss` changed gets its committed value again.
 That covers the Task, the server half and their objects, with containers of up to 1,000 items and tensors of up to 128 MiB.
 A first version restored only numbers and small tensors, which separated a cache from its key.
+An independent check found four more defects of that fix, which each have a test: an array was not restored with its total (`partial_loss_restore`),
+nor a write through `data` (`loss_writes_through_data`), a large constant container was searched in every call (`loss_scan_time`, 29 s for 200 clients),
+and a second loss undid what a single pass had stored for the metrics (`metrics_read_training_features`).
 
 Rejected: restoring the value from before the call. A loss that clears what the forward pass has accumulated would then see the sum of all batches.
 
-**Test.** `test_loss_that_counts_its_calls_starts_from_the_committed_count`. **Cost.** Two reads of each such attribute for each call.
+**Test.** `test_loss_that_counts_its_calls_starts_from_the_committed_count`. **Cost.** Each call searches those attributes twice, and an evaluation keeps a copy of their tensors.
 
 **Open.** Quantization observers update in `forward`, and equal runs reported 0.467 to 0.475. Undoing the forward pass's writes too was rejected:
 a layer that merges an adapter into its weight once, and sets a flag, would merge it in every batch.
+Parameters, a library's objects and larger values are not covered either, since each call would have to compare them.

@@ -241,3 +241,15 @@ class RenormalizedSamples(TensorDataset):
 )
 def test_in_place_normalization_that_changes_only_the_rounding_is_accepted(tmp_path, period):
     assert SampleLoader(RenormalizedSamples(period), start_worker(tmp_path)._engine).layout
+
+
+def test_in_place_erasure_is_refused_beside_a_large_column(tmp_path):
+    class ErasedSamples(TensorDataset):
+        def __getitem__(self, index):
+            inputs, label = super().__getitem__(index)
+            inputs[0], inputs[torch.randint(1, len(inputs), (2,))] = 250_000, 0
+            return inputs, label
+
+    dataset = ErasedSamples(torch.ones(10, IMAGE_SIZE**2), torch.arange(10))
+    with pytest.raises(TaskError, match="in-place augmentation"):
+        SampleLoader(dataset, start_worker(tmp_path)._engine)

@@ -10,6 +10,7 @@ from gpsl.client.engine import ClientEngine
 from gpsl.model.tensors import encode_tensor, get_row_type
 from gpsl.protocol import trainer_messages as messages
 from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings
+from gpsl.trainer import loss_writes
 from gpsl.trainer.core import Trainer
 from gpsl.trainer.engine import TrainingEngine
 from gpsl.trainer.evaluator import Evaluator
@@ -125,12 +126,42 @@ def test_shared_layer_and_thread_count_are_unchanged():
     assert DROPOUT.training and torch.get_num_threads() == 1
 
 
+def test_metrics_of_a_single_pass_read_a_dict_to_which_the_loss_writes_too(monkeypatch):
+    def build_server_model(self):
+        def pair_outputs(_, __, outputs):
+            self.statistics["maximum"] = outputs.max()
+            return outputs[:, None] * outputs
+
+        self.server, self.statistics = Server(), {"maximum": 0}
+        self.server.register_forward_hook(pair_outputs)
+        return self.server
+
+    def compute_loss(self, outputs, _):
+        self.statistics["loss"] = outputs.mean()
+        return outputs.mean()
+
+    monkeypatch.setattr(RegressionTask, "build_server_model", build_server_model)
+    monkeypatch.setattr(RegressionTask, "compute_loss", compute_loss)
+    monkeypatch.setattr(RegressionTask, "compute_metrics", lambda self, *_: self.statistics)
+    assert run_evaluation([[[1, 2, 3, 4], [1] * 4]]).metrics == {"loss": 6.25, "maximum": 4}
+
+
 def test_pooled_metrics_are_computed_without_gradients(monkeypatch):
     def compute_metrics(self, outputs, _):
         return {"scaled": (self.server.scale * outputs).numpy().mean()}
 
     monkeypatch.setattr(RegressionTask, "compute_metrics", compute_metrics)
     assert run_evaluation([[[1, 3], [1, 1]]]).metrics["scaled"] == 2
+
+
+def test_loss_does_not_search_a_large_nested_attribute(monkeypatch):
+    def initialize_task(self):
+        self.partition = {client: list(range(600)) for client in range(200)}
+
+    monkeypatch.setattr(RegressionTask, "__init__", initialize_task)
+    monkeypatch.setattr(loss_writes, "_list_items", list_items := Mock(wraps=loss_writes._list_items))
+    run_evaluation([[[1, 3], [1, 1]]])
+    assert sum(len(call.args[0]) == 600 for call in list_items.call_args_list) < 200
 
 
 def test_metric_that_is_none_is_omitted(monkeypatch):
@@ -163,6 +194,20 @@ def test_loss_that_counts_its_calls_starts_from_the_committed_count(
     assert result.metrics == {"loss": 6, "count": 1}
 
 
+def test_array_of_a_loss_is_restored_together_with_its_total(monkeypatch):
+    def initialize_task(self):
+        self.total, self.counts = 0, torch.zeros(1).numpy()
+
+    def compute_loss(self, outputs, _):
+        self.total += len(outputs)
+        self.counts += len(outputs)
+        return self.counts[0] / self.total
+
+    monkeypatch.setattr(RegressionTask, "__init__", initialize_task)
+    monkeypatch.setattr(RegressionTask, "compute_loss", compute_loss)
+    assert run_evaluation([[[1, 2, 3, 4], [1] * 4], [[5, 6], [1, 1]]]).metrics["loss"] == 1
+
+
 def test_cache_of_a_loss_is_restored_together_with_its_key(monkeypatch):
     def initialize_task(self):
         self.row_count, self.cache = 2, {"weights": torch.ones(2)}
@@ -176,6 +221,25 @@ def test_cache_of_a_loss_is_restored_together_with_its_key(monkeypatch):
     monkeypatch.setattr(RegressionTask, "compute_loss", compute_loss)
     result = run_evaluation([[[1, 2, 3, 4], [1] * 4], [[5, 6], [1, 1]]])
     assert [x.metrics.get("loss") for x in (result, *result.clients)] == [21, 10, 11]
+
+
+def test_probes_add_no_penalty_to_the_loss_of_the_next_batch(monkeypatch):
+    def build_server_model(self):
+        def record_penalty(_, __, outputs):
+            self.penalties.append(outputs.mean())
+            return outputs, outputs
+
+        self.server, self.penalties = Server(), []
+        self.server.register_forward_hook(record_penalty)
+        return self.server
+
+    def compute_loss(self, *_):
+        penalties, self.penalties = self.penalties, []
+        return sum(penalties)
+
+    monkeypatch.setattr(RegressionTask, "build_server_model", build_server_model)
+    monkeypatch.setattr(RegressionTask, "compute_loss", compute_loss)
+    assert run_evaluation([[[1, 2, 3, 4], [1] * 4], [[5, 6], [1, 1]]]).metrics["loss"] == 3.5
 
 
 def test_loss_may_replace_the_list_to_which_the_forward_pass_appends(monkeypatch):
@@ -202,3 +266,28 @@ def test_model_that_observes_its_inputs_gives_equal_metrics_in_any_reply_order(m
     monkeypatch.setattr(Server, "forward", run_forward_pass)
     client_rows = [[[1, 2], [1, 1]], [[5, 6], [1, 1]]]
     assert run_evaluation(client_rows).metrics == run_evaluation(client_rows[::-1]).metrics
+
+
+@pytest.mark.parametrize(
+    "count_length",
+    [
+        1,
+        pytest.param(
+            2**15,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="only its version is compared"
+            ),
+        ),
+    ],
+)
+def test_loss_may_write_to_a_buffer_through_its_data(monkeypatch, count_length):
+    def build_server_model(self):
+        self.server = Server()
+        self.server.register_buffer("call_count", torch.zeros(count_length))
+        return self.server
+
+    monkeypatch.setattr(RegressionTask, "build_server_model", build_server_model)
+    monkeypatch.setattr(
+        RegressionTask, "compute_loss", lambda self, *_: self.server.call_count.data.add_(1)[0]
+    )
+    assert run_evaluation([[[1, 2, 3, 4], [1] * 4], [[5, 6], [1, 1]]]).metrics["loss"] == 1

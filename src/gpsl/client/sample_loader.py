@@ -28,7 +28,7 @@ logger = logging.getLogger(__name__)
 FURTHER_PAIR_COUNT = 4
 """Whether a model mixes two samples may depend on them, as on their lengths."""
 ROUNDING_TOLERANCE = 1e-5
-"""Relative to the largest magnitude of a tensor."""
+"""Relative to each value, and to the median nonzero magnitude of its tensor."""
 PROBE_ROW_COUNT = 32
 MIN_ROWS_FOR_OUTAGE = 4
 """If no probe of a dataset with this many rows is readable, the cause is taken to be the dataset."""
@@ -244,8 +244,9 @@ def _are_close(first: list[torch.Tensor], second: list[torch.Tensor]) -> bool:
             return True
         if not x.is_floating_point():
             return False
-        tolerance = ROUNDING_TOLERANCE * float(x.double().nan_to_num(0, 0, 0).abs().max())
-        return torch.allclose(x.double(), y.double(), 0, tolerance, equal_nan=True)
+        magnitudes = x.double().nan_to_num(0, 0, 0).abs()
+        tolerance = ROUNDING_TOLERANCE * float(magnitudes[magnitudes > 0].median().nan_to_num())
+        return torch.allclose(x.double(), y.double(), ROUNDING_TOLERANCE, tolerance, equal_nan=True)
 
     return len(first) == len(second) and all(map(is_close, first, second))
 

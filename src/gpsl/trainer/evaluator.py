@@ -30,7 +30,7 @@ from gpsl.model.loading import (
     load_task,
 )
 from gpsl.model.module_state import load_model_state
-from gpsl.model.namespaces import list_model_namespaces, list_namespaces
+from gpsl.model.namespaces import Namespace, list_model_namespaces, list_namespaces
 from gpsl.model.precision import select_precision
 from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import seed_generators
@@ -227,7 +227,8 @@ class Evaluator:
         _set_modes(modes)
         model_namespaces = list_model_namespaces(self._model, self._task)
         task_namespaces = list_namespaces({"": self._task}, self._task, self._halves)
-        self._loss_writes = LossWrites([*model_namespaces.values(), *task_namespaces.values()])
+        buffers = [Namespace(m._buffers) for m in self._model.modules() if isinstance(m._buffers, dict)]
+        self._loss_writes = LossWrites([*model_namespaces.values(), *task_namespaces.values(), *buffers])
         set_trainer_threads(thread_count, self._device)  # The Task's constructor may set another count.
         weights = WeightsCodec(client_model).encode_weights(trees["client"].get("average"))
         return memoryview(weights), paired_client.get("version")
@@ -532,6 +533,8 @@ class Evaluator:
 
     def _compute_loss(self, batches: list[_Batch]) -> float:
         defined = [batch for batch in batches if not math.isnan(batch.loss)]
+        if defined and self._needs_single_pass and self._loss_writes.has_pending_writes:
+            return defined[0].loss  # Another call would undo what the pass has stored for `compute_metrics`.
         is_by_batch = bool(defined and (_has_varying_batch_value(batches) or self._has_auxiliary_loss()))
         self._load_variables()
         self._seed_generators("metrics")

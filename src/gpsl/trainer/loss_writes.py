@@ -9,25 +9,47 @@ from collections import deque
 from collections.abc import Iterable, Iterator, MutableMapping
 from typing import Any
 
+import numpy as np
 import torch
 
 from gpsl.model.attributes import overwrite_value
-from gpsl.model.namespaces import Namespace
+from gpsl.model.change_guard import MAX_COPIED_BYTES
+from gpsl.model.namespaces import Namespace, is_plain_data
 from gpsl.model.object_kinds import MAX_SEARCHED_ITEMS
+from gpsl.model.tensors import encode_tensor
 
 MAX_CONTAINER_DEPTH = 3
+MAX_NESTED_ITEMS = 4096
+"""Of an attribute with more items, such as a partition, only the outer container is compared."""
 MAX_TENSOR_BYTES = 2**27
 
 
 class _TensorContent:
     def __init__(self, tensor: torch.Tensor) -> None:
-        self.value, self._version = tensor, tensor._version
+        self.value = tensor
+        self._state = self._read_state()
+
+    def _read_state(self) -> tuple[int, bytes]:
+        """A write through `data` does not change the version."""
+        is_small = self.value.is_cpu and self.value.nbytes <= MAX_COPIED_BYTES
+        return self.value._version, bytes(encode_tensor(self.value)) if is_small else b""
 
     def has_changed(self) -> bool:
-        return bool(self.value._version != self._version)
+        return self._read_state() != self._state
 
     def copy_content(self) -> torch.Tensor:
         return self.value.detach().clone()
+
+
+class _ArrayContent:
+    def __init__(self, array: Any) -> None:
+        self.value, self._bytes = array, array.tobytes()
+
+    def has_changed(self) -> bool:
+        return bool(self.value.tobytes() != self._bytes)
+
+    def copy_content(self) -> Any:
+        return self.value.copy()
 
 
 class _ContainerContent:
@@ -45,9 +67,9 @@ class _ContainerContent:
 class _Attribute:
     """The present value of an attribute, with the containers and tensors in it."""
 
-    def __init__(self, values: MutableMapping[str, Any], name: str) -> None:
+    def __init__(self, values: MutableMapping[str, Any], name: str, depth: int = 0) -> None:
         self.values, self.name, self.value = values, name, values.get(name)
-        self.contents = list(_iterate_contents(self.value))
+        self.contents = list(_iterate_contents(self.value, depth))
 
     def has_changed(self) -> bool:
         return self.values.get(self.name) is not self.value or any(x.has_changed() for x in self.contents)
@@ -55,7 +77,8 @@ class _Attribute:
 
 class _CommittedAttribute(_Attribute):
     def __init__(self, values: MutableMapping[str, Any], name: str) -> None:
-        super().__init__(values, name)
+        self.depth = MAX_CONTAINER_DEPTH if _has_many_items(values.get(name)) else 0
+        super().__init__(values, name, self.depth)
         self._copies = [content.copy_content() for content in self.contents]
 
     def restore_value(self) -> None:
@@ -77,31 +100,51 @@ class LossWrites:
             for name, _ in namespace.list_items()
         ]
         self._written: list[_CommittedAttribute] = []
+        self.has_pending_writes = False
 
     @contextlib.contextmanager
     def record_writes(self) -> Iterator[None]:
         """The writes stay until the next call or `undo_writes`, because `compute_metrics` may report them."""
-        self.undo_writes()
-        pairs = [(attribute, _Attribute(attribute.values, attribute.name)) for attribute in self._attributes]
+        if self.has_pending_writes:
+            self.undo_writes()
+        pairs = [(x, _Attribute(x.values, x.name, x.depth)) for x in self._attributes]
         try:
             yield
         finally:
             self._written = [attribute for attribute, before in pairs if before.has_changed()]
+            self.has_pending_writes = bool(self._written)
 
     def undo_writes(self) -> None:
-        while self._written:
-            self._written.pop().restore_value()
+        """Each call restores again, because no loss consumes what a probe's forward pass has appended."""
+        self.has_pending_writes = False
+        for attribute in reversed(self._written):
+            attribute.restore_value()
 
 
-def _iterate_contents(value: Any, depth: int = 0) -> Iterator[_TensorContent | _ContainerContent]:
-    if type(value) is torch.Tensor:
-        if value.layout == torch.strided and not value.is_inference() and value.nbytes <= MAX_TENSOR_BYTES:
+def _iterate_contents(
+    value: Any, depth: int = 0
+) -> Iterator[_TensorContent | _ArrayContent | _ContainerContent]:
+    if type(value) is np.ndarray:
+        if is_plain_data(value) and value.nbytes <= MAX_COPIED_BYTES:
+            yield _ArrayContent(value)
+    elif type(value) is torch.Tensor:
+        if is_plain_data(value) and not value.is_inference() and value.nbytes <= MAX_TENSOR_BYTES:
             yield _TensorContent(value)
     elif isinstance(value, dict | list | set | deque | tuple) and len(value) <= MAX_SEARCHED_ITEMS:
         if not isinstance(value, tuple):
             yield _ContainerContent(value)
         for item in _list_items(value) if depth < MAX_CONTAINER_DEPTH else ():
             yield from _iterate_contents(item, depth + 1)
+
+
+def _has_many_items(value: Any) -> bool:
+    items = [value]
+    for item in items:
+        if isinstance(item, dict | list | set | deque | tuple) and len(item) <= MAX_SEARCHED_ITEMS:
+            items += _list_items(item)
+        if len(items) > MAX_NESTED_ITEMS:
+            return True
+    return False
 
 
 def _list_items(container: Any) -> list[Any]:
