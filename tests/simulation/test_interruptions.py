@@ -81,3 +81,13 @@ def test_full_disks_without_a_writing_majority_end_the_wait_for_a_commit(
             asyncio.run(waiting)
     else:
         assert asyncio.run(waiting) is finished.run
+
+
+def test_full_disk_before_the_first_step_keeps_its_diagnosis(monkeypatch):
+    monkeypatch.setattr(launcher, "LocalCluster", lambda *_: Mock(failure=asyncio.Future()))
+    monkeypatch.setattr(launcher, "FaultInjector", lambda *_: Mock(fired_count=0, recoveries=set()))
+    simulation = Mock(is_resumed=False, has_observed_step=False)
+    simulation._drive_run = AsyncMock(side_effect=GpslError("No space left on device"))
+    simulation.directory.mark_replaceable.side_effect = OSError
+    with pytest.raises(GpslError, match="No space left"):
+        asyncio.run(launcher._Launcher.run(simulation))

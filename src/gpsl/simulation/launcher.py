@@ -155,7 +155,8 @@ class _Launcher:
         except GpslError as error:
             has_step = self.has_observed_step or injector.fired_count > 0
             if not (self.is_resumed or has_step or error is interruption):
-                self.directory.mark_replaceable()
+                with contextlib.suppress(OSError):  # A full disk may be the cause of `error`.
+                    self.directory.mark_replaceable()
             raise
         finally:
             tasks += injector.recoveries
