@@ -267,24 +267,35 @@ class CheckedDatasets:
     def _check_content(
         self, training: Dataset[Any], validation: Dataset[Any], saved: _Split
     ) -> tuple[Signature, Signature]:
-        """Refuse moved samples that lack stable ids. Return the signatures to store."""
+        """Refuse moved samples whose ids are missing or have changed. Return the signatures to store."""
         training_reader = self._open_reader(_apply_validation_transform(training, validation))
         validation_reader = self._open_reader(validation)
         signature, validation_signature = map(compute_signature, (training_reader, validation_reader))
         if not validation_signature.fingerprints:  # The validation data may return.
             validation_signature = saved.validation_signature
-        if (
-            validation_signature != saved.validation_signature
-            and not (self._has_stable_ids(training) and self._has_stable_ids(validation))
-            and (
-                (
-                    signature != saved.training_signature
-                    and _has_moved_samples(saved.validation_signature, validation_reader, training_reader)
+        if validation_signature != saved.validation_signature:
+            training_candidates, validation_candidates = training_reader, validation_reader
+            if self._has_stable_ids(training) and self._has_stable_ids(validation):
+                training_rows, validation_rows = (_list_keys(self._source, d) for d in (training, validation))
+                training_candidates = _select_renaming_candidates(
+                    training_reader,
+                    training_rows,
+                    saved.training_keys,
+                    validation_rows,
+                    saved.validation_keys,
                 )
-                or _has_moved_samples(saved.training_signature, training_reader, validation_reader)
-            )
-        ):
-            raise SplitChangedError
+                validation_candidates = _select_renaming_candidates(
+                    validation_reader,
+                    validation_rows,
+                    saved.validation_keys,
+                    training_rows,
+                    saved.training_keys,
+                )
+            if (
+                signature != saved.training_signature
+                and _has_moved_samples(saved.validation_signature, validation_reader, training_candidates)
+            ) or _has_moved_samples(saved.training_signature, training_reader, validation_candidates):
+                raise SplitChangedError
         return signature if signature.fingerprints else saved.training_signature, validation_signature
 
     def _has_stable_ids(self, dataset: Dataset[Any]) -> bool:
@@ -295,7 +306,9 @@ class CheckedDatasets:
         return False
 
     def _open_reader(self, dataset: Dataset[Any]) -> RowReader:
-        return RowReader(dataset, self._source.engine)
+        reader = RowReader(dataset, self._source.engine)
+        reader.on_load = self._source.on_load
+        return reader
 
 
 def find_shared_samples(
@@ -333,8 +346,26 @@ def _list_keys(source: DatasetSource, dataset: Dataset[Any]) -> dict[str, int]:
     return {}
 
 
+def _select_renaming_candidates(
+    reader: RowReader,
+    row_by_key: dict[str, int],
+    saved_keys: frozenset[str],
+    other_keys: Collection[str],
+    saved_other_keys: frozenset[str],
+) -> RowReader:
+    """Return the rows of `reader` with new ids, or no rows if the other dataset has lost no id."""
+    rows = []
+    if saved_other_keys.difference(other_keys):
+        rows = [row for key, row in row_by_key.items() if key not in saved_keys and key not in other_keys]
+    candidates = RowReader(Subset(reader.dataset, rows), reader.engine)
+    candidates.on_load = reader.on_load
+    return candidates
+
+
 def _has_moved_samples(saved: Signature, own_reader: RowReader, other_reader: RowReader) -> bool:
     """Return whether samples of `saved` have left their own dataset, and are in the other one."""
+    if other_reader.row_count < MIN_MOVED_SAMPLES:
+        return False
     missing = dict(saved.fingerprints)
     for reader in (own_reader, other_reader):
         if len(searched := missing) < MIN_MOVED_SAMPLES:
