@@ -1,9 +1,15 @@
 """A sample keeps its role although its id differs between the datasets, or changes during the run."""
 
+import shutil
+
 import pytest
+import torch
+from torch.utils.data import ConcatDataset
 
 import gpsl
+from gpsl.client.validation_split import SPLITS_DIRECTORY_NAME
 from gpsl.errors import DataError
+from tests.cli.image_task import load_images, write_clinic, write_labels
 from tests.client.test_sample_identity import NumberedSamples, open_epoch
 from tests.client.test_worker import run_validation, start_worker
 
@@ -28,8 +34,8 @@ def commit_split(directory, training, validation):
 
 def assert_split_accepted(directory, allocation, training, validation):
     worker = start_split_worker(directory, training, validation)
-    assert run_validation(worker).total_rows == len(validation)
     assert open_epoch(worker, 1, allocation).sample_count == len(training)
+    assert run_validation(worker).total_rows == len(validation)
 
 
 def assert_split_refused(directory, allocation, training, validation):
@@ -69,3 +75,73 @@ def test_renamed_samples_can_move_to_validation_before_their_list_commits(tmp_pa
         worker = start_split_worker(tmp_path, create_samples(range(training_count)), validation)
         assert open_epoch(worker, 0).sample_count == training_count
     assert run_validation(worker).total_rows == 30
+
+
+def concatenate_with_archive(numbers):
+    return create_samples(numbers) + create_samples(range(200, 700))
+
+
+@pytest.mark.parametrize("layout", ["flat", "nested", "concatenated_validation"])
+@pytest.mark.parametrize("training_count", [79, 81])
+def test_sample_cannot_move_into_or_out_of_a_concat_dataset(tmp_path, layout, training_count):
+    def create_split(count):
+        training, validation = concatenate_with_archive(range(count)), create_samples(range(count, 100))
+        if layout == "nested":
+            training += create_samples(range(700, 710))
+        if layout == "concatenated_validation":
+            validation = create_samples(range(700, 710)) + validation
+        return training, validation
+
+    allocation = commit_split(tmp_path, *create_split(80))
+    assert_split_refused(tmp_path, allocation, *create_split(training_count))
+    assert_split_accepted(tmp_path, allocation, *create_split(80))
+
+
+def test_overlap_with_a_concat_dataset_is_refused_until_it_is_removed(tmp_path):
+    training, validation = concatenate_with_archive(range(80)), create_samples(range(75, 100))
+    allocation = commit_split(tmp_path, training, validation)
+    with pytest.raises(DataError, match="5 samples are in its training data too"):
+        run_validation(start_split_worker(tmp_path, training, validation))
+    assert_split_refused(tmp_path, allocation, concatenate_with_archive(range(75)), validation)
+    assert_split_accepted(tmp_path, allocation, training, create_samples(range(80, 100)))
+
+
+def test_augmentation_does_not_hide_a_file_that_a_concat_dataset_shares(tmp_path):
+    rows = write_clinic(tmp_path, 24, 1, seed=0)
+    for name, selected_rows in (("labels", rows[:8]), ("archive", rows[8:17]), ("validation", rows[16:])):
+        write_labels(tmp_path / f"{name}.csv", selected_rows)
+    training = load_images(tmp_path, "labels.csv") + load_images(tmp_path, "archive.csv")
+    training.datasets[1].transform = torch.rand_like
+    with pytest.raises(DataError, match="1 samples are in its training data too"):
+        run_validation(start_split_worker(tmp_path, training, load_images(tmp_path, "validation.csv")))
+
+
+@pytest.mark.parametrize("is_state_lost", [False, True])
+def test_restored_concat_dataset_is_accepted_after_one_with_validation_samples(tmp_path, is_state_lost):
+    training, validation = concatenate_with_archive(range(80)), create_samples(range(80, 100))
+    allocation = commit_split(tmp_path, training, validation)
+    if is_state_lost:
+        shutil.rmtree(tmp_path / SPLITS_DIRECTORY_NAME)
+    worker = start_split_worker(tmp_path, concatenate_with_archive(range(100)), validation)
+    worker.check_allocation(allocation)
+    open_epoch(worker, 1, allocation)
+    assert_split_accepted(tmp_path, allocation, training, validation)
+
+
+def test_independently_numbered_parts_can_grow_and_shrink(tmp_path):
+    def create_training_dataset(count):
+        return ConcatDataset([create_samples(range(start, start + count)) for start in (0, 1000)])
+
+    allocation = commit_split(tmp_path, create_training_dataset(25), create_samples(range(2000, 2020)))
+    assert_split_accepted(
+        tmp_path, allocation, create_training_dataset(22), create_samples(range(2000, 2025))
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="one id names several samples")
+def test_sample_of_independently_numbered_parts_cannot_move(tmp_path):
+    def create_split(count):
+        training = create_samples(range(count)) + create_samples(range(1000, 1500))
+        return training, create_samples(range(count, 100))
+
+    assert_split_refused(tmp_path, commit_split(tmp_path, *create_split(80)), *create_split(75))

@@ -161,7 +161,7 @@ def _check_client(bundle: "Bundle", settings: "RunSettings", data_dir: Path | No
                 print_lines(f"note: validation labels have type {other.label}, which all clients must share")
     if dataset is not None and (shared_keys := find_shared_samples(datasets, training_dataset, dataset)):
         problems.append(
-            f"{len(shared_keys)} validation samples are training samples too, such as {shared_keys[0]}"
+            f"{len(shared_keys)} validation samples are training samples too, such as {min(shared_keys)}"
         )
     if not (training.loader.row_count or (validation and validation.loader.row_count)):
         problems.append("the client has no samples")

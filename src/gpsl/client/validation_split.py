@@ -9,7 +9,8 @@ import contextlib
 import copy
 import itertools
 import math
-from collections.abc import Collection, Sized
+import re
+from collections.abc import Collection, Iterable, Sized
 from pathlib import Path
 from typing import Any, Literal, cast
 
@@ -34,11 +35,13 @@ from gpsl.client.sample_similarity import are_same_samples
 from gpsl.client.state_file import StateFile
 from gpsl.errors import DataError, TaskError
 from gpsl.ledger.commands import Allocation
+from gpsl.model.task import find_sample_ids
 
 MIN_MOVED_SAMPLES = 2
 """A single sample whose content appears in the other dataset may be a duplicate."""
 SIGNIFICANCE_LEVEL = 1e-3
 SPLITS_DIRECTORY_NAME = "validation-splits"
+_PART_INDEX_PATTERN = re.compile(r"\d+/")
 
 
 class SplitChangedError(TaskError, DataError):
@@ -236,18 +239,19 @@ class CheckedDatasets:
         has_moved = training_keys & saved.validation_keys or validation_keys & saved.training_keys
         if has_moved or (any(sizes) and any(saved.permutation_sizes) and sizes != saved.permutation_sizes):
             raise SplitChangedError
+        _check_part_ids(training, all_training_keys, validation, all_validation_keys, saved)
         training_signature, validation_signature = self._check_content(training, validation, saved)
         exclusive_keys = frozenset[str]()
         if saved.training_keys and saved.validation_keys:  # Row numbers as ids leave one of them empty.
             exclusive_keys = saved.training_keys | saved.validation_keys
         shared_keys = find_shared_samples(self._source, training, validation, exclusive_keys)
-        training_keys |= set(shared_keys).intersection(
-            shared_keys if trained_keys is None else used_ids.union(trained_keys)
-        )
+        training_keys |= shared_keys.keys()
+        if trained_keys is not None:
+            training_keys -= shared_keys.keys() - used_ids.union(trained_keys)
         split = _Split(
             2,
             saved.training_keys.union(training_keys) if is_trained else saved.training_keys,
-            (saved.validation_keys | validation_keys).difference(all_training_keys),
+            (saved.validation_keys | validation_keys).difference(all_training_keys, shared_keys.values()),
             sizes if any(sizes) else saved.permutation_sizes,
             training_signature if is_trained else saved.training_signature,
             validation_signature,
@@ -262,7 +266,7 @@ class CheckedDatasets:
             )
         if split != (stored or empty) and (is_trained or not shared_keys):
             self._file.write_value(split)
-        return shared_keys
+        return list(shared_keys)
 
     def _check_content(
         self, training: Dataset[Any], validation: Dataset[Any], saved: _Split
@@ -316,16 +320,43 @@ def find_shared_samples(
     training: Dataset[Any],
     validation: Dataset[Any],
     exclusive_keys: frozenset[str] = frozenset(),
-) -> list[str]:
-    """A key in both datasets names one sample if they have one directory, or if the content is similar.
+) -> dict[str, str]:
+    """Map the training key of each sample that is in both datasets to its validation key.
 
+    A key in both datasets names one sample if they have one directory, or if the content is similar.
     `exclusive_keys` were in only one of the datasets earlier in the run. For them, equal labels suffice.
     """
     training_rows, validation_rows = _list_keys(source, training), _list_keys(source, validation)
+    if keys := _find_shared_keys(
+        source, training, training_rows, validation, validation_rows, exclusive_keys
+    ):
+        return {key: key for key in keys}
+    training_ids = _strip_part_indices(training_rows, _list_concat_prefixes(training, training_rows))
+    validation_ids = _strip_part_indices(validation_rows, _list_concat_prefixes(validation, validation_rows))
+    if (
+        (training_ids.keys() == training_rows.keys() and validation_ids.keys() == validation_rows.keys())
+        # An id that several parts have does not identify a sample.
+        or len(training_ids) + len(validation_ids) < len(training_rows) + len(validation_rows)
+    ):
+        return {}
+    training_rows = {id_: training_rows[key] for id_, key in training_ids.items()}
+    validation_rows = {id_: validation_rows[key] for id_, key in validation_ids.items()}
+    ids = _find_shared_keys(source, training, training_rows, validation, validation_rows, frozenset())
+    return {training_ids[id_]: validation_ids[id_] for id_ in ids}
+
+
+def _find_shared_keys(
+    source: DatasetSource,
+    training: Dataset[Any],
+    training_rows: dict[str, int],
+    validation: Dataset[Any],
+    validation_rows: dict[str, int],
+    exclusive_keys: frozenset[str],
+) -> list[str]:
     if not (shared_keys := sorted(training_rows.keys() & validation_rows.keys())):
         return []
-    directory, other = (getattr(_list_layers(d)[-1], "directory", None) for d in (training, validation))
-    if isinstance(directory, Path):
+    directory, other = map(_find_directory, (training, validation))
+    if directory:
         if directory != other:
             exclusive_keys = frozenset()
         elif (directory / shared_keys[0]).is_file():
@@ -334,6 +365,64 @@ def find_shared_samples(
     labels_suffice = len(shared_keys) >= MIN_MOVED_SAMPLES and exclusive_keys.issuperset(shared_keys)
     readers = RowReader(training, source.engine), RowReader(validation, source.engine)
     return shared_keys if are_same_samples(*readers, row_pairs, labels_suffice) else []
+
+
+def _find_directory(dataset: Dataset[Any]) -> Path | None:
+    """Return the `directory` of an `ImageDataset`, or the one that all parts of a `ConcatDataset` share."""
+    base = _list_layers(dataset)[-1]
+    if isinstance(directory := getattr(base, "directory", None), Path):
+        return directory
+    directories = set(map(_find_directory, base.datasets)) if type(base) is ConcatDataset else set()
+    return directories.pop() if len(directories) == 1 else None
+
+
+def _check_part_ids(
+    training: Dataset[Any],
+    training_keys: Collection[str],
+    validation: Dataset[Any],
+    validation_keys: Collection[str],
+    saved: _Split,
+) -> None:
+    """Refuse a moved sample whose keys differ only in the part indices of a `ConcatDataset`."""
+    training_prefixes = _list_concat_prefixes(training, training_keys)
+    validation_prefixes = _list_concat_prefixes(validation, validation_keys)
+    if not (training_prefixes or validation_prefixes):
+        return
+    training_ids, saved_training_ids = (
+        _strip_part_indices(keys, training_prefixes).keys() for keys in (training_keys, saved.training_keys)
+    )
+    validation_ids, saved_validation_ids = (
+        _strip_part_indices(keys, validation_prefixes).keys()
+        for keys in (validation_keys, saved.validation_keys)
+    )
+    if not saved_training_ids.isdisjoint(saved_validation_ids):
+        return  # The parts number their samples independently.
+    if (training_ids - validation_ids) & saved_validation_ids or (
+        validation_ids - training_ids
+    ) & saved_training_ids:
+        raise SplitChangedError
+
+
+def _list_concat_prefixes(dataset: Dataset[Any], keys: Collection[str] = ()) -> set[str]:
+    """Return the key prefixes that a part index follows, unless the Task has chosen `keys` itself."""
+    base = _list_layers(dataset)[-1]
+    if type(base) is not ConcatDataset or hasattr(base, "sample_ids"):
+        return set()
+    if keys and not set(keys).issubset(find_sample_ids(base) or ()):
+        return set()
+    parts = enumerate(base.datasets)
+    return {"", *(f"{index}/{prefix}" for index, part in parts for prefix in _list_concat_prefixes(part))}
+
+
+def _strip_part_indices(keys: Iterable[str], concat_prefixes: set[str]) -> dict[str, str]:
+    """Map the id that each sample has within its part to its key."""
+    key_by_id = {}
+    for key in keys:
+        offset = 0
+        while key[:offset] in concat_prefixes and (match := _PART_INDEX_PATTERN.match(key, offset)):
+            offset = match.end()
+        key_by_id[key[offset:]] = key
+    return key_by_id
 
 
 def _list_keys(source: DatasetSource, dataset: Dataset[Any]) -> dict[str, int]:

@@ -1,0 +1,16 @@
+# The ids of a `ConcatDataset` hid moved samples
+
+**Case:** `clients_moved_images_validated` (`concat`), found by an independent test of the clients. Also in 0.3.0.
+
+**Symptom.** Training concatenated two labels files. 5 trained rows moved to `validation.csv`, and were validated on. An overlap from the start passed too.
+
+**Cause.** A `ConcatDataset` prefixes each id with its part's index, so `0/images/x` never matched `images/x`.
+
+**Fix.** Both checks also compare the ids without those indices. The stored keys are unchanged.
+Parts may number their samples independently, so that comparison is skipped for a move if both datasets have had one id, and for an overlap if two parts of a dataset have one.
+
+**Tests.** `test_sample_cannot_move_into_or_out_of_a_concat_dataset`, `test_overlap_with_a_concat_dataset_is_refused_until_it_is_removed`.
+**Cost.** A few more passes over the ids in each check.
+
+**Open.** With independent numbering, an id without its index names several samples, so only the 17 fingerprints can show a move.
+Comparing those ids anyway refuses valid data (`test_independently_numbered_parts_can_grow_and_shrink`). Test: `test_sample_of_independently_numbered_parts_cannot_move`.
