@@ -7,6 +7,7 @@ import torch
 from torch.utils.data import ConcatDataset
 
 import gpsl
+from gpsl.client.sample_list import SAMPLE_LISTS_DIRECTORY_NAME
 from gpsl.client.validation_split import SPLITS_DIRECTORY_NAME
 from gpsl.errors import DataError
 from tests.cli.image_task import load_images, write_clinic, write_labels
@@ -145,3 +146,18 @@ def test_sample_of_independently_numbered_parts_cannot_move(tmp_path):
         return training, create_samples(range(count, 100))
 
     assert_split_refused(tmp_path, commit_split(tmp_path, *create_split(80)), *create_split(75))
+
+
+def test_training_can_shrink_while_validation_grows(tmp_path):
+    allocation = commit_split(tmp_path, create_samples(range(80)), create_samples(range(80, 100)))
+    assert_split_accepted(tmp_path, allocation, create_samples(range(75)), create_samples(range(80, 105)))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only 17 fingerprints are stored")
+def test_few_renamed_samples_cannot_move_to_validation(tmp_path):
+    allocation = commit_split(
+        tmp_path, create_samples(range(80)), create_samples(range(80, 100), "validation/")
+    )
+    training = create_samples([*range(30), *range(35, 80)])
+    validation = create_samples([*range(30, 35), *range(80, 100)], "validation/")
+    assert_split_refused(tmp_path, allocation, training, validation)
