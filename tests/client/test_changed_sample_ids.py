@@ -161,3 +161,26 @@ def test_few_renamed_samples_cannot_move_to_validation(tmp_path):
     training = create_samples([*range(30), *range(35, 80)])
     validation = create_samples([*range(30, 35), *range(80, 100)], "validation/")
     assert_split_refused(tmp_path, allocation, training, validation)
+
+
+def delete_split_and_sample_lists(directory):
+    for name in (SPLITS_DIRECTORY_NAME, SAMPLE_LISTS_DIRECTORY_NAME):
+        shutil.rmtree(directory / name)
+
+
+@pytest.mark.parametrize("training_count", [75, 85])
+def test_training_can_shrink_or_grow_after_a_state_loss(tmp_path, training_count):
+    validation = create_samples(range(100, 120))
+    allocation = commit_split(tmp_path, create_samples(range(80)), validation)
+    delete_split_and_sample_lists(tmp_path)
+    assert_split_accepted(tmp_path, allocation, create_samples(range(training_count)), validation)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a digest of the ids is left")
+def test_samples_cannot_move_to_validation_during_a_state_loss(tmp_path):
+    allocation = commit_split(tmp_path, create_samples(range(80)), create_samples(range(80, 100)))
+    delete_split_and_sample_lists(tmp_path)
+    worker = start_split_worker(tmp_path, create_samples(range(75)), create_samples(range(75, 100)))
+    with pytest.raises(DataError, match="samples moved between"):
+        open_epoch(worker, 1, allocation)
+        run_validation(worker)
