@@ -184,3 +184,24 @@ def test_samples_cannot_move_to_validation_during_a_state_loss(tmp_path):
     with pytest.raises(DataError, match="samples moved between"):
         open_epoch(worker, 1, allocation)
         run_validation(worker)
+
+
+def test_sample_cannot_move_between_independently_numbered_datasets(tmp_path):
+    allocation = commit_split(tmp_path, create_samples(range(80)), create_samples(range(1000, 1020)))
+    training = create_samples([*range(23), *range(24, 80)])
+    assert_split_refused(tmp_path, allocation, training, create_samples([*range(1000, 1020), 23]))
+
+
+@pytest.mark.xfail(strict=True, raises=DataError, reason="the ids equal those after a move")
+def test_validation_can_reuse_the_id_of_a_removed_training_sample(tmp_path):
+    allocation = commit_split(tmp_path, create_samples(range(80)), create_samples(range(1000, 1020)))
+    training = create_samples([*range(23), *range(24, 80)])
+    assert_split_accepted(tmp_path, allocation, training, create_samples([*range(1000, 1020), 1023]))
+
+
+def test_validation_can_rename_a_sample_with_the_id_of_a_removed_training_sample(tmp_path):
+    allocation = commit_split(tmp_path, create_samples(range(80)), create_samples(range(1000, 1020)))
+    training = create_samples([*range(23), *range(24, 80)])
+    validation = create_samples([*range(1000, 1020), 1023])
+    validation.sample_ids[-1] = "images/validation-0023"
+    assert_split_accepted(tmp_path, allocation, training, validation)
