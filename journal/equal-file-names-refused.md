@@ -1,6 +1,6 @@
 # Open: an equal file name counts as a moved sample
 
-**Case:** `clients_equal_file_names_refused`, found by an independent test of the clients. Also in 0.3.0.
+**Case:** `clients_equal_file_names_refused`, found by an independent test of the clients. Also in 0.3.0, except for the parts of a `ConcatDataset`.
 
 **Symptom.** `train/` and `validation/` numbered their files independently. Training removed `0023.png`, and validation gained another image of that name.
 The client reported moved samples, and the drop guard held the run.

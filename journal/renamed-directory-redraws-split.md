@@ -11,4 +11,8 @@ Rejected: searching all rows, which would refuse a clinic that removes duplicate
 
 **Test.** `test_renaming_that_redraws_split_dataset_is_refused_until_it_is_undone`. The next three tests cover changes that stay valid.
 
-**Cost.** After such a change, up to 4,096 sample loads for each search, within a tenth of `departure_timeout_s` (at least 6 s). The client reports them as loading progress.
+**Cost.** After a removal together with an addition, up to 4,096 sample loads for each search, within a tenth of `departure_timeout_s` (at least 6 s). The client reports them as loading progress.
+
+An independent check found three defects of that fix, which each have a test. A retention period searched all rows (`retention_search_slow`), and refused 4 of 900 small clients
+with equal samples (`equal_rows_refused`). A transform's own generator hid a renaming (`private_generator_hides_renaming`).
+If at most half of the ids are new, those rows are now searched first, and matches count only without duplicate inputs. So a partial renaming among duplicates is missed.

@@ -205,3 +205,52 @@ def test_validation_can_rename_a_sample_with_the_id_of_a_removed_training_sample
     validation = create_samples([*range(1000, 1020), 1023])
     validation.sample_ids[-1] = "images/validation-0023"
     assert_split_accepted(tmp_path, allocation, training, validation)
+
+
+class PrivatelyAugmentedSamples(NumberedSamples):
+    def __init__(self, prefix):
+        super().__init__(range(100))
+        self.sample_ids, self.generator = create_samples(range(100), prefix).sample_ids, torch.Generator()
+
+    def __getitem__(self, index):
+        inputs, label = super().__getitem__(index)
+        return inputs + torch.rand((), generator=self.generator), label
+
+
+def test_private_generator_does_not_hide_a_renaming(tmp_path):
+    original, renamed = (
+        gpsl.split_dataset(PrivatelyAugmentedSamples(p), 0.2) for p in ("images/", "archive/")
+    )
+    assert_split_refused(tmp_path, commit_split(tmp_path, *original), *renamed)
+
+
+def test_equal_samples_can_leave_validation_while_others_enter_training(tmp_path):
+    training, validation = create_samples(range(90)), create_samples(range(100, 120))
+    training.numbers[-2:] = validation.numbers[:2] = [999, 999]
+    allocation = commit_split(tmp_path, create_samples(range(80)), validation)
+    assert_split_accepted(tmp_path, allocation, training, create_samples(range(102, 120)))
+
+
+def test_renaming_of_the_first_training_samples_is_refused(tmp_path):
+    allocation = commit_split(
+        tmp_path, create_samples(range(80)), create_samples(range(80, 100), "validation/")
+    )
+    validation = create_samples([*range(5), *range(80, 100)], "validation/")
+    assert_split_refused(tmp_path, allocation, create_samples(range(5, 80)), validation)
+
+
+def test_replacing_the_oldest_samples_loads_few_others(tmp_path, monkeypatch):
+    allocation = commit_split(tmp_path, *gpsl.split_dataset(create_samples(range(950)), 0.2))
+    loaded_rows, load_sample = [], NumberedSamples.__getitem__
+    monkeypatch.setattr(
+        NumberedSamples, "__getitem__", lambda self, row: loaded_rows.append(row) or load_sample(self, row)
+    )
+    worker = start_split_worker(tmp_path, *gpsl.split_dataset(create_samples(range(40, 990)), 0.2))
+    open_epoch(worker, 1, allocation)
+    assert len(set(loaded_rows)) < 950 / 2  # The inventory probes rows too.
+
+
+def test_new_part_of_a_split_concat_dataset_can_reuse_removed_ids(tmp_path):
+    allocation = commit_split(tmp_path, *gpsl.split_dataset(ConcatDataset([create_samples(range(300))]), 0.2))
+    extended = create_samples(range(30, 300)) + create_samples(range(1000, 1030))
+    assert_split_accepted(tmp_path, allocation, *gpsl.split_dataset(extended, 0.2))

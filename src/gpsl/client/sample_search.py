@@ -82,6 +82,12 @@ def find_samples(
     return found_rows
 
 
+def has_duplicate_inputs(reader: RowReader) -> bool:
+    rows = draw_rows(range(reader.row_count), MAX_SEARCHED_ROWS)
+    fingerprints = compute_fingerprints(reader, rows, reader.search_timeout_s).values()
+    return len({fingerprint[:_HASH_BYTES] for fingerprint in fingerprints}) < len(fingerprints)
+
+
 def has_same_labels(former: Mapping[int, bytes], current: Mapping[int, bytes]) -> bool:
     """Return whether the rows kept their labels, and a shuffle would almost certainly have changed one."""
     counts = Counter(fingerprint[_HASH_BYTES:] for fingerprint in current.values())

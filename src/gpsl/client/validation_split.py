@@ -29,6 +29,7 @@ from gpsl.client.sample_search import (
     compute_signature,
     estimate_match_probability,
     find_samples,
+    has_duplicate_inputs,
     iterate_nearby_rows,
 )
 from gpsl.client.sample_similarity import are_same_samples
@@ -297,8 +298,12 @@ class CheckedDatasets:
                 )
             if (
                 signature != saved.training_signature
-                and _has_moved_samples(saved.validation_signature, validation_reader, training_candidates)
-            ) or _has_moved_samples(saved.training_signature, training_reader, validation_candidates):
+                and _has_moved_candidates(
+                    saved.validation_signature, validation_reader, training_reader, training_candidates
+                )
+            ) or _has_moved_candidates(
+                saved.training_signature, training_reader, validation_reader, validation_candidates
+            ):
                 raise SplitChangedError
         return signature if signature.fingerprints else saved.training_signature, validation_signature
 
@@ -388,6 +393,9 @@ def _check_part_ids(
     validation_prefixes = _list_concat_prefixes(validation, validation_keys)
     if not (training_prefixes or validation_prefixes):
         return
+    training_base, validation_base = (_list_layers(dataset)[-1] for dataset in (training, validation))
+    if find_sample_ids(training_base) == find_sample_ids(validation_base) and not _find_directory(training):
+        return  # Both are subsets of one `ConcatDataset`, so a sample has the same key in either.
     training_ids, saved_training_ids = (
         _strip_part_indices(keys, training_prefixes).keys() for keys in (training_keys, saved.training_keys)
     )
@@ -446,9 +454,24 @@ def _select_renaming_candidates(
     rows = []
     if saved_other_keys.difference(other_keys):
         rows = [row for key, row in row_by_key.items() if key not in saved_keys and key not in other_keys]
-    candidates = RowReader(Subset(reader.dataset, rows), reader.engine)
-    candidates.on_load = reader.on_load
+    candidates = copy.copy(reader)  # A new reader would seed private generators from other attribute paths.
+    candidates.dataset, candidates.row_count = Subset(reader.dataset, rows), len(rows)
     return candidates
+
+
+def _has_moved_candidates(
+    saved: Signature, own_reader: RowReader, other_reader: RowReader, candidates: RowReader
+) -> bool:
+    """`candidates` are rows of `other_reader`. A minority is usually new data, which may repeat samples."""
+    if 2 * candidates.row_count > other_reader.row_count:
+        return _has_moved_samples(saved, own_reader, candidates)
+    rows = iterate_nearby_rows(saved.fingerprints, saved.row_count, candidates.row_count)
+    return (
+        len(find_samples(saved.fingerprints, candidates, rows, candidates.search_timeout_s))
+        >= MIN_MOVED_SAMPLES
+        and _has_moved_samples(saved, own_reader, candidates)
+        and not any(map(has_duplicate_inputs, (candidates, other_reader)))
+    )
 
 
 def _has_moved_samples(saved: Signature, own_reader: RowReader, other_reader: RowReader) -> bool:
