@@ -12,6 +12,8 @@ A first version restored only numbers and small tensors, which separated a cache
 An independent check found four more defects of that fix, which each have a test: an array was not restored with its total (`partial_loss_restore`),
 nor a write through `data` (`loss_writes_through_data`), a large constant container was searched in every call (`loss_scan_time`, 29 s for 200 clients),
 and a second loss undid what a single pass had stored for the metrics (`metrics_read_training_features`).
+A second check found three more: a dict lost the forward pass's entries (`shared_dict_stale_entry`), a float8 attribute raised (`tensor_kind_refused`),
+and the metrics of 900 clients took 50 s with a deep model (`deep_model_scan_time`). The search now skips a layer's constants and hooks, and ends with the batches if no loss wrote anything.
 
 Rejected: restoring the value from before the call. A loss that clears what the forward pass has accumulated would then see the sum of all batches.
 

@@ -146,6 +146,23 @@ def test_metrics_of_a_single_pass_read_a_dict_to_which_the_loss_writes_too(monke
     assert run_evaluation([[[1, 2, 3, 4], [1] * 4]]).metrics == {"loss": 6.25, "maximum": 4}
 
 
+@pytest.mark.parametrize("initial_entries", [{}, {"scale": 0}])
+def test_loss_keeps_the_dict_entries_of_the_forward_pass(monkeypatch, initial_entries):
+    def build_server_model(self):
+        self.server, self.cache = Server(), dict(initial_entries)
+        self.server.register_forward_hook(lambda module, *_: self.cache.update(scale=2 * module.scale))
+        return self.server
+
+    def compute_loss(self, outputs, _):
+        self.cache["loss"] = self.cache["scale"] * outputs.max()
+        return self.cache["loss"]
+
+    monkeypatch.setattr(RegressionTask, "build_server_model", build_server_model)
+    monkeypatch.setattr(RegressionTask, "compute_loss", compute_loss)
+    monkeypatch.setattr(RegressionTask, "compute_metrics", lambda self, *_: self.cache)
+    assert run_evaluation([[[1, 2, 3, 4], [1] * 4]]).metrics == {"loss": 8, "scale": 2}
+
+
 def test_pooled_metrics_are_computed_without_gradients(monkeypatch):
     def compute_metrics(self, outputs, _):
         return {"scaled": (self.server.scale * outputs).numpy().mean()}
@@ -162,6 +179,16 @@ def test_loss_does_not_search_a_large_nested_attribute(monkeypatch):
     monkeypatch.setattr(loss_writes, "_list_items", list_items := Mock(wraps=loss_writes._list_items))
     run_evaluation([[[1, 3], [1, 1]]])
     assert sum(len(call.args[0]) == 600 for call in list_items.call_args_list) < 200
+
+
+def test_client_metrics_do_not_search_the_attributes_of_a_stateless_loss(monkeypatch):
+    search_counts = []
+    monkeypatch.setattr(loss_writes, "_iterate_contents", search := Mock(wraps=loss_writes._iterate_contents))
+    monkeypatch.setattr(
+        RegressionTask, "compute_metrics", lambda *_: search_counts.append(search.call_count) or {}
+    )
+    run_evaluation([[[1, 3], [1, 1]]] * 3)
+    assert search_counts == search_counts[:1] * 4
 
 
 def test_metric_that_is_none_is_omitted(monkeypatch):
@@ -194,6 +221,16 @@ def test_loss_that_counts_its_calls_starts_from_the_committed_count(
     assert result.metrics == {"loss": 6, "count": 1}
 
 
+@pytest.mark.parametrize("direction", [1, -1])
+def test_output_may_be_none_in_some_batches(monkeypatch, direction):
+    monkeypatch.setattr(Server, "forward", lambda _, x: (x, x[x > 4] if x.max() > 4 else None))
+    monkeypatch.setattr(RegressionTask, "compute_loss", lambda _, outputs, __: outputs[0].mean())
+    monkeypatch.setattr(
+        RegressionTask, "compute_metrics", lambda _, x, __: {"sum": 0 if x[1] is None else x[1].sum()}
+    )
+    assert run_evaluation([[[1, 2, 3, 5, 6, 7][::direction], [1] * 6]]).metrics["sum"] == 18
+
+
 def test_array_of_a_loss_is_restored_together_with_its_total(monkeypatch):
     def initialize_task(self):
         self.total, self.counts = 0, torch.zeros(1).numpy()
@@ -206,6 +243,14 @@ def test_array_of_a_loss_is_restored_together_with_its_total(monkeypatch):
     monkeypatch.setattr(RegressionTask, "__init__", initialize_task)
     monkeypatch.setattr(RegressionTask, "compute_loss", compute_loss)
     assert run_evaluation([[[1, 2, 3, 4], [1] * 4], [[5, 6], [1, 1]]]).metrics["loss"] == 1
+
+
+def test_attribute_may_have_a_dtype_that_numpy_lacks(monkeypatch):
+    def initialize_task(self):
+        self.projection = torch.ones(2).to(torch.float8_e4m3fn)
+
+    monkeypatch.setattr(RegressionTask, "__init__", initialize_task)
+    assert run_evaluation([[[1, 3], [1, 1]]]).metrics["loss"] == 3
 
 
 def test_cache_of_a_loss_is_restored_together_with_its_key(monkeypatch):

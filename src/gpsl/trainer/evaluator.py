@@ -558,6 +558,7 @@ class Evaluator:
         for client in request.missing_clients:  # Their labels may have another type.
             self._rows.pop(client, None)
         clients = sorted(self._rows)
+        self._loss_writes.finish_batches()
         try:
             sample_count, values = self._compute_values(clients)
         except Exception:
@@ -714,6 +715,7 @@ def _convert_output(row_count: int, output: object) -> torch.Tensor | None:
 
 def _concatenate_rows(parts: Sequence[Any]) -> Any:
     def concatenate_values(*values: Any) -> torch.Tensor | None:
+        values = tuple(x for x in values if x is not None) or values  # None may stand for no selected row.
         if isinstance(first := values[0], _BatchValue):
             return _combine_batch_values(values)
         if isinstance(first, _InnerRows):

@@ -22,6 +22,7 @@ MAX_CONTAINER_DEPTH = 3
 MAX_NESTED_ITEMS = 4096
 """Of an attribute with more items, such as a partition, only the outer container is compared."""
 MAX_TENSOR_BYTES = 2**27
+_HOOK_NAMES = frozenset({"_forward_hooks", "_forward_pre_hooks", "_backward_hooks"})
 
 
 class _TensorContent:
@@ -31,8 +32,10 @@ class _TensorContent:
 
     def _read_state(self) -> tuple[int, bytes]:
         """A write through `data` does not change the version."""
-        is_small = self.value.is_cpu and self.value.nbytes <= MAX_COPIED_BYTES
-        return self.value._version, bytes(encode_tensor(self.value)) if is_small else b""
+        if self.value.is_cpu and self.value.nbytes <= MAX_COPIED_BYTES:
+            with contextlib.suppress(TypeError):  # NumPy has no float8 or complex32.
+                return self.value._version, bytes(encode_tensor(self.value))
+        return self.value._version, b""
 
     def has_changed(self) -> bool:
         return self._read_state() != self._state
@@ -70,6 +73,14 @@ class _Attribute:
     def __init__(self, values: MutableMapping[str, Any], name: str, depth: int = 0) -> None:
         self.values, self.name, self.value = values, name, values.get(name)
         self.contents = list(_iterate_contents(self.value, depth))
+        self._entries: list[_Attribute] = []
+        if isinstance(self.value, dict) and self.contents and depth < MAX_CONTAINER_DEPTH:
+            self._entries = [_Attribute(self.value, key, depth + 1) for key in self.value]
+
+    def list_unchanged_entries(self) -> list[tuple[Any, Any, Any]]:
+        if not self.has_changed():
+            return [(self.values, self.name, self.value)]
+        return [x for entry in self._entries for x in entry.list_unchanged_entries()]
 
     def has_changed(self) -> bool:
         return self.values.get(self.name) is not self.value or any(x.has_changed() for x in self.contents)
@@ -98,27 +109,47 @@ class LossWrites:
             for namespace in namespaces
             if not namespace.is_library_object
             for name, _ in namespace.list_items()
+            if not _is_layer_constant(namespace.instance, name)
         ]
         self._written: list[_CommittedAttribute] = []
+        self._unchanged_entries: list[tuple[Any, Any, Any]] = []
+        """Each dict, key and value in `_written` that the last loss left as a forward pass had stored it."""
         self.has_pending_writes = False
+        self._has_any_writes = False
+
+    def finish_batches(self) -> None:
+        """Stop the search if no batch's loss wrote anything. The remaining calls have a fixed order."""
+        if not self._has_any_writes:
+            self._attributes = []
 
     @contextlib.contextmanager
     def record_writes(self) -> Iterator[None]:
         """The writes stay until the next call or `undo_writes`, because `compute_metrics` may report them."""
         if self.has_pending_writes:
             self.undo_writes()
+            for container, key, value in self._unchanged_entries:
+                container[key] = value
         pairs = [(x, _Attribute(x.values, x.name, x.depth)) for x in self._attributes]
         try:
             yield
         finally:
-            self._written = [attribute for attribute, before in pairs if before.has_changed()]
+            pairs = [(attribute, before) for attribute, before in pairs if before.has_changed()]
+            self._written = [attribute for attribute, _ in pairs]
+            self._unchanged_entries = [x for _, before in pairs for x in before.list_unchanged_entries()]
             self.has_pending_writes = bool(self._written)
+            self._has_any_writes |= self.has_pending_writes
 
     def undo_writes(self) -> None:
         """Each call restores again, because no loss consumes what a probe's forward pass has appended."""
         self.has_pending_writes = False
         for attribute in reversed(self._written):
             attribute.restore_value()
+
+
+def _is_layer_constant(instance: object, name: str) -> bool:
+    return isinstance(instance, torch.nn.Module) and (
+        name in _HOOK_NAMES or name in getattr(type(instance), "__constants__", ())
+    )
 
 
 def _iterate_contents(
