@@ -1,4 +1,4 @@
-# A client that corrected a skewed column was refused
+# Open: a client that corrects a skewed column is refused
 
 Case `corrected_unit_is_refused`, found by an independent check of outlier-disables-content-check.md. 0.3.0 has it too.
 
@@ -7,8 +7,7 @@ Case `corrected_unit_is_refused`, found by an independent check of outlier-disab
 
 **Cause.** The allocation held the content probes of the uncorrected data.
 
-**Fix.** For a client with ids, the magnitude of all probed samples decides whether the allocation omits the probes.
+**Attempts, undone.** Omitting the probes whenever the magnitude of all probed samples is too large: a reordered dataset without ids then repeated 235 samples unnoticed, which is worse.
+Omitting them only for a client with ids [had the same effect](row-number-ids-lose-probes.md).
 
-**Test.** tests/client/test_corrected_inputs.py. **Cost.** In such an epoch, only the ids identify that client's data.
-
-**Open.** Without ids the client is still refused. Omitting its probes was tried: a reordered dataset then repeated 235 samples unnoticed, which is worse.
+**Test.** `test_corrected_unit_of_a_skewed_column_is_accepted` (`xfail`).

@@ -6,8 +6,8 @@ Case `row_number_ids_lose_probes`, found by an independent check of [an earlier 
 
 **Cause.** That fix relied on any ids to identify reordered rows.
 
-**Fix.** Ids that equal the row numbers, from 0 or 1, count as none there.
+**Fix.** It is undone. A first attempt exempted ids that equal the row numbers, but `row-7` cannot be told from a stable id (`prefixed_row_ids_lose_probes`).
 
 **Test.** `test_reordered_rows_with_row_numbers_as_ids_are_refused`.
 
-**Cost.** Such a client can be refused after a correction, like one without ids, and as in 0.3.0. The earlier fix's test had such ids, and now has other ones.
+**Cost.** A client with ids can be refused after such a correction, as in 0.3.0.

@@ -73,10 +73,6 @@ class SampleList:
             )
         return cls(sorted(ids), row_count, row_by_id, salt)
 
-    def is_positional(self) -> bool:
-        """Return whether the ids are missing or may be row numbers, which a reordering would not change."""
-        return any(all(id_ == str(row + start) for id_, row in self._row_by_id.items()) for start in (0, 1))
-
     def resolve_digest(self, digest: bytes, sample_count: int, directory: Path) -> "SampleList":
         """Return the list with `digest`, mapped to the rows of the dataset behind this list."""
         if digest == self.digest:

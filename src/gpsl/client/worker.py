@@ -251,7 +251,7 @@ class ClientWorker:
             input_magnitude,
             data.label_magnitude,
             samples.ids is None and set(tail) != {i for i in previous_tail if i < samples.sample_count},
-            probe_magnitude if samples.is_positional() else None,  # Other ids identify reordered rows.
+            probe_magnitude,
         )
 
     def check_allocation(self, allocation: Allocation) -> None:
