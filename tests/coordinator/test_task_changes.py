@@ -114,3 +114,25 @@ def test_other_code_is_no_problem_without_any_validation():
     replica = restart_finished_replica(3, task_digest="new", has_validation=False)
     assert not (replica.health_reports[-1].problem or replica.state.run.evaluation)
     assert replica.send_request(api.StartRun(b"second", RunSettings())) == api.Done()
+
+
+@pytest.mark.parametrize(
+    "has_evaluation",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the ledger shows no validation"
+            ),
+        ),
+    ],
+)
+def test_task_that_fails_to_load_keeps_the_final_evaluation_until_a_stop(has_evaluation):
+    replica = restart_finished_replica(1, has_evaluation)
+    replica.coordinator.handle_worker_restart()
+    replica.send_trainer_reply(trainer.TrainerStarted(BUILD))
+    replica.send_trainer_reply(trainer.TrainerFailed(None, "no such file", run_id=b"first"))
+    request = api.StartRun(b"second", RunSettings())
+    assert "cannot load" in str(replica.send_request(request))
+    assert [replica.send_request(r) for r in (api.StopRun(), request)] == [api.Done()] * 2

@@ -366,6 +366,17 @@ class Coordinator:
         may_validate = may_validate or self._has_other_evaluation_code()
         return bool(may_validate and run and run.is_finished and find_unevaluated_checkpoint(run))
 
+    def _check_final_evaluation(self, run: RunState) -> None:
+        problem = f"a new run would cancel the final evaluation of run {run.run_id.hex()}"
+        if self._awaits_final_evaluation(run):
+            raise GpslError(f"{problem}; `gpsl run wait` awaits it")
+        has_validation = run.evaluation or run.early_stopping  # Without the Task, only the ledger shows it.
+        if self._prepare_error and has_validation and run.is_finished and find_unevaluated_checkpoint(run):
+            raise GpslError(
+                f"{problem}, whose Task the leader cannot load; repair it and restart the replica, or run "
+                "`gpsl run stop`"
+            )
+
     def _has_other_evaluation_code(self) -> bool:
         """Return whether a final evaluation is due, and needs other code. 0.3.0 recorded no digest."""
         run, prepared = (self._proposer.proposed if self._proposer else self.state).run, self._prepared
@@ -553,11 +564,8 @@ class Coordinator:
                 assert not isinstance(request, api.ReadBlob), "the gateway answers it"
                 run = proposer.proposed.run
                 is_new_run = isinstance(request, api.StartRun) and run and request.run_id != run.run_id
-                if is_new_run and run and not run.is_stopped and self._awaits_final_evaluation(run):
-                    raise GpslError(
-                        f"a new run would cancel the final evaluation of run {run.run_id.hex()}; "
-                        "`gpsl run wait` awaits it"
-                    )
+                if is_new_run and run and not run.is_stopped:
+                    self._check_final_evaluation(run)
                 if run and self._prepared and self._prepared.run_id == run.run_id:
                     check_task_files(request, run, self._prepared, self._environment)
                 self._awaiting_commit.add(requester)
