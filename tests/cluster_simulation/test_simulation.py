@@ -169,3 +169,7 @@ def test_second_drop_of_a_sample_is_a_safety_violation(monkeypatch):
 def test_storage_faults_detect_a_planted_bug(plant_bug, message, monkeypatch):
     plant_bug(monkeypatch)
     planted_bugs.assert_detection(run_with_storage_faults, MAX_SEEDS_PER_BUG, SafetyViolation, message)
+
+
+def test_status_gives_the_cause_of_a_sealed_window_beside_another_guarded_loss():
+    assert run_seed(101006827).coverage["status replies with a sealed window"]

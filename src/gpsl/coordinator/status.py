@@ -68,7 +68,7 @@ def build_leader_status(state: ClusterState, leader: RunLeader, has_validation: 
         leader.opener.guarded_loss,
         *leader.reports.get_guarded_losses(),
     ]
-    guarded_losses = [loss for loss in losses if loss]
+    guarded_losses = sorted(filter(None, losses), key=lambda loss: not loss.sealed_attempt)
     blocked_reasons = [
         guarded_losses[0].reason if guarded_losses else "",
         leader.opener.pool_problem,
