@@ -8,7 +8,8 @@
 
 **Fix.** Both checks also compare the ids without those indices. The stored keys are unchanged.
 Parts may number their samples independently, so that comparison is skipped for a move if both datasets have had one id, and for an overlap if two parts of a dataset have one.
-It is skipped too for subsets of one `ConcatDataset` of several directories: an independent check found that it refused a new part with the names of expired files (`concat_new_part_refused`).
+It is skipped too for subsets of one `ConcatDataset` without a common directory: an independent check found that it refused a new part with the names of expired files (`concat_new_part_refused`).
+That exemption first raised for ids in a NumPy array (`array_ids_beside_concat`).
 
 **Tests.** `test_sample_cannot_move_into_or_out_of_a_concat_dataset`, `test_overlap_with_a_concat_dataset_is_refused_until_it_is_removed`.
 **Cost.** A few more passes over the ids in each check.

@@ -2,6 +2,7 @@
 
 import shutil
 
+import numpy as np
 import pytest
 import torch
 from torch.utils.data import ConcatDataset
@@ -254,3 +255,32 @@ def test_new_part_of_a_split_concat_dataset_can_reuse_removed_ids(tmp_path):
     allocation = commit_split(tmp_path, *gpsl.split_dataset(ConcatDataset([create_samples(range(300))]), 0.2))
     extended = create_samples(range(30, 300)) + create_samples(range(1000, 1030))
     assert_split_accepted(tmp_path, allocation, *gpsl.split_dataset(extended, 0.2))
+
+
+@pytest.mark.parametrize("direction", [1, -1])
+def test_dataset_beside_a_concat_dataset_may_have_an_array_of_ids(tmp_path, direction):
+    samples = create_samples(range(50, 100))
+    samples.sample_ids = np.array(samples.sample_ids)
+    datasets = [ConcatDataset([create_samples(range(50))]), samples][::direction]
+    assert_split_accepted(tmp_path, commit_split(tmp_path, *datasets), *datasets)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a new part may reuse a removed id")
+def test_sample_cannot_change_its_role_by_moving_to_another_part(tmp_path):
+    def create_split(first_count):
+        return gpsl.split_dataset(
+            create_samples(range(first_count)) + create_samples(range(first_count, 900)), 0.2
+        )
+
+    original = create_split(400)
+    moved = next(split for split in map(create_split, range(401, 500)) if len(split[1]) != len(original[1]))
+    assert_split_refused(tmp_path, commit_split(tmp_path, *original), *moved)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="new samples may be duplicates too")
+def test_partial_renaming_among_duplicate_samples_is_refused(tmp_path):
+    samples = create_samples(range(300))
+    samples.numbers[200:] = [200] * 100
+    allocation = commit_split(tmp_path, *gpsl.split_dataset(samples, 0.2))
+    samples.sample_ids[:120] = create_samples(range(120), "archive/").sample_ids
+    assert_split_refused(tmp_path, allocation, *gpsl.split_dataset(samples, 0.2))

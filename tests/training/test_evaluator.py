@@ -163,6 +163,23 @@ def test_loss_keeps_the_dict_entries_of_the_forward_pass(monkeypatch, initial_en
     assert run_evaluation([[[1, 2, 3, 4], [1] * 4]]).metrics == {"loss": 8, "scale": 2}
 
 
+@pytest.mark.parametrize("initial_entries", [{}, {"scale": 0}])
+def test_loss_keeps_the_dict_that_the_forward_pass_assigns(monkeypatch, initial_entries):
+    def build_server_model(self):
+        self.server, self.cache = Server(), dict(initial_entries)
+        self.server.register_forward_hook(lambda x, *_: setattr(self, "cache", {"scale": 2 * x.scale}))
+        return self.server
+
+    def compute_loss(self, outputs, _):
+        self.cache["loss"] = self.cache["scale"] * outputs.max()
+        return self.cache["loss"]
+
+    monkeypatch.setattr(RegressionTask, "build_server_model", build_server_model)
+    monkeypatch.setattr(RegressionTask, "compute_loss", compute_loss)
+    monkeypatch.setattr(RegressionTask, "compute_metrics", lambda self, *_: self.cache)
+    assert run_evaluation([[[1, 2, 3, 4], [1] * 4]]).metrics == {"loss": 8, "scale": 2}
+
+
 def test_pooled_metrics_are_computed_without_gradients(monkeypatch):
     def compute_metrics(self, outputs, _):
         return {"scaled": (self.server.scale * outputs).numpy().mean()}

@@ -540,8 +540,19 @@ def test_probes_leave_the_activations_of_an_in_place_model_unchanged(monkeypatch
 
 
 @pytest.mark.parametrize("later_labels", [[0, 1, 0], [1, 0, 1, 1]])
-def test_indices_may_select_no_row_of_the_first_batch(later_labels):
+@pytest.mark.parametrize(
+    "returns_none",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="None is not probed")
+        ),
+    ],
+)
+def test_indices_may_select_no_row_of_the_first_batch(later_labels, returns_none):
     def run_model(rows):
+        if returns_none and not rows[:, 0].any():
+            return None, None
         return rows[indices := torch.where(rows[:, 0] > 0)[0], :CLASSES], indices
 
     def compute_loss(outputs, labels):

@@ -393,9 +393,10 @@ def _check_part_ids(
     validation_prefixes = _list_concat_prefixes(validation, validation_keys)
     if not (training_prefixes or validation_prefixes):
         return
-    training_base, validation_base = (_list_layers(dataset)[-1] for dataset in (training, validation))
-    if find_sample_ids(training_base) == find_sample_ids(validation_base) and not _find_directory(training):
-        return  # Both are subsets of one `ConcatDataset`, so a sample has the same key in either.
+    if training_prefixes and validation_prefixes:  # The ids of another dataset may be an array.
+        base_ids = [find_sample_ids(_list_layers(dataset)[-1]) for dataset in (training, validation)]
+        if base_ids[0] == base_ids[1] and not _find_directory(training):
+            return  # Both are subsets of one `ConcatDataset`, so a sample has the same key in either.
     training_ids, saved_training_ids = (
         _strip_part_indices(keys, training_prefixes).keys() for keys in (training_keys, saved.training_keys)
     )

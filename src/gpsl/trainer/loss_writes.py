@@ -78,9 +78,12 @@ class _Attribute:
             self._entries = [_Attribute(self.value, key, depth + 1) for key in self.value]
 
     def list_unchanged_entries(self) -> list[tuple[Any, Any, Any]]:
+        """A dict that the loss changed in place stays assigned, since a forward pass may have created it."""
+        binding = self.values, self.name, self.value
         if not self.has_changed():
-            return [(self.values, self.name, self.value)]
-        return [x for entry in self._entries for x in entry.list_unchanged_entries()]
+            return [binding]
+        entries = [x for entry in self._entries for x in entry.list_unchanged_entries()]
+        return [binding, *entries] if entries and self.values.get(self.name) is self.value else entries
 
     def has_changed(self) -> bool:
         return self.values.get(self.name) is not self.value or any(x.has_changed() for x in self.contents)
