@@ -32,10 +32,11 @@ class HashWorker:
         self._client.check_writable()
         self._client.saved_sample_counts.add(sample_count)
         unreadable, tail = self._unreadable_heads.get(request.epoch, set()), []
+        get_order = self._get_order
         if request.previous_allocation and request.previous_allocation.epoch == request.epoch:
-            unreadable = set()
+            unreadable, get_order = set(), self._build_order  # As `ClientWorker._build_head`, without a list.
         if request.tail_positions:
-            order = self._get_order(request.previous_allocation)
+            order = get_order(request.previous_allocation)
             tail = [order[position] for position in request.tail_positions if order[position] < sample_count]
         unreadable = {index for index in unreadable if index < sample_count}
         excluded = tuple(sorted(unreadable.union(tail)))
@@ -116,16 +117,19 @@ class HashWorker:
         if allocation not in self._orders:
             if allocation.sample_count not in {self._client.sample_count, *self._client.saved_sample_counts}:
                 raise SampleListChangedError(f"no sample list has {allocation.sample_count} samples")
-            self._orders[allocation] = build_sample_order(
-                allocation.sample_count,
-                self._seed,
-                allocation.epoch,
-                self._index,
-                allocation.head_count,
-                allocation.excluded,
-                allocation.head_indices,
-            ).tolist()
+            self._orders[allocation] = self._build_order(allocation)
         return self._orders[allocation]
+
+    def _build_order(self, allocation):
+        return build_sample_order(
+            allocation.sample_count,
+            self._seed,
+            allocation.epoch,
+            self._index,
+            allocation.head_count,
+            allocation.excluded,
+            allocation.head_indices,
+        ).tolist()
 
     def _load_labels(self, request, first_row=0):
         """Return each row's label, or None if its sample is unreadable."""

@@ -151,7 +151,7 @@ class FaultInjector:
             entries = [e for e in entries if sum(e in log for log in set_logs) > len(addresses) // 2 + 1]
         sample = random.sample(entries, min(len(entries), len(logs) * random.randint(1, 3)))
         for node, entry in zip(itertools.cycle(cluster.nodes), sample):
-            if entry in logs[node]:
+            if entry in node.list_intact_entries():  # A corrupt header may have hidden the next record too.
                 node.corrupt_record(entry.index)
 
     def _fill_disk(self, node):
