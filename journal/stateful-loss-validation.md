@@ -14,7 +14,7 @@ nor a write through `data` (`loss_writes_through_data`), a large constant contai
 and a second loss undid what a single pass had stored for the metrics (`metrics_read_training_features`).
 A second check found three more: a dict lost the forward pass's entries (`shared_dict_stale_entry`), a float8 attribute raised (`tensor_kind_refused`),
 and the metrics of 900 clients took 50 s with a deep model (`deep_model_scan_time`). The search now skips a layer's constants and hooks, and ends with the batches if no loss wrote anything.
-A third found that a dict which the forward pass assigns was replaced by the committed one (`assigned_dict_stale`). It now stays.
+A third found that a dict which the forward pass assigns was replaced by the committed one (`assigned_dict_stale`). It now stays, with its entries from before the loss.
 
 Rejected: restoring the value from before the call. A loss that clears what the forward pass has accumulated would then see the sum of all batches.
 

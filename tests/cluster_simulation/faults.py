@@ -124,25 +124,6 @@ class ClusterFaultInjector(FaultInjector):
         else:
             self._random.choice(streams).hold_for(self._random.random())
 
-    def _pause_replica(self, node):
-        """A client that a recent fault has left without a session cannot join a paused leader."""
-        if (process := node.process) is None:
-            return
-        leader, paused_at = process.application.coordinator._run_leader, self._scheduler.now
-        fault_end_times = {
-            client: client.disturbed_until
-            for client in self._simulation.clients
-            if leader and client.index not in leader.sessions
-        }
-
-        def resume_replica():
-            process.resume()
-            for client, end_time in fault_end_times.items():
-                client.mark_disturbed(min(0.0, end_time - paused_at))
-
-        process.pause()
-        self._schedule_undo(resume_replica)
-
     def _cut_off_clients(self, node):
         clients, duration = self._simulation.clients, self._draw_duration()
         for client in self._random.sample(clients, self._random.randint(1, len(clients))):

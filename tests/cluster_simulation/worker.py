@@ -34,7 +34,9 @@ class HashWorker:
         unreadable, tail = self._unreadable_heads.get(request.epoch, set()), []
         get_order = self._get_order
         if request.previous_allocation and request.previous_allocation.epoch == request.epoch:
-            unreadable, get_order = set(), self._build_order  # As `ClientWorker._build_head`, without a list.
+            unreadable, previous = set(), request.previous_allocation
+            if not previous.head_count or sample_count >= previous.sample_count:
+                get_order = self._build_order  # `ClientWorker` needs no saved list then.
         if request.tail_positions:
             order = get_order(request.previous_allocation)
             tail = [order[position] for position in request.tail_positions if order[position] < sample_count]

@@ -353,3 +353,19 @@ def test_loss_may_write_to_a_buffer_through_its_data(monkeypatch, count_length):
         RegressionTask, "compute_loss", lambda self, *_: self.server.call_count.data.add_(1)[0]
     )
     assert run_evaluation([[[1, 2, 3, 4], [1] * 4], [[5, 6], [1, 1]]]).metrics["loss"] == 1
+
+
+def test_repeated_losses_do_not_accumulate_in_a_dict_of_the_forward_pass(monkeypatch):
+    def build_server_model(self):
+        self.server, self.cache = Server(), {}
+        self.server.register_forward_hook(lambda *_: setattr(self, "cache", {"scale": 2, "total": 0}))
+        return self.server
+
+    def compute_loss(self, outputs, _):
+        self.cache["total"] += self.cache["scale"] * outputs.max()
+        return self.cache["total"]
+
+    monkeypatch.setattr(RegressionTask, "build_server_model", build_server_model)
+    monkeypatch.setattr(RegressionTask, "compute_loss", compute_loss)
+    result = run_evaluation([[[1, 2, 3, 4], [1] * 4]])
+    assert [x.metrics["loss"] for x in (result, *result.clients)] == [8, 8]

@@ -77,6 +77,11 @@ class _Attribute:
         if isinstance(self.value, dict) and self.contents and depth < MAX_CONTAINER_DEPTH:
             self._entries = [_Attribute(self.value, key, depth + 1) for key in self.value]
 
+    def restore_entries(self) -> None:
+        if self._entries and type(self.value) is dict:  # A subclass may forbid `update`.
+            self.values[self.name] = self.value
+            overwrite_value(self.value, {entry.name: entry.value for entry in self._entries})
+
     def list_unchanged_entries(self) -> list[tuple[Any, Any, Any]]:
         """A dict that the loss changed in place stays assigned, since a forward pass may have created it."""
         binding = self.values, self.name, self.value
@@ -117,6 +122,8 @@ class LossWrites:
         self._written: list[_CommittedAttribute] = []
         self._unchanged_entries: list[tuple[Any, Any, Any]] = []
         """Each dict, key and value in `_written` that the last loss left as a forward pass had stored it."""
+        self._assigned_dicts: list[_Attribute] = []
+        """Those of `_written` that a forward pass had assigned, as they were before the last loss."""
         self.has_pending_writes = False
         self._has_any_writes = False
 
@@ -132,6 +139,8 @@ class LossWrites:
             self.undo_writes()
             for container, key, value in self._unchanged_entries:
                 container[key] = value
+            for before in self._assigned_dicts:
+                before.restore_entries()
         pairs = [(x, _Attribute(x.values, x.name, x.depth)) for x in self._attributes]
         try:
             yield
@@ -139,6 +148,7 @@ class LossWrites:
             pairs = [(attribute, before) for attribute, before in pairs if before.has_changed()]
             self._written = [attribute for attribute, _ in pairs]
             self._unchanged_entries = [x for _, before in pairs for x in before.list_unchanged_entries()]
+            self._assigned_dicts = [before for x, before in pairs if before.value is not x.value]
             self.has_pending_writes = bool(self._written)
             self._has_any_writes |= self.has_pending_writes
 
