@@ -74,6 +74,15 @@ class SampleLoader(RowReader):
             raise TaskError(f"labels have type {label_type}, but earlier ones had {self.layout.label}")
         return labels
 
+    def check_output_shape(self) -> TaskError | None:
+        """Return an error if the activations of the engine's last pass do not have the shape of `layout`."""
+        shape = self.engine.output_shape
+        if self.layout and shape != self.layout.activation.shape:
+            return TaskError(
+                f"activations have shape {list(shape)}, but earlier ones were {self.layout.activation}"
+            )
+        return None
+
     def find_unreadable_rows(
         self, rows: Array, get_name: Callable[[int], str] | None = None
     ) -> dict[int, str]:

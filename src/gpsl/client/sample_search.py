@@ -49,6 +49,13 @@ def compute_fingerprints(
     return dict(_iterate_fingerprints(reader, rows, timeout_s))
 
 
+def compute_input_digests(
+    reader: RowReader, rows: Sequence[int], timeout_s: float = math.inf
+) -> dict[int, bytes]:
+    """Like `compute_fingerprints`, but without the labels, which a client may correct."""
+    return {row: value[:_HASH_BYTES] for row, value in _iterate_fingerprints(reader, rows, timeout_s)}
+
+
 def draw_rows(rows: range, max_count: int) -> list[int]:
     """Return a fixed random selection of `rows`. A stride could alias with a period of the data."""
     return random.Random(0).sample(rows, min(len(rows), max_count))

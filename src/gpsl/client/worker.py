@@ -2,7 +2,6 @@
 
 import contextlib
 import dataclasses
-import functools
 import itertools
 import logging
 import math
@@ -16,11 +15,12 @@ import numpy as np
 import torch
 
 from gpsl.client.boundary_samples import BorrowedSamples, find_tail_rows
+from gpsl.client.byte_parts import join_parts, take_bytes
 from gpsl.client.content_probes import is_other_content, probe_content, probe_recurring_magnitude
 from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.engine import ClientEngine
 from gpsl.client.epoch_order import preserve_orders, record_initial_order
-from gpsl.client.inputs import check_finite, measure_magnitude
+from gpsl.client.inputs import measure_magnitude
 from gpsl.client.pass_cache import ChunkKey
 from gpsl.client.protocol import WindowJob
 from gpsl.client.read_ahead import ReadAhead
@@ -51,6 +51,7 @@ from gpsl.client.sample_loader import (
 )
 from gpsl.client.sample_search import compute_fingerprints, find_samples
 from gpsl.client.sealed_labels import SealedLabels
+from gpsl.client.validation_pass import ValidationPass
 from gpsl.client.validation_split import CheckedDatasets
 from gpsl.errors import DataError, DatasetLoadError, TaskError
 from gpsl.ledger.chain import ChainFile
@@ -172,6 +173,7 @@ class ClientWorker:
         self._client_index = announcement.client_index
         self._source = DatasetSource(engine, context, announcement.client_index, on_load=on_load)
         self._datasets = CheckedDatasets(self._source, state_directory, run_directory, syncs_records)
+        self._validation = ValidationPass(self._source, self._datasets, self._preserve_orders)
         self._borrowed_samples = BorrowedSamples(state_directory, announcement.run_id, syncs_records)
         self._salt = salt
         self._syncs_records = syncs_records
@@ -301,7 +303,7 @@ class ClientWorker:
                         activations = self._engine.run_forward(
                             request.weights, inputs, chunk.key, backward_attempt
                         )
-                    if shape_error := self._check_output_shape(chunk.data.loader):
+                    if shape_error := chunk.data.loader.check_output_shape():
                         raise _UnreadableChunkError from shape_error
                     activation_parts.append(activations)
                     label_parts.append(encode_tensor(labels))
@@ -312,7 +314,7 @@ class ClientWorker:
         except _UnreadableChunkError as error:
             return self._report_unreadable(job, chunks[len(activation_parts) :], error)
         samples = ((chunk.data.allocation.epoch, chunk.indices) for chunk in chunks if chunk.data.allocation)
-        label_bytes = self._sealed_labels.restore_labels(request, _join_parts(label_parts), samples)
+        label_bytes = self._sealed_labels.restore_labels(request, join_parts(label_parts), samples)
         if request.head_allocation:
             self._save_borrowed_samples(request.head_allocation)
         self._record_samples(job, chunks, label_bytes, request.first_row)
@@ -322,7 +324,7 @@ class ClientWorker:
         layout = layouts.pop() if layouts else None
         return wire.ForwardReply(
             job.request_key,
-            _join_parts(activation_parts),
+            join_parts(activation_parts),
             label_bytes,
             layout=layout,
             checksums=self._get_checksums(request, chunks),
@@ -371,56 +373,15 @@ class ClientWorker:
         except _UnreadableChunkError as error:
             return self._report_unreadable(job, chunks, error)
         if not job.is_recorded:
-            self._record_samples(job, chunks, _join_parts(label_parts))
+            self._record_samples(job, chunks, join_parts(label_parts))
         assert total is not None
         return wire.BackwardReply(job.request_key, encode_tensor(total), self._get_checksums(request, chunks))
 
     def check_validation_dataset(self) -> None:
-        """Raise if it does not load. A loaded one is kept, so a repeated offer repeats no slow load."""
-        _ = self._validation_loader
+        self._validation.check_dataset()
 
     def run_validation(self, request: wire.ValidationRequest) -> Generator[None, None, wire.ValidationReply]:
-        if request.first_row == 0:
-            self.__dict__.pop("_validation_loader", None)
-        loader = self._validation_loader
-        total_rows = loader.row_count if loader else 0
-        rows = np.arange(request.first_row, min(request.first_row + request.max_rows, total_rows))
-        activation_parts, label_parts = [], []
-        if loader and not _exceeds_row_limit(loader, request.max_row_bytes):
-            with loader.prefetch_rows(rows):
-                for start in range(0, len(rows), loader.chunk_size):
-                    if batch := _load_validation_rows(loader, rows[start : start + loader.chunk_size]):
-                        with convert_task_errors("the client model's validation pass"):
-                            activation_parts.append(self._engine.run_validation(request.weights, batch[0]))
-                        if shape_error := self._check_output_shape(loader):
-                            raise shape_error
-                        label_parts.append(encode_tensor(loader.check_labels(batch[1])))
-                    yield
-        return wire.ValidationReply(
-            request.evaluation_id,
-            request.first_row,
-            total_rows,
-            _join_parts(activation_parts),
-            _join_parts(label_parts),
-            layout=loader.layout if loader else None,
-            had_samples=not total_rows and self._datasets.has_recorded_validation_samples(),
-        )
-
-    def _check_output_shape(self, loader: SampleLoader) -> TaskError | None:
-        shape = self._engine.output_shape
-        if loader.layout and shape != loader.layout.activation.shape:
-            return TaskError(
-                f"activations have shape {list(shape)}, but earlier ones were {loader.layout.activation}"
-            )
-        return None
-
-    @functools.cached_property
-    def _validation_loader(self) -> SampleLoader | None:
-        if not self._source.has_validation:
-            return None
-        with self._preserve_orders(), convert_task_errors("load_validation_dataset"):
-            dataset = self._datasets.load_validation_dataset()
-            return None if dataset is None else SampleLoader(dataset, self._engine)
+        return self._validation.run_validation(request)
 
     def _preserve_orders(
         self, first_epoch: int = 0, tail_rows: Sequence[int] = ()
@@ -649,7 +610,7 @@ class ClientWorker:
     ) -> torch.Tensor:
         layout = chunk.data.loader.layout
         assert layout
-        rows = _take_bytes(gradient_parts, len(chunk.indices) * layout.activation_gradient.row_bytes)
+        rows = take_bytes(gradient_parts, len(chunk.indices) * layout.activation_gradient.row_bytes)
         with convert_task_errors("the client model's backward pass"):
             return self._engine.run_backward(
                 request.weights, inputs, chunk.key, rows, layout, request.spec.attempt
@@ -792,35 +753,3 @@ def _prefetch_chunks(chunks: Iterable[_Chunk]) -> Iterator[None]:
             rows = itertools.chain.from_iterable(chunk.dataset_rows for chunk in list(group))
             stack.enter_context(loader.prefetch_rows(rows))
         yield
-
-
-def _load_validation_rows(loader: SampleLoader, rows: Array) -> tuple[Any, torch.Tensor] | None:
-    """Return the inputs and labels of the readable `rows`, or None if there are none."""
-    with contextlib.suppress(Exception):
-        return check_finite(loader.load_rows(rows, "validation", int(rows[0])))
-    rows = np.delete(rows, list(loader.find_unreadable_rows(rows)))
-    while len(rows) and (failure := loader.find_failed_augmentation(rows, "validation", int(rows[0]))):
-        rows = np.delete(rows, failure[0])
-    with convert_task_errors("loading validation samples"):
-        return loader.load_rows(rows, "validation", int(rows[0])) if len(rows) else None
-
-
-def _exceeds_row_limit(loader: SampleLoader, max_row_bytes: int | None) -> bool:
-    if loader.layout is None or max_row_bytes is None:
-        return False
-    return loader.layout.activation.row_bytes + loader.layout.label.row_bytes > max_row_bytes
-
-
-def _take_bytes(parts: deque[memoryview], byte_count: int) -> list[memoryview]:
-    """Remove and return the first `byte_count` bytes of `parts`, without copying them."""
-    taken_parts = []
-    while byte_count and parts:
-        if len(part := parts.popleft()) > byte_count:
-            parts.appendleft(part[byte_count:])
-        taken_parts.append(part[:byte_count])
-        byte_count -= len(taken_parts[-1])
-    return taken_parts
-
-
-def _join_parts(parts: list[memoryview]) -> memoryview:
-    return parts[0] if len(parts) == 1 else memoryview(b"".join(parts))

@@ -1,0 +1,86 @@
+"""Answers one run's validation requests from one client's validation dataset."""
+
+import contextlib
+import functools
+from collections.abc import Callable, Generator
+from typing import Any
+
+import numpy as np
+import torch
+
+from gpsl.client.byte_parts import join_parts
+from gpsl.client.dataset_source import DatasetSource
+from gpsl.client.inputs import check_finite
+from gpsl.client.sample_loader import SampleLoader
+from gpsl.client.validation_split import CheckedDatasets
+from gpsl.model.loading import convert_task_errors
+from gpsl.model.tensors import encode_tensor
+from gpsl.protocol import client_messages as wire
+from gpsl.sampling.draws import Array
+
+
+class ValidationPass:
+    def __init__(
+        self,
+        source: DatasetSource,
+        datasets: CheckedDatasets,
+        preserve_orders: Callable[[], contextlib.AbstractContextManager[None]],
+    ) -> None:
+        self._source, self._engine, self._datasets = source, source.engine, datasets
+        self._preserve_orders = preserve_orders
+
+    def check_dataset(self) -> None:
+        """Raise if it does not load. A loaded one is kept, so a repeated offer repeats no slow load."""
+        _ = self._validation_loader
+
+    def run_validation(self, request: wire.ValidationRequest) -> Generator[None, None, wire.ValidationReply]:
+        if request.first_row == 0:
+            self.__dict__.pop("_validation_loader", None)
+        loader = self._validation_loader
+        total_rows = loader.row_count if loader else 0
+        rows = np.arange(request.first_row, min(request.first_row + request.max_rows, total_rows))
+        activation_parts, label_parts = [], []
+        if loader and not _exceeds_row_limit(loader, request.max_row_bytes):
+            with loader.prefetch_rows(rows):
+                for start in range(0, len(rows), loader.chunk_size):
+                    if batch := _load_validation_rows(loader, rows[start : start + loader.chunk_size]):
+                        with convert_task_errors("the client model's validation pass"):
+                            activation_parts.append(self._engine.run_validation(request.weights, batch[0]))
+                        if shape_error := loader.check_output_shape():
+                            raise shape_error
+                        label_parts.append(encode_tensor(loader.check_labels(batch[1])))
+                    yield
+        return wire.ValidationReply(
+            request.evaluation_id,
+            request.first_row,
+            total_rows,
+            join_parts(activation_parts),
+            join_parts(label_parts),
+            layout=loader.layout if loader else None,
+            had_samples=not total_rows and self._datasets.has_recorded_validation_samples(),
+        )
+
+    @functools.cached_property
+    def _validation_loader(self) -> SampleLoader | None:
+        if not self._source.has_validation:
+            return None
+        with self._preserve_orders(), convert_task_errors("load_validation_dataset"):
+            dataset = self._datasets.load_validation_dataset()
+            return None if dataset is None else SampleLoader(dataset, self._engine)
+
+
+def _load_validation_rows(loader: SampleLoader, rows: Array) -> tuple[Any, torch.Tensor] | None:
+    """Return the inputs and labels of the readable `rows`, or None if there are none."""
+    with contextlib.suppress(Exception):
+        return check_finite(loader.load_rows(rows, "validation", int(rows[0])))
+    rows = np.delete(rows, list(loader.find_unreadable_rows(rows)))
+    while len(rows) and (failure := loader.find_failed_augmentation(rows, "validation", int(rows[0]))):
+        rows = np.delete(rows, failure[0])
+    with convert_task_errors("loading validation samples"):
+        return loader.load_rows(rows, "validation", int(rows[0])) if len(rows) else None
+
+
+def _exceeds_row_limit(loader: SampleLoader, max_row_bytes: int | None) -> bool:
+    if loader.layout is None or max_row_bytes is None:
+        return False
+    return loader.layout.activation.row_bytes + loader.layout.label.row_bytes > max_row_bytes
