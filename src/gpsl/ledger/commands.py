@@ -14,7 +14,7 @@ from gpsl.errors import GpslError
 from gpsl.ledger.layout import Layout
 from gpsl.settings import PipelineSettings, RunSettings, SettingValue, WindowSchedule
 
-LEDGER_FORMAT_VERSION = 5
+LEDGER_FORMAT_VERSION = 6
 """Older versions lack commands, and fields whose defaults have their meaning."""
 
 DepartureReason = Literal[

@@ -1,7 +1,7 @@
 """A replica's state directory. Everything outside `consensus/` can be rebuilt from the log.
 
 `snapshot` is one checksummed record: a version byte and the `ClusterState` in MessagePack.
-Formats 1 to 5 lack fields that follow from earlier entries, so their state is replayed from the log.
+Formats 1 to 6 lack fields that follow from earlier entries, so their state is replayed from the log.
 """
 
 import errno
@@ -21,12 +21,13 @@ from gpsl.storage.records import encode_record, iterate_records
 
 logger = logging.getLogger(__name__)
 
-SNAPSHOT_FORMAT_VERSION = 6
+SNAPSHOT_FORMAT_VERSION = 7
 
 
 class _SnapshotPosition(msgspec.Struct):
     applied_index: int
     applied_term: int
+    applied_term_nonce: int = 0
 
 
 class ReplicaFiles:
@@ -103,7 +104,9 @@ class ReplicaFiles:
         return state
 
     def _replay_log(self, position: _SnapshotPosition) -> ClusterState:
-        state = ClusterState(applied_term=position.applied_term)
+        state = ClusterState(
+            applied_term=position.applied_term, applied_term_nonce=position.applied_term_nonce
+        )
         for entry in read_entries(self.consensus_directory, 1, position.applied_index):
             state.applied_index = entry.index
             if entry.payload:

@@ -21,7 +21,7 @@ from gpsl.settings import RunSettings
 from gpsl.transport.framing import MAX_FRAME_BYTES, Message
 from gpsl.transport.key_agreement import MaskingKey
 
-PROTOCOL_VERSION = 4
+PROTOCOL_VERSION = 5
 MAX_DETAIL_CHARACTERS = 2000
 SECOND_PROCESS_DETAIL = "two processes use its bundle, and one is refused; run each bundle on one host only"
 MAX_CONTROL_FRAME_BYTES = 2**20
