@@ -17,7 +17,7 @@ from torch import nn
 from gpsl.model.placeholders import Condition, CutError, Placeholder, SymbolicPass, flatten_values
 from gpsl.model.read_values import ReadValues
 
-_REFERENCE_PASS_COUNT = 2
+REFERENCE_PASS_COUNT = 2
 """The first pass may fill a cache. The clients compare these passes with the unsplit model's."""
 _REGISTRY_NAMES = ("_modules", "_parameters", "_buffers")
 
@@ -85,14 +85,24 @@ class ModelPart(nn.Module):
         if not (self.cut.watched_values and self.training):
             return
         trace = self.cut.list_client_changes() | {"an operation in forward": checksum}
-        if len(references := self.client_traces.setdefault(context, [])) < _REFERENCE_PASS_COUNT:
+        if len(references := self.client_traces.setdefault(context, [])) < REFERENCE_PASS_COUNT:
             references.append(trace)
         elif trace not in references:
             paths = sorted({path for path, _ in trace.items() ^ references[-1].items()})
-            raise CutError(
-                f"the code before {self.cut.name!r} depends on state that training has changed "
-                f"({', '.join(paths)}), but the clients keep none; use it only after the cut"
-            )
+            raise build_changed_state_error(self.cut.name, ", ".join(paths))
+
+    def trace_client_code(self, activations: torch.Tensor) -> int:
+        """Return a checksum of the operations before the cut. The layers of this server half do not run."""
+
+        def stop_at_cut(_: str, checksum: int) -> None:
+            raise _CutReached(checksum)
+
+        try:
+            with self._install_members(), torch.no_grad():
+                _run_from_cut(self.cut, activations, stop_at_cut)
+        except _CutReached as reached:
+            return int(reached.args[0])
+        raise build_call_count_error(self.cut.name, 0)
 
     def train(self, mode: bool = True) -> "ModelPart":
         """Call the unsplit model's `train`, which may be overridden, and keep the other half's mode."""
@@ -161,6 +171,13 @@ def list_ancestors(model: nn.Module, name: str) -> dict[str, nn.Module]:
 
 def join_path(*names: str) -> str:
     return ".".join(filter(None, names))
+
+
+def build_changed_state_error(name: str, changes: str) -> CutError:
+    return CutError(
+        f"the code before {name!r} depends on state that training has changed ({changes}), but the clients "
+        "keep none; use it only after the cut"
+    )
 
 
 def build_call_count_error(name: str, count: int) -> CutError:

@@ -90,6 +90,14 @@ class Task(ABC):
         """Return the client's held-out `(input, label)` pairs, or None if it has none."""
         return None
 
+    def select_metric_inputs(self, outputs: Any, labels: torch.Tensor) -> tuple[Any, torch.Tensor]:
+        """Return what `compute_metrics` needs of one validation batch, as its outputs and its labels.
+
+        If this is overridden, the results of all batches are concatenated in dimension 0 without a check,
+        and the validation loss is the weighted mean of the batches' losses.
+        """
+        return outputs, labels
+
     def compute_metrics(self, outputs: Any, labels: torch.Tensor) -> dict[str, float]:
         """Return validation metrics: by default accuracy, or per-class AUROC for label vectors."""
         return compute_default_metrics(outputs, labels)
