@@ -17,6 +17,7 @@ SYNTHETIC_TASK = "gpsl.simulation.synthetic:SyntheticTask"
 PositiveInt = Annotated[int, Meta(ge=1, le=2**53)]
 NonNegativeInt = Annotated[int, Meta(ge=0, le=2**53)]
 PositiveFloat = Annotated[float, Meta(gt=0, le=1e12)]
+AssignedRates = Literal["refuse", "repeat", "discard"]
 Fraction = Annotated[float, Meta(ge=0, le=1)]
 ClientUpdate = Literal["integrated", "optimizer", "natural"]
 """Only stored runs have "natural"."""
@@ -112,6 +113,9 @@ class ClusterSettings(Table, frozen=True):
     election_timeout_ms: Annotated[int, Meta(ge=50, le=600_000)] = 400
     training_hours: str = ""
     time_zone: str = ""
+    assigned_rates: AssignedRates = "refuse"
+    """Whether the schedulers of a changed `total_steps` repeat or discard the changes that the Task's code
+    has made to their rates. By default the run pauses if that matters. See journal/ambiguous-rates.md."""
 
     @property
     def silence_timeout_s(self) -> float:
