@@ -12,9 +12,6 @@ from tests.data.test_image_files import ENCODERS, EXPECTED, HEIGHT, WIDTH, build
 
 PIXELS_8, PIXELS_12, PIXELS_16 = quantize_image(8), quantize_image(12), quantize_image(16)
 SIGNED_12 = PIXELS_12.astype(np.int16) - 2048
-UNKNOWN_WIDTH = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="signed pixels keep the declared bits or all 16"
-)
 
 
 def encode_dicom(dataset, **options):
@@ -237,17 +234,16 @@ def test_rle_runs_may_ignore_the_ends_of_rows():
     assert_dicom_decodes(build_dicom(pixels, compression=uid.RLELossless, frame=frame), 8, pixels / 255)
 
 
-@pytest.mark.parametrize("stored_bits", [10, 11])
-def test_signed_values_beyond_bits_stored_do_not_wrap(stored_bits):
-    assert_dicom_decodes(build_dicom(SIGNED_12, bits=16, BitsStored=stored_bits, HighBit=stored_bits - 1))
-
-
 @pytest.mark.parametrize("density", [0, 0.001, 0.05, 0.5, 1])
-@pytest.mark.parametrize("overlay_value", [4096, -32768])
-def test_undeclared_overlay_of_signed_pixels_is_cleared(density, overlay_value):
-    overlay = np.random.default_rng(0).random(SIGNED_12.shape) < density
-    pixels = SIGNED_12 & 4095 | overlay * np.int16(overlay_value)
-    assert_dicom_decodes(build_dicom(pixels, bits=16, BitsStored=12, HighBit=11))
+@pytest.mark.parametrize("overlay_bit", [12, 15])
+@pytest.mark.parametrize("pixels", [SIGNED_12, SIGNED_12 & 4095], ids=["sign extension", "zero extension"])
+def test_declared_overlay_of_signed_pixels_is_cleared(density, overlay_bit, pixels):
+    overlay = np.random.default_rng(0).random(pixels.shape) < density
+    dataset = build_dicom(
+        pixels ^ (overlay.astype(np.int16) << overlay_bit), bits=16, BitsStored=12, HighBit=11
+    )
+    dataset.add_new((0x6000, 0x0102), "US", overlay_bit)
+    assert_dicom_decodes(dataset)
 
 
 @pytest.mark.parametrize("center", [4096, 8192, 12288, 16384])
@@ -257,19 +253,18 @@ def test_values_that_carry_into_any_excess_bit_do_not_wrap(center):
 
 
 @pytest.mark.parametrize("density", [0.001, 0.05, 0.5])
-@pytest.mark.parametrize(
-    "stored_bits", [pytest.param(10, marks=UNKNOWN_WIDTH), pytest.param(11, marks=UNKNOWN_WIDTH), 12]
-)
+@pytest.mark.parametrize("stored_bits", [10, 11, 12])
 @pytest.mark.parametrize("overlay_bit", [13, 15])
-def test_undeclared_overlay_above_signed_excess_bits_is_cleared(density, stored_bits, overlay_bit):
+def test_undeclared_overlay_of_signed_pixels_names_the_tags(density, stored_bits, overlay_bit):
     overlay = np.random.default_rng(0).random(SIGNED_12.shape) < density
     pixels = SIGNED_12 ^ (overlay.astype(np.int16) << overlay_bit)
-    assert_dicom_decodes(build_dicom(pixels, bits=16, BitsStored=stored_bits, HighBit=stored_bits - 1))
+    with pytest.raises(ValueError, match=f"{stored_bits} bits of BitsStored.*OverlayBitPosition"):
+        assert_dicom_decodes(build_dicom(pixels, bits=16, BitsStored=stored_bits, HighBit=stored_bits - 1))
 
 
-@pytest.mark.parametrize("extreme_value", [7000, -32768])
-def test_extreme_signed_value_beyond_bits_stored_does_not_wrap(extreme_value):
+@pytest.mark.parametrize(("stored_bits", "first_value"), [(10, 0), (11, 0), (12, 7000), (12, -32768)])
+def test_signed_value_beyond_bits_stored_names_the_tag(stored_bits, first_value):
     pixels = SIGNED_12.copy()
-    pixels[0, 0] = extreme_value
-    expected = decode_image(encode_dicom(build_dicom(pixels, bits=16)), *pixels.shape)
-    assert_dicom_decodes(build_dicom(pixels, bits=16, BitsStored=11, HighBit=10), expected=expected)
+    pixels[0, 0] = first_value
+    with pytest.raises(ValueError, match=f"{stored_bits} bits of BitsStored"):
+        assert_dicom_decodes(build_dicom(pixels, bits=16, BitsStored=stored_bits, HighBit=stored_bits - 1))

@@ -118,13 +118,14 @@ def _clear_unused_bits(pixels: Pixels, dataset: pydicom.Dataset) -> tuple[Pixels
 
 
 def _count_image_bits(pixels: Pixels, declared_bits: int, dataset: pydicom.Dataset) -> int:
-    """Return `declared_bits`, plus the bits above them into which the values carry.
+    """Return `declared_bits`, plus the bits above them into which unsigned values carry.
 
     Where a carry bit changes between neighbors, the lower bits jump the opposite way by most of their range.
     An overlay bit changes independently of them. Clearing a carry bit would turn the brightest areas black.
     """
     if pixels.dtype.kind != "u":
-        return 8 * pixels.itemsize if _has_signed_overflow(pixels, declared_bits, dataset) else declared_bits
+        _check_signed_range(pixels, declared_bits, dataset)
+        return declared_bits
     bit_count, max_bit_count = declared_bits, int(pixels.max()).bit_length()
     while bit_count < max_bit_count and not _is_overlay_bit(bit_count, dataset):
         bit_changes = np.diff((pixels >> bit_count).astype(np.int32), axis=1)
@@ -138,19 +139,19 @@ def _count_image_bits(pixels: Pixels, declared_bits: int, dataset: pydicom.Datas
     return bit_count
 
 
-def _has_signed_overflow(pixels: Pixels, declared_bits: int, dataset: pydicom.Dataset) -> bool:
-    """Return whether wrapping `pixels` to `declared_bits` would create jumps between similar neighbors."""
-    value_count, low, high = 2**declared_bits, int(pixels.min()), int(pixels.max())
-    limit = value_count // 2
-    if -limit <= low <= high < limit or 0 <= low <= high < value_count:  # With or without sign extension.
-        return False
-    if any(_is_overlay_bit(index, dataset) for index in range(declared_bits, 8 * pixels.itemsize)):
-        return False
-    values = pixels.astype(np.int64)
-    steps, wrapped_steps = np.diff(values, axis=1), np.diff((values + limit) % value_count, axis=1)
-    is_edge = steps != wrapped_steps
-    is_created_jump = np.abs(wrapped_steps[is_edge]) > 3 * np.abs(steps[is_edge])
-    return bool(2 * np.count_nonzero(is_created_jump) > len(is_created_jump))
+def _check_signed_range(pixels: Pixels, declared_bits: int, dataset: pydicom.Dataset) -> None:
+    """Raise unless the bits above `declared_bits` are declared overlays, or all zero, or all the sign.
+
+    A signed value beyond the declared range and a value with an undeclared overlay can be the same bits.
+    """
+    bit_count, words = 8 * pixels.itemsize, pixels.astype(f"u{pixels.itemsize}")
+    mask = sum(1 << index for index in range(declared_bits, bit_count) if not _is_overlay_bit(index, dataset))
+    high_bits = words & mask
+    if high_bits.any() and not np.array_equal(high_bits, (words >> (declared_bits - 1) & 1) * mask):
+        raise ValueError(
+            f"its signed PixelData exceeds the {declared_bits} bits of BitsStored and HighBit; correct them, "
+            "or declare the overlay's OverlayBitPosition"
+        )
 
 
 def _is_overlay_bit(bit_index: int, dataset: pydicom.Dataset) -> bool:
