@@ -26,6 +26,7 @@ FILE_FORMATS = (  # Suffix, bit depth, colour model.
     ("png", 8, "RGB"),
 )
 UNKNOWN_LABEL_FRACTION = 0.06
+IMAGES_PER_PATIENT = 2
 
 
 def draw_phantom(generator: np.random.Generator, findings: np.ndarray, size: int) -> np.ndarray:
@@ -73,11 +74,14 @@ def generate_clinic(directory: Path, index: int, image_count: int, image_size: i
     suffix, bits, colour_model = FILE_FORMATS[index % len(FILE_FORMATS)]
     prevalence = generator.beta(1, 2, len(CLASSES))
     (directory / "images").mkdir(parents=True)
-    for split, count in (("labels", image_count), ("validation", image_count // 4)):
+    for split, count, first_patient in (
+        ("labels", image_count, 0),
+        ("validation", image_count // 4, image_count),
+    ):
         with (directory / f"{split}.csv").open("w", encoding="utf-8", newline="") as file:
-            writer = csv.DictWriter(file, ["path", *generator.permutation(CLASSES)])
+            writer = csv.DictWriter(file, ["path", "patient_id", *generator.permutation(CLASSES)])
             writer.writeheader()
-            for _ in range(count):
+            for row in range(count):
                 path = f"images/{generator.bytes(8).hex()}.{suffix}"
                 findings = generator.random(len(CLASSES)) < prevalence
                 write_image(
@@ -85,7 +89,10 @@ def generate_clinic(directory: Path, index: int, image_count: int, image_size: i
                 )
                 is_unknown = generator.random(len(CLASSES)) < UNKNOWN_LABEL_FRACTION
                 labels = np.where(is_unknown, generator.choice(["", "-1"]), np.where(findings, "1", "0"))
-                writer.writerow({"path": path, **dict(zip(CLASSES, labels, strict=True))})
+                patient = first_patient + row // IMAGES_PER_PATIENT
+                writer.writerow(
+                    {"path": path, "patient_id": patient, **dict(zip(CLASSES, labels, strict=True))}
+                )
 
 
 def generate_clinics(

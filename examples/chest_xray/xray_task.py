@@ -11,6 +11,7 @@ import timm
 import torch
 from huggingface_hub import hf_hub_download
 from torch.optim.lr_scheduler import CosineAnnealingLR
+from torch.utils.data import Dataset
 
 import gpsl
 from gpsl.data import ImageDataset, compute_masked_bce_loss
@@ -32,6 +33,12 @@ class XraySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         "Mass",
         "Pneumothorax",
     )
+    other_findings: tuple[str, ...] = ()
+    """The names in a column of findings that are negative for every class."""
+    patient_column: str | None = None
+    """The column that names each image's patient; by default `patient_id` or a synonym, if there is one."""
+    validation_fraction: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.0
+    """If positive, this share of the patients in `labels.csv` is validated, instead of `validation.csv`."""
     architecture: str = "resnet18"
     """A name from `timm.list_models()`."""
     weights: str | None = None
@@ -166,12 +173,15 @@ class ChestXrayTask(gpsl.Task):
     def compute_metrics(self, outputs: torch.Tensor, labels: torch.Tensor) -> dict[str, float]:
         return compute_default_metrics(outputs, labels, self.settings.classes)
 
-    def load_dataset(self, client: gpsl.ClientContext) -> ImageDataset:
-        return self._load_images(client, "labels.csv")
+    def load_dataset(self, client: gpsl.ClientContext) -> Dataset:
+        images, fraction = self._load_images(client, "labels.csv"), self.settings.validation_fraction
+        return gpsl.split_dataset(images, fraction)[0] if fraction else images
 
-    def load_validation_dataset(self, client: gpsl.ClientContext) -> ImageDataset | None:
+    def load_validation_dataset(self, client: gpsl.ClientContext) -> Dataset | None:
         if client.data_dir is None:
             return None
+        if fraction := self.settings.validation_fraction:
+            return gpsl.split_dataset(self._load_images(client, "labels.csv"), fraction)[1]
         if not (client.data_dir / "validation.csv").exists():
             (client.data_dir / "labels.csv").stat()  # Raises if the data is not mounted.
             return None
@@ -189,6 +199,8 @@ class ChestXrayTask(gpsl.Task):
             client.data_dir,
             self.settings.classes,
             labels_file=labels_file,
+            other_findings=self.settings.other_findings,
+            patient_column=self.settings.patient_column,
             image_size=self.settings.image_size,
             transform=normalize_image,
         )

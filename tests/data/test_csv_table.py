@@ -10,10 +10,14 @@ from gpsl.errors import ConfigurationError
 COLUMNS = [("path", "file"), ("pleural_effusion",)]
 
 
-def read_rows(directory, contents):
+def is_known_path(text):
+    return text in ("a", "a,é", "b")
+
+
+def read_rows(directory, contents, is_identifier=None):
     path = directory / "table.csv"
     path.write_bytes(contents if isinstance(contents, bytes) else contents.encode())
-    return list(read_csv_rows(path, COLUMNS))
+    return list(read_csv_rows(path, COLUMNS, is_identifier))
 
 
 @pytest.mark.parametrize(
@@ -33,7 +37,7 @@ def read_rows(directory, contents):
     ],
 )
 def test_variants_give_the_same_values(tmp_path, text):
-    assert [values for _, values in read_rows(tmp_path, text)] == [["a,é", "1"], ["b", ""]]
+    assert [values for _, values in read_rows(tmp_path, text, is_known_path)] == [["a,é", "1"], ["b", ""]]
 
 
 @pytest.mark.parametrize(("suffix", "module"), [("gz", gzip), ("bz2", bz2), ("xz", lzma)])
@@ -47,7 +51,7 @@ def test_compressed_file_is_read_unless_truncated(tmp_path, suffix, module):
 
 
 def test_line_numbers_count_titles_empty_rows_and_quoted_newlines(tmp_path):
-    rows = read_rows(tmp_path, 'Title\npath,pleural_effusion,note\n\na,1,"x\ny"\nb,0,\n')
+    rows = read_rows(tmp_path, 'Title\npath,pleural_effusion,note\n\na,1,"x\ny"\nb,0,\n', is_known_path)
     assert [line_number for line_number, _ in rows] == [4, 6]
 
 
@@ -73,7 +77,7 @@ def test_ambiguous_file_names_the_cause(tmp_path, contents, message):
         read_rows(tmp_path, contents)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an address of two lines looks the same")
-def test_stray_quotes_in_adjacent_rows_are_refused_without_is_identifier(tmp_path):
+@pytest.mark.parametrize("rows", ['a,1,"x\nb,0,5"', 'a,1,"x\nb,0\nc,1,5"', '"a,1\nb",0', 'a,1,"x\nb,0,y, 5"'])
+def test_stray_quotes_in_adjacent_rows_are_refused_without_is_identifier(tmp_path, rows):
     with pytest.raises(ConfigurationError, match="a quoted value continues"):
-        read_rows(tmp_path, 'path,pleural_effusion,note\na,1,"x\nb,0,5"\n')
+        read_rows(tmp_path, f"path,pleural_effusion,note\n{rows}\n")

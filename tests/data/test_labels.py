@@ -1,4 +1,5 @@
-import contextlib
+import ast
+import random
 
 import pytest
 
@@ -11,7 +12,7 @@ TICKED_ROWS = (
 
 
 def load_labels(*arguments, **options):
-    return load_dataset(*arguments, **options).labels.tolist()
+    return load_dataset(*arguments, **{"other_findings": ["Mass", "Hernia"]} | options).labels.tolist()
 
 
 @pytest.mark.parametrize(
@@ -32,11 +33,14 @@ def test_words_and_lists_of_findings_give_the_same_labels(tmp_path, text):
 @pytest.mark.parametrize(
     ("text", "message"),
     [
-        ("path,Finding Labels\na,Edema|Effusion\n", "never names it, but names 'effusion'"),
-        ("path,findings\na,Edema Pleural Effusion\n", "looks like several"),
-        ("path,findings\na,Mass\nb,Mass + Edema\nc,Edema\n", "looks like several"),
-        ('path,findings\na,"Pleural\nEffusion"\nb,Pleural Effusion\n', "within the finding"),
-        ("path,label\na,1\nb,0\n", "never names it, but names '0', '1'"),
+        ("path,Finding Labels\na,Edema|Effusion\n", "line 2: the finding 'Effusion' is neither"),
+        ("path,findings\na,Edema Pleural Effusion\n", "line 2: the finding 'Edema Pleural Effusion'"),
+        ("path,findings\na,Mass\nb,Mass + Edema\nc,Edema\n", r"line 3: the finding 'Mass \+ Edema'"),
+        (
+            'path,findings\na,"Pleural\nEffusion"\nb,Pleural Effusion\n',
+            r"names are \['Effusion', 'Pleural'\]",
+        ),
+        ("path,label\na,1\nb,0\n", r"names are \['0', '1'\]"),
         ("path,Edema,findings\na,1,Pleural Effusion\n", "no header row with the column 'Pleural Effusion'"),
         (TICKED_ROWS, "no negative; .*blank_label=0"),
     ],
@@ -92,26 +96,52 @@ def test_unknown_findings_are_unknown_for_every_class(tmp_path, cell):
         "Mass with Edema",
         "Mass, Hernia, and Edema",
         "Plural Efusion",
+        "Left effusion",
+        "awaiting review",
+        "-",
+        "_",
+        "|",
+        "''",
+        "Edema|--",
     ],
 )
 def test_other_spelling_of_a_listed_class_names_its_line(tmp_path, cell):
-    with pytest.raises(ConfigurationError, match=r"line 3: .* resembles the class"):
+    with pytest.raises(ConfigurationError, match=r"line 3: the finding .* is neither in class_names"):
         load_labels(tmp_path, f'{LISTED_ROWS}b,"{cell}"')
 
 
-def test_no_finding_of_chest_xray_14_resembles_another(tmp_path):
-    cell = (
-        "Atelectasis|Cardiomegaly|Consolidation|Edema|Effusion|Emphysema|Fibrosis|Hernia|Infiltration|Mass|"
-        "Nodule|Pleural_Thickening|Pneumonia|Pneumothorax"
+@pytest.mark.parametrize("seed", range(20))
+def test_only_a_declared_name_is_negative(tmp_path, seed):
+    generator, classes = random.Random(seed), ["Edema", "Pleural Effusion"]
+    other_names = ["".join(generator.choices("bcgkqvwxz", k=6)) for _ in range(4)]
+    rows = [classes, *(generator.sample(classes + other_names, generator.randint(1, 3)) for _ in range(12))]
+    text = "path,findings\n" + "".join(
+        f'{index:02},"{generator.choice("|,;").join(row)}"\n' for index, row in enumerate(rows)
     )
-    for name in cell.split("|"):
-        assert load_labels(tmp_path, f"path,findings\na,{cell}\nb,No Finding", [name]) == [[1], [0]]
+    with pytest.raises(ConfigurationError) as error:
+        load_dataset(tmp_path, text, classes)
+    reported_names = ast.literal_eval(str(error.value).rpartition("names are ")[2])
+    assert set(reported_names) == {name for row in rows for name in row} - set(classes)
+    with pytest.raises(ConfigurationError, match=rf"names are \['{reported_names[0]}'\]"):
+        load_labels(tmp_path, text, classes, other_findings=reported_names[1:])
+    labels = load_labels(tmp_path, text, classes, other_findings=[name.upper() for name in reported_names])
+    assert labels == [[int(name in row) for name in classes] for row in rows]
+
+
+def test_class_that_is_also_in_other_findings_is_positive(tmp_path):
+    assert load_labels(tmp_path, LISTED_ROWS, other_findings=["Edema", "Mass"]) == [[1, 1]]
+
+
+@pytest.mark.parametrize("other_findings", ["Mass", [1]])
+def test_other_findings_must_be_names(tmp_path, other_findings):
+    with pytest.raises(ConfigurationError, match="other_findings must be a list of names"):
+        load_labels(tmp_path, LISTED_ROWS, other_findings=other_findings)
 
 
 def test_class_may_be_short_or_named_like_a_reserved_word(tmp_path):
     text, classes = "path,findings\na,No Finding\nb,Missing\nc,TB", ["Normal", "Missing", "TB"]
     assert load_labels(tmp_path, text, classes) == [[1, 0, 0], [0, 1, 0], [0, 0, 1]]
-    with pytest.raises(ConfigurationError, match="line 5: the finding 'Active TB' resembles"):
+    with pytest.raises(ConfigurationError, match="line 5: the finding 'Active TB' is neither"):
         load_labels(tmp_path, text + "\nd,Active TB", classes)
 
 
@@ -195,20 +225,15 @@ def test_quoted_value_may_have_lines_with_separators(tmp_path, text):
     assert load_labels(tmp_path, text, ["Edema"]) == [[1]]
 
 
-@pytest.mark.parametrize("cell", ["#NOF", "#NOF_L", "#rib_fracture", "#", "ICD:511"])
-def test_fracture_or_code_is_another_finding(tmp_path, cell):
-    assert load_labels(tmp_path, f"{LISTED_ROWS}b,{cell}\nc,Edema|{cell}") == [[1, 1], [0, 0], [1, 0]]
+@pytest.mark.parametrize(
+    "cell", ["#NOF", "#NOF_L", "#rib_fracture", "#", "ICD:511", "-", "Pericardial effusion", "Missing"]
+)
+def test_declared_name_is_another_finding(tmp_path, cell):
+    labels = load_labels(tmp_path, f"{LISTED_ROWS}b,{cell}\nc,Edema|{cell}", other_findings=["Mass", cell])
+    assert labels == [[1, 1], [0, 0], [1, 0]]
 
 
-def test_other_finding_may_share_a_word_with_a_class(tmp_path, caplog):
-    text = f"{LISTED_ROWS}b,Pleural Other|Pleural_Thickening|Pleural cap\nc,Pericardial effusion"
-    assert load_labels(tmp_path, text) == [[1, 1], [0, 0], [0, 0]]
+def test_class_that_no_row_lists_is_a_warning(tmp_path, caplog):
+    assert load_labels(tmp_path, "path,findings\na,Edema") == [[1, 0]]
     (message,) = caplog.messages
-    assert "line 4: the finding 'pericardialeffusion' counts as negative for 'Pleural Effusion'" in message
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any other name may be another finding")
-@pytest.mark.parametrize("cell", ["Left effusion", "awaiting review"])
-def test_synonym_of_a_class_or_of_unknown_is_not_negative(tmp_path, cell):
-    with contextlib.suppress(ConfigurationError):
-        assert load_labels(tmp_path, f"{LISTED_ROWS}b,{cell}")[1][1] != 0
+    assert "no list of findings names 'Pleural Effusion'" in message

@@ -13,6 +13,7 @@ import gpsl
 from benchmarks.xray_size_task import CUTS
 from gpsl.deployment.cluster_file import load_cluster_file, read_client_names
 from gpsl.errors import GpslError
+from gpsl.model.dataset_split import find_sample_groups
 from gpsl.model.export import export_weights
 from gpsl.model.loading import build_client_model, build_server_model, load_task
 from gpsl.model.state_codec import Snapshot
@@ -174,6 +175,19 @@ def test_training_on_generated_dicom_and_png_files_reduces_the_loss(tmp_path):
     assert set(validation_ids).isdisjoint(task.load_dataset(clients[0]).sample_ids)
     (clients[0].data_dir / "validation.csv").unlink()
     assert task.load_validation_dataset(clients[0]) is None
+
+
+@pytest.mark.timm
+@pytest.mark.parametrize("validation_fraction", [0, 0.3])
+def test_each_patient_is_on_one_side(tmp_path, validation_fraction):
+    generate_clinics(tmp_path / "data", ["a"], 40)
+    task = load_task(load_settings(validation_fraction=validation_fraction))
+    client = gpsl.ClientContext("a", data_dir=tmp_path / "data" / "a")
+    training = find_sample_groups(task.load_dataset(client))
+    validation = find_sample_groups(task.load_validation_dataset(client))
+    assert len(training) + len(validation) == (40 if validation_fraction else 50)
+    assert len(validation) == 2 * len(set(validation)) > 0
+    assert set(training).isdisjoint(validation)
 
 
 @pytest.mark.timm

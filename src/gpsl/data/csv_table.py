@@ -49,18 +49,22 @@ def fold_column_name(name: str) -> str:
 
 
 def read_csv_rows(
-    path: Path, columns: Sequence[Column], is_identifier: Callable[[str], bool] | None = None
+    path: Path,
+    columns: Sequence[Column],
+    is_identifier: Callable[[str], bool] | None = None,
+    sparse_columns: Sequence[Column] = (),
 ) -> Iterator[tuple[int, list[str]]]:
     """Yield the line number of each data row, and its stripped values in the order of `columns`.
 
     The first of `columns` identifies a row. `is_identifier` distinguishes that column's values from free
-    text, to detect rows between two stray quotes.
+    text, to detect rows between two stray quotes. Without it, any line can be a row, so a value of several
+    lines is an error. The values of `sparse_columns` follow, and are blank if a row ends before them.
     """
     with _open_text(path) as file:
         first_lines = list(itertools.islice(file, MAX_TITLE_LINES + 1))
-        header = _find_header(path, first_lines, columns)
+        header = _find_header(path, first_lines, [*columns, *sparse_columns])
         lines = itertools.chain(first_lines[header.line_number :], file)
-        yield from _read_data_rows(path, lines, header, is_identifier)
+        yield from _read_data_rows(path, lines, header, is_identifier, len(columns))
 
 
 def read_csv_header(path: Path, columns: Sequence[Column]) -> list[str]:
@@ -143,18 +147,21 @@ def _build_length_error(path: Path, line_number: int, cell_count: int, header: _
 def _has_merged_rows(
     lines: list[str], cells: list[str], header: _Header, is_identifier: Callable[[str], bool] | None
 ) -> bool:
-    """Return whether `lines`, which parse as the one row `cells`, are several rows if quotes are text."""
+    """Return whether `lines`, which parse as the one row `cells`, may be several rows if quotes are text."""
+    if is_identifier is None:
+        return True
     rows = [[cell.strip() for cell in line.split(header.separator)] for line in lines if line.strip()]
-    if is_identifier is None:  # Two such lines may hold an address, unless the quotes are ditto marks.
-        is_rectangular = any(cells) and all(len(row) == len(cells) for row in rows)
-        return is_rectangular and (len(rows) > 2 or all('"' in row for row in rows))
     index = header.indices[0] or 0
     identifiers = (row[index].strip('"') for row in rows if len(row) >= max(len(cells), index + 1))
     return any(text not in cells and is_identifier(text) for text in identifiers)
 
 
 def _read_data_rows(
-    path: Path, lines: Iterator[str], header: _Header, is_identifier: Callable[[str], bool] | None
+    path: Path,
+    lines: Iterator[str],
+    header: _Header,
+    is_identifier: Callable[[str], bool] | None,
+    required_count: int,
 ) -> Iterator[tuple[int, list[str]]]:
     indices = [index for index in header.indices if index is not None]
     keys = [fold_column_name(cell) for cell in header.cells]
@@ -163,7 +170,7 @@ def _read_data_rows(
             raise ConfigurationError(
                 f"{path}, line {header.line_number}: the column {header.cells[index]!r} appears twice"
             )
-    min_cell_count, max_cell_count = max(indices) + 1, len(header.cells)
+    min_cell_count, max_cell_count = max(indices[:required_count]) + 1, len(header.cells)
     lines, raw_lines = itertools.tee(lines)
     reader = csv.reader(lines, delimiter=header.separator, skipinitialspace=True, strict=True)
     next_line_number = header.line_number + 1
@@ -176,7 +183,7 @@ def _read_data_rows(
             if len(row_lines) > 1 and _has_merged_rows(row_lines, cells, header, is_identifier):
                 raise ConfigurationError(
                     f"{path}, line {line_number}: a quoted value continues to line {next_line_number - 1} "
-                    "and seems to contain other rows; remove the stray double quotes or, if it is one "
+                    "and may contain other rows; remove the stray double quotes or, if it is one "
                     "value, its line breaks"
                 )
             if not any(cells) or cells == header.cells:  # Concatenated files repeat the header.
@@ -190,6 +197,6 @@ def _read_data_rows(
             # Surplus blank cells are trailing separators only if every row has as many.
             if len(line_by_cell_count) > 1 and (cell_count := max(line_by_cell_count)) > max_cell_count:
                 raise _build_length_error(path, line_by_cell_count[cell_count], cell_count, header)
-            yield line_number, [cells[index] for index in indices]
+            yield line_number, [cells[index] if index < len(cells) else "" for index in indices]
     except csv.Error as error:
         raise ConfigurationError(f"{path}, line {next_line_number}: invalid CSV: {error}") from error

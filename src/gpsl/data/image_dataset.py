@@ -30,6 +30,9 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
     labels: torch.Tensor
     """The labels of all samples, as int8 with shape (samples, classes)."""
 
+    sample_groups: list[str | None] | None
+    """Each image's patient, or None where it is unknown. None if the CSV file has no patient column."""
+
     _prefetchers: tuple[Prefetcher[NDArray[np.float32]], ...] = ()
 
     def __init__(
@@ -40,6 +43,8 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
         labels_file: Path | str = "labels.csv",
         path_column: str | None = None,
         blank_label: int | None = None,
+        other_findings: Sequence[str] = (),
+        patient_column: str | None = None,
         image_size: int | tuple[int, int] = 224,
         transform: Callable[[torch.Tensor], torch.Tensor] | None = None,
     ) -> None:
@@ -52,8 +57,14 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
         if min(self.height, self.width) < 1:
             raise ConfigurationError(f"image_size must be positive, not {image_size!r}")
         self.transform = transform
-        self.sample_ids, self.labels = read_labels(
-            self.directory / labels_file, self.directory, class_names, path_column, blank_label
+        self.sample_ids, self.labels, self.sample_groups = read_labels(
+            self.directory / labels_file,
+            self.directory,
+            class_names,
+            path_column,
+            blank_label,
+            other_findings,
+            patient_column,
         )
         self.class_names = list(class_names)
 

@@ -12,6 +12,7 @@ import os
 import posixpath
 from collections.abc import Callable, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import torch
 
@@ -20,11 +21,13 @@ from gpsl.data.findings import (
     NO_FINDING_KEYS,
     NORMAL_KEYS,
     UNKNOWN_WORDS,
-    check_findings,
+    build_undeclared_error,
+    fold_finding,
     parse_findings,
-    parse_known_findings,
 )
+from gpsl.data.patients import find_patient_column, validate_patients
 from gpsl.errors import ConfigurationError
+from gpsl.model.dataset_split import normalize_group
 from gpsl.model.metrics import MASKED_LABEL
 
 logger = logging.getLogger(__name__)
@@ -44,14 +47,31 @@ _LABEL_BY_WORD = (
 )
 
 
+class LabelTable(NamedTuple):
+    paths: list[str]
+    """Sorted, and relative to the image directory."""
+    labels: torch.Tensor
+    """int8, with one column for each class."""
+    patients: list[str | None] | None
+    """None if the file has no patient column."""
+
+
+class _Row(NamedTuple):
+    line_number: int
+    labels: tuple[int, ...]
+    patient: str | None
+
+
 def read_labels(
     csv_path: Path,
     image_dir: Path,
     class_names: Sequence[str],
     path_column: str | None = None,
     blank_label: int | None = None,
-) -> tuple[list[str], torch.Tensor]:
-    """Return the sorted image paths, relative to `image_dir`, and their int8 labels, one column per class."""
+    other_findings: Sequence[str] = (),
+    patient_column: str | None = None,
+) -> LabelTable:
+    """Read `csv_path`. The other arguments are those of `ImageDataset`."""
     if isinstance(class_names, str) or not class_names:
         raise ConfigurationError(f"class_names must be a non-empty list of column names, not {class_names!r}")
     class_keys = list(map(fold_column_name, class_names))
@@ -59,40 +79,52 @@ def read_labels(
         raise ConfigurationError(f"class_names {list(class_names)!r} names one column twice")
     if blank_label not in (None, 0, MASKED_LABEL):
         raise ConfigurationError(f"blank_label must be 0 (negative) or -1 (unknown), not {blank_label!r}")
+    if isinstance(other_findings, str) or not all(isinstance(name, str) for name in other_findings):
+        raise ConfigurationError(f"other_findings must be a list of names, not {other_findings!r}")
+    declared_keys = frozenset(class_keys), frozenset(map(fold_finding, other_findings))
     path_names = PATH_COLUMN if path_column is None else [path_column]
     is_image_path = functools.partial(_is_image_path, image_dir)
     findings_column = _select_findings_column(csv_path, path_names, frozenset(class_keys), is_image_path)
     is_list = findings_column is not None
     label_columns: list[Column] = [[findings_column]] if findings_column else [[name] for name in class_names]
     directory_prefix = posixpath.join(image_dir.absolute(), "")
-    row_by_path: dict[str, tuple[int, tuple[int, ...]]] = {}
-    finding_line_numbers: dict[str, int] = {}
-    rows = read_csv_rows(csv_path, [path_names, *label_columns], is_image_path)
-    for line_number, (path_text, *label_texts) in rows:
+    columns = [path_names, *label_columns]
+    patient_name = patient_column or find_patient_column(read_csv_header(csv_path, columns))
+    row_by_path: dict[str, _Row] = {}
+    line_by_undeclared_name: dict[str, int] = {}
+    rows = read_csv_rows(csv_path, columns, is_image_path, [[patient_name]] if patient_name else [])
+    for line_number, (path_text, *texts) in rows:
         try:
             path = _normalize_path(path_text, directory_prefix)
+            patient = normalize_group(texts.pop()) if patient_name else None
             if is_list:
-                keys, is_unknown = parse_findings(label_texts[0], frozenset(class_keys))
-                for key in keys:
-                    finding_line_numbers.setdefault(key, line_number)
-                other_label = MASKED_LABEL if is_unknown else 0 if label_texts[0] else _BLANK
-                row = tuple(1 if key in keys else other_label for key in class_keys)
+                findings = parse_findings(texts[0], *declared_keys)
+                for name in sorted(findings.undeclared_names):
+                    line_by_undeclared_name.setdefault(name, line_number)
+                other_label = MASKED_LABEL if findings.is_unknown else 0 if texts[0] else _BLANK
+                values = tuple(1 if key in findings.keys else other_label for key in class_keys)
             else:
-                row = tuple(map(_parse_label, label_texts, class_names))
-            first_line_number, first_row = row_by_path.setdefault(path, (line_number, row))
-            if first_row != row:
-                if _replace_blanks(first_row, blank_label) != _replace_blanks(row, blank_label):
-                    raise ValueError(f"{path!r} is also on line {first_line_number}, with other labels")
-                row_by_path[path] = first_line_number, tuple(map(max, first_row, row))
+                values = tuple(map(_parse_label, texts, class_names))
+            row = _Row(line_number, values, patient)
+            if path in row_by_path:
+                row = _merge_rows(path, row_by_path[path], row, blank_label)
+            row_by_path[path] = row
         except ValueError as error:
             raise ConfigurationError(f"{csv_path}, line {line_number}: {error}") from error
-    if is_list:
-        check_findings(csv_path, class_names, finding_line_numbers)
+    if line_by_undeclared_name:
+        raise build_undeclared_error(csv_path, line_by_undeclared_name)
     paths = sorted(row_by_path)
-    labels = torch.tensor([row_by_path[path][1] for path in paths], dtype=torch.int8)
-    return paths, _fill_blanks(
-        csv_path, labels.reshape(len(paths), len(class_names)), class_names, blank_label
-    )
+    sorted_rows = [row_by_path[path] for path in paths]
+    labels = torch.tensor([row.labels for row in sorted_rows], dtype=torch.int8).reshape(-1, len(class_names))
+    for name, has_positive in zip(class_names, (labels == 1).any(0), strict=True):
+        if is_list and not has_positive:
+            logger.warning("%s: no list of findings names %r, so it has no positive", csv_path, name)
+    patients = None
+    if patient_name:
+        patients = [row.patient for row in sorted_rows]
+        line_numbers = [row.line_number for row in sorted_rows]
+        patients = validate_patients(csv_path, patient_name, patients, line_numbers, bool(patient_column))
+    return LabelTable(paths, _fill_blanks(csv_path, labels, class_names, blank_label), patients)
 
 
 def compute_masked_bce_loss(logits: torch.Tensor, labels: torch.Tensor) -> torch.Tensor:
@@ -102,6 +134,16 @@ def compute_masked_bce_loss(logits: torch.Tensor, labels: torch.Tensor) -> torch
     """
     is_known = (labels != MASKED_LABEL).to(logits.dtype)
     return torch.nn.functional.binary_cross_entropy_with_logits(logits, labels * is_known, weight=is_known)
+
+
+def _merge_rows(path: str, first: _Row, second: _Row, blank_label: int | None) -> _Row:
+    """Return one row for an image that is listed twice, or raise ValueError if the rows disagree."""
+    if _replace_blanks(first.labels, blank_label) != _replace_blanks(second.labels, blank_label):
+        raise ValueError(f"{path!r} is also on line {first.line_number}, with other labels")
+    if first.patient and second.patient and first.patient != second.patient:
+        raise ValueError(f"{path!r} is also on line {first.line_number}, with another patient")
+    labels = tuple(map(max, first.labels, second.labels))
+    return _Row(first.line_number, labels, first.patient or second.patient)
 
 
 def _replace_blanks(labels: tuple[int, ...], blank_label: int | None) -> list[int]:
@@ -155,7 +197,7 @@ def _select_findings_column(
     findings_by_name: dict[str, list[frozenset[str]]] = {name: [] for name in names}
     for _, (_, *texts) in read_csv_rows(csv_path, [path_names, *([name] for name in names)], is_image_path):
         for name, text in zip(names, texts, strict=True):
-            findings_by_name[name].append(parse_known_findings(text, class_keys))
+            findings_by_name[name].append(parse_findings(text, class_keys, frozenset()).keys)
     first, *others = [name for name in names if any(findings_by_name[name])] or names
     class_columns = [name for name in names if any(keys - NORMAL_KEYS for keys in findings_by_name[name])]
     for other in class_columns if first in class_columns else others:
