@@ -18,6 +18,10 @@ class TaskError(GpslError):
     """The user's Task failed to import, raised an exception or returned an unsupported value."""
 
 
+class TaskRuleError(TaskError, ConfigurationError):
+    """The Task's code breaks a rule. The message names only code, so the leader may see it."""
+
+
 class DatasetLoadError(TaskError):
     """A client cannot load an epoch. It returns only after a load has succeeded, so this is an outage."""
 

@@ -1,24 +1,50 @@
-"""Compares Python source without its comments."""
+"""Compares Python source without its comments, blank lines, line endings and encoding."""
 
+import contextlib
 import functools
+import importlib.util
 import io
 import tokenize
+from collections.abc import Mapping
+
+CODE_MISMATCH = "its Task code differs from the run's"
+MAX_NAMED_FILES = 10
 
 
 def has_same_code(source: bytes, other_source: bytes) -> bool:
-    first, second = (text.replace(b"\r\n", b"\n") for text in (source, other_source))
-    return first == second or remove_comments(first) == remove_comments(second)
+    return source == other_source or remove_comments(source) == remove_comments(other_source)
+
+
+def describe_code_difference(digests: Mapping[str, bytes], expected_digests: Mapping[str, bytes]) -> str:
+    """Name the files in which a client's Task code differs from the run's. Return "" if there is none."""
+    differences = []
+    for name in sorted({name for name, _ in digests.items() ^ expected_digests.items()}):
+        kind = "missing" if name not in digests else "changed" if name in expected_digests else "extra"
+        differences.append(f"{name} is {kind}")
+    if len(differences) > MAX_NAMED_FILES:
+        differences[MAX_NAMED_FILES:] = [f"and {len(differences) - MAX_NAMED_FILES} more"]
+    return f"{CODE_MISMATCH}: {', '.join(differences)}" if differences else ""
+
+
+def remove_comments(source: bytes) -> bytes:
+    """Return UTF-8 without comments and blank lines, in which every line ends with a line feed."""
+    with contextlib.suppress(SyntaxError, UnicodeError):  # The import reports it.
+        source = importlib.util.decode_source(source).encode()
+    return remove_comment_tokens(source.removesuffix(b"\n") + b"\n")
 
 
 @functools.lru_cache(1024)
-def remove_comments(source: bytes) -> bytes:
-    """Also remove the blank lines outside strings."""
+def remove_comment_tokens(source: bytes) -> bytes:
+    """Remove the comments and the blank lines outside strings, and keep all other bytes."""
     lines = source.decode("latin-1").split("\n")
     # Other characters occur only within tokens, so a replacement of equal length keeps the positions.
     text = source.decode("ascii", "replace").replace("\ufffd", "_")
+    string_depth = 0  # From Python 3.12 on, the fields of an f-string have their own tokens.
     try:
         for token in tokenize.generate_tokens(io.StringIO(text).readline):
-            if token.type in (tokenize.COMMENT, tokenize.NL, tokenize.NEWLINE):
+            token_name = tokenize.tok_name[token.type]
+            string_depth += token_name.endswith("STRING_START") - token_name.endswith("STRING_END")
+            if token_name in ("COMMENT", "NL", "NEWLINE") and not string_depth:
                 row, column = token.start
                 lines[row - 1] = lines[row - 1][:column].rstrip(" \t") or "\0"
     except (tokenize.TokenError, SyntaxError):

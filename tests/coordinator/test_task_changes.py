@@ -116,18 +116,7 @@ def test_other_code_is_no_problem_without_any_validation():
     assert replica.send_request(api.StartRun(b"second", RunSettings())) == api.Done()
 
 
-@pytest.mark.parametrize(
-    "has_evaluation",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the ledger shows no validation"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_evaluation", [True, False])
 def test_task_that_fails_to_load_keeps_the_final_evaluation_until_a_stop(has_evaluation):
     replica = restart_finished_replica(1, has_evaluation)
     replica.coordinator.handle_worker_restart()

@@ -263,8 +263,12 @@ class Coordinator:
 
     @property
     def _build(self) -> commands.Build | None:
-        task_digest = self._prepared.task_digest if self._prepared else ""
-        return self._trainer_build and msgspec.structs.replace(self._trainer_build, task_digest=task_digest)
+        build, prepared = self._trainer_build, self._prepared
+        if not (build and prepared):
+            return build
+        return msgspec.structs.replace(
+            build, task_digest=prepared.task_digest, former_task_digest=prepared.former_task_digest
+        )
 
     @property
     def _is_ready(self) -> bool:
@@ -370,8 +374,7 @@ class Coordinator:
         problem = f"a new run would cancel the final evaluation of run {run.run_id.hex()}"
         if self._awaits_final_evaluation(run):
             raise GpslError(f"{problem}; `gpsl run wait` awaits it")
-        has_validation = run.evaluation or run.early_stopping  # Without the Task, only the ledger shows it.
-        if self._prepare_error and has_validation and run.is_finished and find_unevaluated_checkpoint(run):
+        if self._prepare_error and run.is_finished and find_unevaluated_checkpoint(run):
             raise GpslError(
                 f"{problem}, whose Task the leader cannot load; repair it and restart the replica, or run "
                 "`gpsl run stop`"
@@ -380,10 +383,10 @@ class Coordinator:
     def _has_other_evaluation_code(self) -> bool:
         """Return whether a final evaluation is due, and needs other code. 0.3.0 recorded no digest."""
         run, prepared = (self._proposer.proposed if self._proposer else self.state).run, self._prepared
-        if not (run and run.is_finished and run.build and prepared):
+        if not (run and run.is_finished and run.build and prepared and self._build):
             return False
         return (
-            run.build.task_digest not in ("", prepared.task_digest)
+            not self._build.has_same_code(run.build)
             and bool(prepared.has_validation or run.evaluation or run.early_stopping)
             and find_unevaluated_checkpoint(run) is not None
         )
@@ -567,7 +570,7 @@ class Coordinator:
                 if is_new_run and run and not run.is_stopped:
                     self._check_final_evaluation(run)
                 if run and self._prepared and self._prepared.run_id == run.run_id:
-                    check_task_files(request, run, self._prepared, self._environment)
+                    check_task_files(request, run, self._prepared, self._build, self._environment)
                 self._awaiting_commit.add(requester)
                 self._queued_changes[requester] = functools.partial(
                     self._handle_operator_request, requester, operator, request

@@ -35,6 +35,7 @@ from gpsl.protocol import client_messages as wire
 from gpsl.protocol import gateway_messages as local
 from gpsl.protocol import trainer_messages as trainer
 from gpsl.schedule.speed import SpeedMeter
+from gpsl.source_code import CODE_MISMATCH
 from gpsl.storage.blobs import BlobError
 from gpsl.training_hours import TrainingHours
 
@@ -111,6 +112,7 @@ class RunLeader:
                 run.link_count,
                 prepared.task_digest,
                 past_runs[-1].run_id if past_runs else b"",
+                task_files=prepared.task_files,
             ),
         )
 
@@ -406,6 +408,8 @@ class RunLeader:
         is_new_process = self.arbiter.is_new_process(client, event.process_id)
         if not self.arbiter.admit_session(client, gateway, event.process_id, event.refusal_age_s):
             return
+        if self.membership.problems.get(client, "").startswith(CODE_MISMATCH):
+            del self.membership.problems[client]
         has_new_key = self.sessions.record_masking_key(client, event.masking_key)
         if has_new_key and self._has_masks_in_flight(client):
             self.discard_speculation()

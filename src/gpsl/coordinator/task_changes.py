@@ -2,6 +2,7 @@
 
 from gpsl.coordinator.environment import Environment
 from gpsl.errors import GpslError
+from gpsl.ledger.commands import Build
 from gpsl.ledger.run_state import RunState
 from gpsl.protocol import operator_messages as api
 from gpsl.protocol.trainer_messages import Prepared
@@ -9,10 +10,14 @@ from gpsl.source_code import has_same_code
 
 
 def check_task_files(
-    request: api.OperatorRequest, run: RunState, prepared: Prepared, environment: Environment
+    request: api.OperatorRequest,
+    run: RunState,
+    prepared: Prepared,
+    build: Build | None,
+    environment: Environment,
 ) -> None:
     """Raise `GpslError` if `request` selects the code of `prepared`, and a file now has other code."""
-    if not _selects_loaded_code(request, run, prepared.task_digest):
+    if not (build and _selects_loaded_code(request, run, build)):
         return
     for path, loaded_source in prepared.task_sources.items():
         try:
@@ -27,10 +32,10 @@ def check_task_files(
             )
 
 
-def _selects_loaded_code(request: api.OperatorRequest, run: RunState, task_digest: str) -> bool:
+def _selects_loaded_code(request: api.OperatorRequest, run: RunState, build: Build) -> bool:
     if isinstance(request, api.AcceptBuild):
-        return request.build.task_digest == task_digest
-    if run.is_stopped or (run.initialization and run.build and run.build.task_digest != task_digest):
+        return request.build.task_digest == build.task_digest
+    if run.is_stopped or (run.initialization and run.build and not build.has_same_code(run.build)):
         return False  # This replica does not train the run.
     match request:
         case api.ContinueRun() if run.is_paused or run.is_finished:  # Other limits import the Task again.

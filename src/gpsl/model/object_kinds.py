@@ -53,9 +53,12 @@ def is_user_module(module_name: str, task_class: type) -> bool:
 
 
 def is_installed_module(module_name: str) -> bool:
-    """Also count the packages outside this environment, as with `--system-site-packages` or `--user`."""
     module = sys.modules.get(module_name) or sys.modules.get(module_name.partition(".")[0])
-    path = getattr(module, "__file__", None) or ""
+    return is_installed_path(getattr(module, "__file__", None) or "")
+
+
+def is_installed_path(path: str) -> bool:
+    """Also count the packages outside this environment, as with `--system-site-packages` or `--user`."""
     return path.startswith(_LIBRARY_DIRECTORIES) or "/site-packages/" in path or "/dist-packages/" in path
 
 

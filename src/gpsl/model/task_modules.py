@@ -1,102 +1,110 @@
-"""Tracks a Task's modules, so that a process that serves many runs has its new code."""
+"""Imports a Task so that the user's code that runs in this process is exactly its `TaskCode`.
 
-import hashlib
+Each file is read once, when the Task is imported. A later import in a method compiles those bytes, whatever
+the file or its cached bytecode holds by then. The Task cannot load any other module of the user.
+"""
+
 import importlib
-import linecache
+import inspect
 import sys
-import time
+import traceback
+from importlib.machinery import SourceFileLoader
 from pathlib import Path
-from types import ModuleType
+from types import CodeType, ModuleType
 
+from gpsl.errors import TaskRuleError
 from gpsl.model.hidden_state import clear_source_cache
-from gpsl.model.object_kinds import is_installed_module
-from gpsl.source_code import remove_comments
+from gpsl.model.task_code import SourceFile, TaskCode, is_task_file, read_task_code
+from gpsl.settings import split_task_name
+
+_get_library_code = SourceFileLoader.get_code
 
 
 class TaskModules:
-    """Covers the Task's own package and all modules that are not installed, unless imported before."""
-
     def __init__(self) -> None:
         self._module_name = ""
-        self._earlier_names: set[str] = set()
-        self._imported_at = 0.0
-        self._sources: dict[str, bytes] = {}
-        """Of the modules that the import itself has loaded. A method may import others later."""
+        """That of the Task which `import_module` has executed last."""
+        self._files: dict[Path, SourceFile] = {}
+        """Those of that Task."""
+        self._executed_files: list[SourceFile] = []
+        """Those that its import has run."""
+        self._codes: dict[str, TaskCode] = {}
+        """By the name of a Task's module, once its import has ended."""
 
     def import_module(self, module_name: str) -> ModuleType:
-        if module_name == self._module_name or module_name in sys.modules:
+        if module_name in sys.modules:
             return importlib.import_module(module_name)
-        self.unload_modules()
-        self._module_name, self._earlier_names, self._imported_at = module_name, set(sys.modules), time.time()
+        self._module_name, self._files, self._executed_files = module_name, {}, []
+        self._codes.pop(module_name, None)
+        # Unlike a finder in `sys.meta_path`, this also covers `importlib.util.spec_from_file_location`.
+        SourceFileLoader.get_code = lambda loader, name: self._compile_module(loader, name)  # type: ignore[arg-type, assignment, method-assign]
         try:
             module = importlib.import_module(module_name)
         except BaseException:
-            self.unload_modules()
+            self._module_name, self._files = "", {}
             raise
-        self._sources = {name: _read_source(path) for name, path in self._find_paths().items()}
+        self._codes[module_name] = code = read_task_code(module_name, self._executed_files)
+        self._files = {file.path: file for file in code.files}
         return module
 
-    def compute_digest(self, module_name: str) -> str:
-        """Return a digest of the imported code, or an empty string if the module is not tracked."""
-        if module_name != self._module_name or not self._sources:
-            return ""
-        codes = [(name, remove_comments(source)) for name, source in sorted(self._sources.items())]
-        return hashlib.sha256(repr(codes).encode()).hexdigest()[:12]
+    def get_code(self, task_name: str) -> TaskCode:
+        """Return the code of the imported Task `module:Class`. After a plain import, it is read now."""
+        module_name = split_task_name(task_name)[0]
+        if module_name not in self._codes:
+            self._codes[module_name] = read_task_code(module_name, [])
+        return self._codes[module_name]
 
-    def get_sources(self, module_name: str) -> dict[str, bytes]:
-        """Return the imported content of each file that the digest covers, by absolute path."""
-        paths = self._find_paths() if module_name == self._module_name else {}
-        return {str(paths[name].absolute()): self._sources[name] for name in self._sources if name in paths}
-
-    def contains_text(self, text: bytes) -> bool:
-        return any(text in source and text in remove_comments(source) for source in self._sources.values())
+    def has_changed_files(self) -> bool:
+        """Return whether a new process would import other code than `import_module` has."""
+        if not self._module_name:
+            return False
+        importlib.invalidate_caches()
+        try:
+            files = [file._replace(source=file.path.read_bytes()) for file in self._executed_files]
+        except OSError:
+            return True
+        return read_task_code(self._module_name, files).digest != self._codes[self._module_name].digest
 
     def unload_changed_modules(self) -> bool:
-        """Unload all modules if the file of one has changed since the import, and return whether one has."""
-        has_changed = any(self._has_changed(name, path) for name, path in self._find_paths().items())
-        if has_changed:
+        if has_changed := self.has_changed_files():
             self.unload_modules()
         return has_changed
 
     def unload_modules(self) -> None:
-        for name in self._find_paths():
-            del sys.modules[name]
-            parent, _, attribute = name.rpartition(".")
-            if parent in sys.modules:  # `from parent import attribute` would find it there.
-                vars(sys.modules[parent]).pop(attribute, None)
-        self._module_name, self._sources = "", {}
+        for file in self._executed_files:
+            sys.modules.pop(file.module_name, None)
+        self._module_name, self._files, self._executed_files = "", {}, []
         importlib.invalidate_caches()
-        linecache.checkcache()
         clear_source_cache()
 
-    def _has_changed(self, name: str, path: Path) -> bool:
-        if name in self._sources:
-            return _read_source(path) != self._sources[name]
-        return path.is_file() and path.stat().st_ctime >= self._imported_at
+    def _compile_module(self, loader: SourceFileLoader, module_name: str) -> CodeType | None:
+        path = Path(loader.path).absolute()
+        if path not in self._files and self._is_imported_by_task(SourceFile(module_name, path, b"")):
+            file = SourceFile(module_name, path, path.read_bytes())
+            if self._module_name in self._codes:
+                raise TaskRuleError(
+                    f"the Task loads {file.name}, which no import statement names, so the hosts cannot "
+                    f"compare that file; import it at the top level of {self._module_name}"
+                )
+            self._files[path] = file
+            self._executed_files.append(file)
+        if path in self._files:
+            return loader.source_to_code(self._files[path].source, str(path))
+        return _get_library_code(loader, module_name)
 
-    def _find_paths(self) -> dict[str, Path]:
-        paths = {}
-        for name in sys.modules.keys() - self._earlier_names if self._module_name else ():
-            package = name.partition(".")[0]
-            origin = getattr(getattr(sys.modules[name], "__dict__", {}).get("__spec__"), "origin", None) or ""
-            is_own = package == self._module_name.partition(".")[0]
-            if package != "gpsl" and origin.endswith(".py") and (is_own or _is_local_module(name)):
-                paths[name] = Path(origin)
-        return paths
-
-
-def _is_local_module(name: str) -> bool:
-    """Libraries import generated files from temporary directories, as private modules or submodules."""
-    return not (
-        name.startswith("_") or is_installed_module(name) or is_installed_module(name.partition(".")[0])
-    )
-
-
-def _read_source(path: Path) -> bytes:
-    try:
-        return path.read_bytes().replace(b"\r\n", b"\n")
-    except (FileNotFoundError, NotADirectoryError):
-        return b""
+    def _is_imported_by_task(self, file: SourceFile) -> bool:
+        """A library may import the user's module, as `pickle` does, or one that it has generated."""
+        if not (self._module_name and is_task_file(file.module_name, str(file.path), self._module_name)):
+            return False
+        if f"{self._module_name}.".startswith(f"{file.module_name}."):
+            return True
+        callers = [
+            self._files.get(Path(frame.f_code.co_filename))
+            for frame, _ in traceback.walk_stack(inspect.currentframe())
+            if not str(frame.f_globals.get("__name__")).startswith(("importlib", __name__))
+        ]
+        directories = {known_file.root_directory for known_file in self._files.values()}
+        return any(callers if file.root_directory in directories else callers[:1])
 
 
 TASK_MODULES = TaskModules()

@@ -97,6 +97,8 @@ class Join(Message):
     """Random for each start of the client. It tells a reconnection from a second host."""
     refusal_age_s: Annotated[float, Meta(ge=0)] | None = None
     """The time since a leader last refused this process in favour of another one."""
+    task_files: dict[str, bytes] = msgspec.field(default_factory=dict)
+    """As in `Announcement`, for the code that this process runs."""
 
 
 class Inventory(Message):
@@ -254,9 +256,11 @@ class Announcement(Message):
     client_index: int
     link_count: int
     task_digest: str = ""
-    """See `Build`. A client's own files need not have it."""
+    """See `Build`."""
     previous_run_id: bytes = b""
     """The run before this one in the ledger, if any. The client records it for the audit."""
+    task_files: dict[str, bytes] = msgspec.field(default_factory=dict)
+    """The digest of each file of the run's Task code, by its relative name."""
 
     @property
     def task_key(self) -> object:

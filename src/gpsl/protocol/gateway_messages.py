@@ -33,6 +33,7 @@ class Leadership(Message):
     link_count: int
     task_digest: str = ""
     previous_run_id: bytes = b""
+    task_files: dict[str, bytes] = msgspec.field(default_factory=dict)
 
 
 class SettingsChanged(Message):

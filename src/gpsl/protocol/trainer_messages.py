@@ -133,6 +133,10 @@ class Prepared(Message):
     has_first_read_order: bool = False
     task_sources: dict[str, bytes] = msgspec.field(default_factory=dict)
     """The imported content of each file that `task_digest` covers, by path."""
+    task_files: dict[str, bytes] = msgspec.field(default_factory=dict)
+    """The digest of each of those files, by its relative name."""
+    former_task_digest: str = ""
+    """See `Build`."""
 
     def get_tensor_sizes(self, layout: Layout) -> TensorSizes:
         return msgspec.structs.replace(

@@ -13,7 +13,7 @@ from gpsl.ledger.commands import Build
 from gpsl.model.precision import has_native_bfloat16
 from gpsl.model.task_modules import TASK_MODULES
 from gpsl.release import RELEASE
-from gpsl.settings import TrainingSettings, split_task_name
+from gpsl.settings import TrainingSettings
 
 _TORCH_REQUIREMENT = re.compile(r"^Requires-Dist: torch(?![\w.-])", re.MULTILINE)
 
@@ -32,12 +32,12 @@ def describe_build(device: torch.device, has_native_kernel: bool) -> Build:
 
 def describe_task_code(training: TrainingSettings, device: torch.device) -> str:
     """Return its digest, and the CPU's bfloat16 instructions if it may use them. Their rounding differs."""
-    digest = TASK_MODULES.compute_digest(split_task_name(training.task)[0])
-    names_bfloat16 = any(map(TASK_MODULES.contains_text, (b"bfloat16", b"autocast")))
+    code = TASK_MODULES.get_code(training.task)
+    names_bfloat16 = any(map(code.contains_text, (b"bfloat16", b"autocast")))
     if device.type != "cpu" or not (training.mixed_precision or names_bfloat16):
-        return digest
+        return code.digest
     kind = "AMX" if torch.cpu._is_amx_tile_supported() else "AVX-512" if has_native_bfloat16() else "emulated"
-    return f"{digest} with {kind} bfloat16".lstrip()
+    return f"{code.digest} with {kind} bfloat16".lstrip()
 
 
 def _list_libraries() -> dict[str, str]:

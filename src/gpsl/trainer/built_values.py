@@ -16,9 +16,10 @@ from gpsl.model.attributes import try_encode
 from gpsl.model.loading import load_task
 from gpsl.model.namespaces import is_plain_data
 from gpsl.model.state_codec import decode_tree, encode_tree
+from gpsl.model.task_code import TaskCode
 from gpsl.model.task_modules import TASK_MODULES
 from gpsl.protocol.trainer_messages import RunPlan
-from gpsl.settings import PipelineSettings, RunSettings, split_task_name
+from gpsl.settings import PipelineSettings, RunSettings
 from gpsl.trainer.halves import SplitModel
 
 _HASH_BYTES = 8
@@ -38,7 +39,7 @@ def hash_built_values(model: SplitModel, values: _Values | None = None) -> Built
     """Without `values`, `model` must be as its builders have left it."""
     items = (_list_values(model) if values is None else values).items()
     hashes = {_hash_value(key, content) for key, content in items if key[0] in ("attribute", "buffers")}
-    return BuiltValues(_compute_code_digest(model), b"".join(sorted(hashes)))
+    return BuiltValues(_get_code(model).digest, b"".join(sorted(hashes)))
 
 
 def replace_built_values(
@@ -46,7 +47,7 @@ def replace_built_values(
 ) -> None:
     """Change `trees` in place, before `model` restores them."""
     change, saved = plan.rate_change, BuiltValues(*trees.get("built_values", ("", b"")))
-    has_other_code = saved.code_digest not in ("", _compute_code_digest(model))
+    has_other_code = not _get_code(model).has_digest(saved.code_digest)
     if not (change or has_other_code):
         return
 
@@ -138,5 +139,5 @@ def _hash_value(key: _Key, content: bytes) -> bytes:
     return hashlib.blake2b(repr(key).encode() + content, digest_size=_HASH_BYTES).digest()
 
 
-def _compute_code_digest(model: SplitModel) -> str:
-    return TASK_MODULES.compute_digest(split_task_name(model.task.training_settings.task)[0])
+def _get_code(model: SplitModel) -> TaskCode:
+    return TASK_MODULES.get_code(model.task.training_settings.task)

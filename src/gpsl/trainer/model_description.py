@@ -9,7 +9,6 @@ from gpsl.model.task_modules import TASK_MODULES
 from gpsl.model.tensors import get_state_tensors
 from gpsl.protocol.trainer_messages import Prepared
 from gpsl.schedule.memory import TensorSizes
-from gpsl.settings import split_task_name
 from gpsl.trainer.build import describe_task_code
 from gpsl.trainer.evaluator import has_validation
 from gpsl.trainer.gradient_covariance import count_factor_elements
@@ -45,6 +44,7 @@ def describe_model(model: SplitModel, run_id: bytes = b"") -> Prepared:
     )
     with apply_stored_order(model.client.model, list_first_read_paths(model.client.model)):
         first_read_fingerprint = compute_fingerprint(training.task, model.client.model)
+    code = TASK_MODULES.get_code(training.task)
     return Prepared(
         run_id,
         compute_fingerprint(training.task, model.client.model),
@@ -55,5 +55,7 @@ def describe_model(model: SplitModel, run_id: bytes = b"") -> Prepared:
         task_digest=describe_task_code(training, model.device),
         first_read_fingerprint=first_read_fingerprint,
         has_first_read_order=model.task._run_settings.has_first_read_order,
-        task_sources=TASK_MODULES.get_sources(split_task_name(training.task)[0]),
+        task_sources={str(file.path): file.source for file in code.files},
+        task_files=code.file_digests,
+        former_task_digest=code.former_digest,
     )
