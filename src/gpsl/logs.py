@@ -8,6 +8,9 @@ from datetime import UTC, datetime
 
 _SYSLOG_PRIORITIES = {logging.WARNING: 4, logging.ERROR: 3, logging.CRITICAL: 2}
 _SYSLOG_INFO = 6
+_ISOLATED_PACKAGES = ("gpsl", "py")
+"""The logger `py.warnings` receives Python's warnings."""
+_isolated_manager = logging.Manager(logging.RootLogger(logging.WARNING))
 
 
 class _JsonFormatter(logging.Formatter):
@@ -50,6 +53,24 @@ def escape_text(text: str) -> str:
     return "".join(character if character.isprintable() else ascii(character)[1:-1] for character in text)
 
 
+def isolate_loggers() -> None:
+    """Move gpsl's present and future loggers into a hierarchy of their own, with another root logger.
+
+    A Task's `dictConfig`, `basicConfig` or `logging.disable` then affects only the other loggers.
+    """
+    shared_manager = logging.root.manager
+
+    def select_manager(name: str) -> logging.Manager:
+        return _isolated_manager if name.partition(".")[0] in _ISOLATED_PACKAGES else shared_manager
+
+    for name in [name for name in shared_manager.loggerDict if select_manager(name) is _isolated_manager]:
+        logger = _isolated_manager.loggerDict[name] = shared_manager.loggerDict.pop(name)
+        if isinstance(logger, logging.Logger):
+            logger.manager = _isolated_manager
+            logger.parent = _isolated_manager.root if logger.parent is logging.root else logger.parent
+    vars(shared_manager)["getLogger"] = lambda name: logging.Manager.getLogger(select_manager(name), name)
+
+
 def configure_logging(process_name: str) -> None:
     handler = logging.StreamHandler()
     if sys.stderr.isatty():
@@ -59,6 +80,8 @@ def configure_logging(process_name: str) -> None:
     else:
         handler.setFormatter(_JsonFormatter(process_name))
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
+    _isolated_manager.root.handlers = [handler]
+    logging.getLogger("gpsl").setLevel(logging.INFO)
     logging.captureWarnings(True)
 
 

@@ -5,6 +5,7 @@ in an unnamed file, and the socket is one end of a pair.
 """
 
 import asyncio
+import atexit
 import contextlib
 import ctypes
 import gc
@@ -19,6 +20,7 @@ import ssl
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import typing
 from collections.abc import Coroutine, Sequence
@@ -29,11 +31,13 @@ import msgspec
 import uvloop
 
 from gpsl.errors import GpslError
-from gpsl.logs import configure_logging
+from gpsl.logs import configure_logging, isolate_loggers
 from gpsl.memory_files import create_memory_file
+from gpsl.working_directory import get_start_directory, pin_start_directory
 
 T = TypeVar("T")
 
+EXIT_HANDLER_TIMEOUT_S = 2.0
 _PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36
 _CHILD_ENVIRONMENT = {
@@ -86,6 +90,7 @@ def start_child(
                 str(child_socket.fileno()),
                 str(os.getpid()),
             ],
+            cwd=get_start_directory() if os.access(get_start_directory(), os.X_OK) else os.sep,
             stdin=config_file,
             stdout=log_file,
             stderr=log_file,
@@ -119,6 +124,44 @@ def reap_process_group(child: Child) -> None:
     with contextlib.suppress(ChildProcessError):
         while True:
             os.waitpid(-child.process.pid, 0)
+
+
+def release_process_resources(kept_child_id: int | None = None) -> None:
+    """Before `os._exit` or `execve`, run the exit handlers, and kill the descendants that a Task has left.
+
+    The handlers delete its temporary directories and flush its logs.
+    """
+
+    def run_exit_handlers() -> None:
+        atexit._run_exitfuncs()
+        with contextlib.suppress(OSError, ValueError):
+            sys.stdout.flush()
+
+    thread = threading.Thread(target=run_exit_handlers, daemon=True)
+    thread.start()
+    thread.join(EXIT_HANDLER_TIMEOUT_S)
+    for child_id in _list_children(os.getpid()):
+        if child_id != kept_child_id:
+            _kill_process_tree(child_id)
+            with contextlib.suppress(ChildProcessError):
+                os.waitpid(child_id, 0)
+
+
+def _list_children(process_id: int) -> list[int]:
+    child_ids: list[int] = []
+    with contextlib.suppress(OSError):  # The process has exited, or the system is not Linux.
+        for thread_directory in Path(f"/proc/{process_id}/task").iterdir():
+            with contextlib.suppress(OSError):
+                child_ids += map(int, (thread_directory / "children").read_text().split())
+    return child_ids
+
+
+def _kill_process_tree(process_id: int) -> None:
+    child_ids = _list_children(process_id)
+    with contextlib.suppress(ProcessLookupError):
+        os.kill(process_id, signal.SIGKILL)
+    for child_id in child_ids:
+        _kill_process_tree(child_id)
 
 
 def read_cpu_time(process_id: int) -> float:
@@ -159,7 +202,7 @@ def run_event_loop(main: Coroutine[Any, Any, T]) -> T:
             # uvloop raises RuntimeError if a connection closes just as its handshake completes.
             is_transport_error = context["message"].startswith("Fatal error on SSL")
             if error is None or is_transport_error or isinstance(error, ConnectionError | ssl.SSLError):
-                logging.getLogger(__name__).warning("%s: %r", context["message"], error)
+                logging.getLogger("gpsl.processes").warning("%s: %r", context["message"], error)
             else:
                 errors.append(error)
                 task.cancel()
@@ -190,6 +233,7 @@ def _run_child(name: str, function_name: str, descriptor: str, parent_id: str) -
     exit_with_parent(int(parent_id))
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent handles Ctrl-C.
     raise_descriptor_limit()
+    isolate_loggers()
     configure_logging(name)
     module_name, _, attribute = function_name.partition(":")
     gc.disable()  # Collections take a fifth of an import's time, and find almost nothing.
@@ -207,4 +251,5 @@ def _run_child(name: str, function_name: str, descriptor: str, parent_id: str) -
 
 
 if __name__ == "__main__":
-    _run_child(*sys.argv[1:])
+    with pin_start_directory():
+        _run_child(*sys.argv[1:])

@@ -36,6 +36,7 @@ def run_gpsl(*arguments, exit_code=0):
     with (
         mock.patch.object(sys, "argv", ["gpsl", *map(str, arguments)]),
         mock.patch.object(signal, "signal"),
+        mock.patch("gpsl.cli.main.isolate_loggers"),  # `caplog` listens at the root logger.
         contextlib.redirect_stdout(streams[0]),
         contextlib.redirect_stderr(streams[1]),
     ):

@@ -75,13 +75,16 @@ def test_expiry_of_an_absent_client_survives_a_restart_of_the_leader(tmp_path):
 def test_running_client_logs_that_its_certificate_has_expired(caplog, monkeypatch):
     async def serve_until_logged():
         expires_at = datetime.now(UTC) + timedelta(seconds=0.2)
-        serving = asyncio.create_task(daemon.serve_client(mock.Mock(), None, expires_at))
+        serving = asyncio.create_task(
+            daemon.serve_client(mock.Mock(), mock.Mock(restart_state=None), expires_at)
+        )
         while "gpsl clients renew" not in caplog.text:
             assert not serving.done()
             await asyncio.sleep(0.01)
         assert datetime.now(UTC) >= expires_at
 
-    monkeypatch.setattr(daemon, "_start_runner", mock.Mock())
+    monkeypatch.setattr(daemon, "_lock_state_directory", mock.Mock())
+    monkeypatch.setattr(daemon, "_start_runner", lambda *_: mock.Mock(needs_restart=asyncio.Event()))
     asyncio.run(asyncio.wait_for(serve_until_logged(), 30))
 
 

@@ -118,8 +118,9 @@ from gpsl.client import daemon
 from gpsl.processes import run_event_loop
 
 async def terminate_worker():
-    daemon._start_runner = Mock()
-    client = asyncio.create_task(daemon.serve_client(Mock(), None, datetime(3000, 1, 1)))
+    daemon._lock_state_directory = Mock()
+    daemon._start_runner = lambda *_: Mock(needs_restart=asyncio.Event())
+    client = asyncio.create_task(daemon.serve_client(Mock(), Mock(restart_state=None), datetime(3000, 1, 1)))
     await asyncio.sleep(0)
     worker = multiprocessing.get_context("fork").Process(target=time.sleep, args=[2])
     worker.start()

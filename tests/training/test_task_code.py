@@ -10,7 +10,7 @@ from gpsl.ledger.commands import Build
 from gpsl.model.task_modules import TASK_MODULES
 from gpsl.settings import RunSettings, TrainingSettings
 from gpsl.source_code import remove_comments
-from gpsl.trainer.fresh_engine import build_fresh_engine
+from gpsl.trainer.engine import TrainingEngine
 from gpsl.trainer.model_description import describe_model
 from tests.training.test_trainer import CPU, SplitRun, fail_over
 
@@ -53,19 +53,24 @@ class EditedTask(gpsl.Task):
 """
 
 
+def build_fresh_engine():
+    TASK_MODULES.unload_changed_modules()
+    return TrainingEngine(SETTINGS, CPU)
+
+
 @pytest.fixture
 def engine(tmp_path, monkeypatch):
     (tmp_path / "edited_task.py").write_text(SOURCE)
     (tmp_path / "edited_constants.py").write_text("RATE = 0.1")
     monkeypatch.syspath_prepend(tmp_path)
-    yield build_fresh_engine(SETTINGS, CPU, None)
+    yield build_fresh_engine()
     TASK_MODULES.unload_modules()
 
 
 def test_next_run_has_the_changed_code_and_another_build(engine, tmp_path):
     build = Build("", "", "", True, "cpu", task_digest=describe_model(engine.model).task_digest)
     (tmp_path / "edited_constants.py").write_text("RATE = 0.25")
-    model = build_fresh_engine(SETTINGS, CPU, None).model
+    model = build_fresh_engine().model
     assert model.server.optimizer.param_groups[0]["lr"] == 0.25
     assert not replace(build, task_digest=describe_model(model).task_digest).has_same_arithmetic(build)
     assert build.has_same_arithmetic(replace(build, task_digest=""))
@@ -82,7 +87,7 @@ def test_description_has_the_imported_sources(engine, tmp_path):
 def test_comments_and_blank_lines_change_no_digest(engine, tmp_path):
     expected = describe_model(engine.model)
     (tmp_path / "edited_task.py").write_text(SOURCE.replace("\n", "  # \u00e4\n\n"), encoding="utf-8")
-    actual = describe_model(build_fresh_engine(SETTINGS, CPU, None).model)
+    actual = describe_model(build_fresh_engine().model)
     assert replace(actual, task_sources=expected.task_sources) == expected
     assert remove_comments(string := 'x = """\u00e4 # a\n\n"""'.encode()) == string
 
@@ -112,14 +117,10 @@ def test_code_change_within_a_run_renews_the_values_that_no_step_has_changed(eng
     draw = run.trainer._engine.model.task.draw
     run.train_windows(before_window=fail_over)
     (tmp_path / "edited_task.py").write_text(CONSTANTS_SOURCE.replace("0.25", "0.5"))
+    TASK_MODULES.unload_changed_modules()
     fail_over(run)
     task = run.trainer._engine.model.task
     assert (task.weight, task.warmup_fraction, task.total, task.draw) == (0.5, 0.5, 12.25, draw)
-
-
-def test_next_run_does_not_start_from_the_weights_of_a_global_model(engine):
-    engine.model.server.model.weight.data.fill_(7)
-    assert build_fresh_engine(SETTINGS, CPU, engine).model.server.model.weight.abs().max() < 1
 
 
 @pytest.mark.parametrize(
@@ -163,6 +164,7 @@ def test_code_change_keeps_a_value_that_a_builder_derived_from_the_initial_weigh
     engine.initialize_state(run.pipeline, engine.plan.total_steps, safetensors.torch.save(weights))
     run.state = engine.encode_state()
     (tmp_path / "edited_task.py").write_text(ANCHOR_SOURCE.replace("0.25", "0.5"))
+    TASK_MODULES.unload_changed_modules()
     fail_over(run)
     task = run.trainer._engine.model.task
     assert task.weight == 0.5 and task.anchor.eq(1).all()

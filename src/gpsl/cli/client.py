@@ -1,5 +1,6 @@
 """`gpsl client`."""
 
+import os
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -64,23 +65,27 @@ def run_client(
         context.fail("Missing option '--state-dir'.")
     if not (check or leave):
         exit_on_signals()
+    from gpsl.client.restart import resume_after_restart
     from gpsl.deployment.bundle import load_bundle
 
+    # After a restart, absent data or a broken Task is a problem that the client reports and retries.
+    restart_state = resume_after_restart()
+    environment = dict(os.environ)
     bundle = load_bundle(bundle_dir, "client")
-    if data_dir and not leave and not data_dir.is_dir():
+    if data_dir and not (leave or restart_state or data_dir.is_dir()):
         raise ConfigurationError(f"--data-dir {data_dir} is not a directory")
-    data_dir = data_dir and data_dir.absolute()
     if check:
         _check_client(bundle, _load_check_settings(bundle, config, task), data_dir, device)
         return
 
-    from gpsl.client.daemon import leave_run, serve_client
+    from gpsl.client.daemon import ProcessContext, leave_run, serve_client
     from gpsl.client.records import RECORDS_DIRECTORY_NAME
     from gpsl.client.runner import ClientConfig
     from gpsl.logs import configure_logging
     from gpsl.model.loading import import_task_class, select_device
     from gpsl.model.task import ClientContext
     from gpsl.processes import run_event_loop
+    from gpsl.working_directory import WorkingDirectory
 
     assert state_dir
     client_config = ClientConfig(
@@ -92,13 +97,17 @@ def run_client(
         records_dir or state_dir / RECORDS_DIRECTORY_NAME,
         max_mbit_per_s=max_mbit_per_s,
     )
-    import_task_class(client_config.task_name)
+    directory = WorkingDirectory()
+    if restart_state is None:
+        with directory:
+            import_task_class(client_config.task_name)
     configure_logging("client")
+    process = ProcessContext(select_device(device), directory, environment, restart_state)
     if leave:
-        run_event_loop(leave_run(client_config, select_device(device), timeout_s))
+        run_event_loop(leave_run(client_config, process, timeout_s))
         print_lines("The departure has committed. Starting the client again requests its return.")
     else:
-        run_event_loop(serve_client(client_config, select_device(device), bundle.expires_at))
+        run_event_loop(serve_client(client_config, process, bundle.expires_at))
 
 
 def _load_check_settings(bundle: "Bundle", config: Path | None, task: str | None) -> "RunSettings":

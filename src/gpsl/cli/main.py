@@ -1,8 +1,11 @@
 """The `gpsl` command. Each subcommand imports what it needs when it runs, so `--help` is fast."""
 
+import functools
 import signal
 import sys
-from typing import Annotated
+from collections.abc import Callable
+from pathlib import Path
+from typing import Annotated, Any
 
 import typer
 
@@ -18,7 +21,9 @@ from gpsl.cli.simulate import run_simulate
 from gpsl.cli.status import run_status
 from gpsl.cli.tune import run_tune
 from gpsl.errors import GpslError
+from gpsl.logs import isolate_loggers
 from gpsl.release import RELEASE
+from gpsl.working_directory import pin_start_directory
 
 app = typer.Typer(
     help="Parallel split learning with exact global batches.",
@@ -43,6 +48,33 @@ app.command("audit")(run_audit)
 app.command("report")(write_report)
 
 
+def _pin_paths(command: Callable[..., None]) -> Callable[..., None]:
+    """Make the path arguments of `command` absolute, and pin the start directory. A Task may leave it."""
+
+    @functools.wraps(command)
+    def run_command(**options: Any) -> None:
+        with pin_start_directory():
+            paths = {name: value.absolute() for name, value in options.items() if isinstance(value, Path)}
+            command(**options | paths)
+
+    return run_command
+
+
+_TASK_COMMANDS = (
+    run_simulate,
+    run_plan,
+    run_tune,
+    run_client,
+    run_export,
+    run.start_run,
+    coordinator.run_coordinator,
+)
+"""These import the Task, or start a process that does."""
+for _entry in (*app.registered_commands, *run.app.registered_commands, coordinator.app.registered_callback):
+    if _entry and _entry.callback and _entry.callback in _TASK_COMMANDS:
+        _entry.callback = _pin_paths(_entry.callback)
+
+
 def _print_release(is_requested: bool) -> None:
     if is_requested:
         print_lines(f"gpsl {RELEASE}")
@@ -61,6 +93,7 @@ def _accept_options(
 def main() -> None:
     # Unlike the default action, this runs the handlers that delete partial output, such as private keys.
     signal.signal(signal.SIGTERM, lambda signal_number, _: sys.exit(128 + signal_number))
+    isolate_loggers()
     try:
         app()
     except GpslError as error:

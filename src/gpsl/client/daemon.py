@@ -1,25 +1,36 @@
-"""The process of a deployed client: one `ClientRunner` that serves run after run."""
+"""The process of a deployed client.
+
+It imports the Task once and serves one run. It restarts itself for the next run, for changed files when the
+run has other code than it has served, and to repeat a failed import. So nothing of one run reaches the next.
+"""
 
 import asyncio
 import logging
 import os
 import signal
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from datetime import datetime
+from typing import NamedTuple
 
 import torch
 
-from gpsl.client.protocol import ClientProtocol
+from gpsl.client.protocol import ClientProtocol, Worker
 from gpsl.client.records import read_client_names
+from gpsl.client.restart import STOP_SIGNALS, RestartState, restart_process
 from gpsl.client.runner import ClientConfig, ClientRunner, ComputeResources, Dialer
-from gpsl.errors import ConfigurationError, GpslError
+from gpsl.client.task_scope import call_task_code
+from gpsl.errors import ConfigurationError, GpslError, TaskError
 from gpsl.heap import retain_freed_memory
+from gpsl.model.loading import import_task_class
+from gpsl.model.task_modules import TASK_MODULES
+from gpsl.processes import exit_with_parent
 from gpsl.protocol import client_messages as wire
 from gpsl.release import RELEASE
 from gpsl.storage.files import create_directory, lock_directory
 from gpsl.transport.bandwidth import BandwidthLimiter
 from gpsl.transport.dialing import Connector
+from gpsl.working_directory import WorkingDirectory, get_start_directory
 
 logger = logging.getLogger(__name__)
 
@@ -27,7 +38,18 @@ PROGRESS_LOG_INTERVAL_S = 60.0
 EXPIRY_LOG_INTERVAL_S = 3600.0
 MIN_OUTAGE_LOG_INTERVAL_S = 15.0
 MAX_OUTAGE_LOG_INTERVAL_S = 600.0
-STOP_SIGNALS = signal.SIGTERM, signal.SIGINT
+IMPORT_RETRY_INTERVAL_S = 10.0
+RESTART_DELAY_S = 0.05
+"""Lets the event loop close the connections, and handle a stop signal that has already arrived."""
+
+
+class ProcessContext(NamedTuple):
+    device: torch.device
+    directory: WorkingDirectory
+    """Where an import of the Task has left the process."""
+    environment: dict[str, str]
+    """The variables before any import of the Task."""
+    restart_state: RestartState | None
 
 
 class _LoggingRunner(ClientRunner):
@@ -70,7 +92,69 @@ class _LoggingRunner(ClientRunner):
             had_link = bool(self._links)
 
 
-async def serve_client(config: ClientConfig, device: torch.device, expires_at: datetime) -> None:
+class _SingleRunRunner(_LoggingRunner):
+    """Stops, and sets `needs_restart`, at an announcement that needs a new import of the Task."""
+
+    def __init__(self, config: ClientConfig, process: ProcessContext, dialer: Dialer) -> None:
+        resources = ComputeResources(process.device, has_own_host=True)
+        resources.directory, state = process.directory, process.restart_state
+        super().__init__(config, resources, dialer, process_id=state.session_process_id if state else None)
+        self.needs_restart = asyncio.Event()
+        self._run_id: bytes | None = None
+        self._served_digest: str | None = None
+        self._import_error: TaskError | None = None
+        self._import_retry_at = 0.0
+
+    def open_worker(self, announcement: wire.Announcement) -> Worker:
+        if reason := self._find_restart_reason(announcement):
+            if not os.path.isdir(get_start_directory()):
+                raise ConfigurationError("its working directory is missing, so it cannot import the Task")
+            logger.info("restarting, because %s", reason)
+            self.stop()
+            self.needs_restart.set()
+            raise GpslError("the client restarts")
+        self._run_id = announcement.run_id
+        if self._import_error:
+            raise self._import_error
+        try:
+            call_task_code(self._resources.directory, lambda: import_task_class(self._config.task_name))
+        except TaskError as error:
+            self._import_error, self._import_retry_at = error, time.monotonic() + IMPORT_RETRY_INTERVAL_S
+            raise
+        worker = super().open_worker(announcement)
+        self._served_digest = announcement.task_digest
+        return worker
+
+    def report_failure(self, error: Exception) -> None:
+        if not self.needs_restart.is_set():
+            super().report_failure(error)
+
+    def fork_reporter(self) -> int:
+        """Return the id of a child that reports the restart as load time, so that no timeout expires."""
+        parent_id, interval_s = os.getpid(), self._timer.interval_s
+        if child_id := os.fork():
+            return child_id
+        try:
+            exit_with_parent(parent_id)
+            reported_at = time.monotonic()
+            while os.getppid() == parent_id:
+                time.sleep(interval_s)
+                previous_time, reported_at = reported_at, time.monotonic()
+                self._load_reporter.add_load(reported_at - previous_time, interval_s)
+        finally:
+            os._exit(0)
+
+    def _find_restart_reason(self, announcement: wire.Announcement) -> str:
+        if self._run_id not in (None, announcement.run_id):
+            return f"run {announcement.run_id.hex()} has started"
+        if self._import_error:
+            return "the import of the Task has failed" if time.monotonic() >= self._import_retry_at else ""
+        if announcement.task_digest != self._served_digest and TASK_MODULES.unload_changed_modules():
+            return "the Task's files have changed"
+        return ""
+
+
+async def serve_client(config: ClientConfig, process: ProcessContext, expires_at: datetime) -> None:
     """Serve until SIGTERM or SIGINT. The client stays a member of the run."""
     retain_freed_memory()
     stopped = asyncio.Event()
@@ -82,7 +166,8 @@ async def serve_client(config: ClientConfig, device: torch.device, expires_at: d
         after_in_child=_reset_signal_handlers,
     )
     with ExitStack() as stack:
-        _start_runner(config, device, stack)
+        lock_descriptor = _lock_state_directory(config, process, stack)
+        runner = _start_runner(config, process, stack)
         logger.info(
             "client %r started with task %s and gpsl %s; waiting for a run",
             config.context.client_id,
@@ -90,20 +175,40 @@ async def serve_client(config: ClientConfig, device: torch.device, expires_at: d
             RELEASE,
         )
         stack.callback(asyncio.create_task(_report_expiry(expires_at)).cancel)
-        await stopped.wait()
+        if process.restart_state:
+            with suppress(ProcessLookupError, ChildProcessError):
+                os.kill(process.restart_state.reporter_id, signal.SIGKILL)
+                os.waitpid(process.restart_state.reporter_id, 0)
+        await _wait_for_any_event(stopped, runner.needs_restart)
+        if not stopped.is_set():
+            for signal_number in STOP_SIGNALS:
+                signal.signal(signal_number, lambda *_: os._exit(0))
+            await asyncio.sleep(RESTART_DELAY_S)
+        if not stopped.is_set():
+            state = RestartState(lock_descriptor, runner.process_id, runner.fork_reporter())
+            restart_process(process.environment, state)
     logger.info("stopped without leaving the run")
 
 
-async def leave_run(config: ClientConfig, device: torch.device, timeout_s: float) -> None:
+async def _wait_for_any_event(*events: asyncio.Event, timeout_s: float | None = None) -> None:
+    tasks = [asyncio.create_task(event.wait()) for event in events]
+    await asyncio.wait(tasks, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+    for task in tasks:
+        task.cancel()
+
+
+async def leave_run(config: ClientConfig, process: ProcessContext, timeout_s: float) -> None:
     """Announce the client's departure from the current run, and return when it has committed."""
     with ExitStack() as stack:
-        runner = _start_runner(config, device, stack)
+        _lock_state_directory(config, process, stack)
+        runner = _start_runner(config, process, stack)
         runner.protocol.announce_departure()
-        try:
-            await asyncio.wait_for(runner.has_left.wait(), timeout_s)
-        except TimeoutError:
+        await _wait_for_any_event(runner.has_left, runner.needs_restart, timeout_s=timeout_s)
+        if not runner.has_left.is_set():
+            if runner.needs_restart.is_set():
+                raise GpslError("the departure is not confirmed: the run or the Task changed meanwhile")
             cause = _describe_unconfirmed_leave(runner.protocol)
-            raise GpslError(f"the departure is not confirmed after {timeout_s:g} s: {cause}") from None
+            raise GpslError(f"the departure is not confirmed after {timeout_s:g} s: {cause}")
 
 
 def _describe_unconfirmed_leave(protocol: ClientProtocol) -> str:
@@ -137,11 +242,15 @@ async def _report_expiry(expires_at: datetime) -> None:
         await asyncio.sleep(remaining_s if 0 < remaining_s < EXPIRY_LOG_INTERVAL_S else EXPIRY_LOG_INTERVAL_S)
 
 
-def _start_runner(config: ClientConfig, device: torch.device, stack: ExitStack) -> ClientRunner:
+def _lock_state_directory(config: ClientConfig, process: ProcessContext, stack: ExitStack) -> int:
+    """Create and check the client's directories. Return the descriptor that holds the lock."""
     try:
         for directory in (config.state_directory, config.records_directory):
             create_directory(directory, 0o700)
-        stack.enter_context(lock_directory(config.state_directory))
+        if process.restart_state:
+            descriptor = process.restart_state.lock_descriptor
+        else:
+            descriptor = stack.enter_context(lock_directory(config.state_directory))
         names = read_client_names(config.records_directory)
     except OSError as error:
         raise ConfigurationError(f"cannot use directory {error.filename}: {error.strerror}") from error
@@ -150,12 +259,15 @@ def _start_runner(config: ClientConfig, device: torch.device, stack: ExitStack) 
             f"{config.records_directory} holds the records of client {min(names)!r}, but the bundle is for "
             f"{config.context.client_id!r}; give each client its own --state-dir and --records-dir"
         )
+    return descriptor
+
+
+def _start_runner(config: ClientConfig, process: ProcessContext, stack: ExitStack) -> _SingleRunRunner:
     limiter = BandwidthLimiter(config.max_mbit_per_s) if config.max_mbit_per_s else None
     connector = Connector(uses_proxy=True, limiter=limiter)
     for address in config.replicas.get_client_addresses().values():
         connector.select_proxy(address)  # An invalid setting ends the client before it dials.
-    dialer = Dialer(connector)
-    runner = _LoggingRunner(config, ComputeResources(device, has_own_host=True), dialer)
+    runner = _SingleRunRunner(config, process, Dialer(connector))
     stack.callback(runner.stop)
     stack.callback(asyncio.create_task(runner.report_outages()).cancel)
     return runner

@@ -15,7 +15,7 @@ from collections import Counter, deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 import torch
@@ -26,11 +26,11 @@ from gpsl.client.pass_cache import PassCache
 from gpsl.client.protocol import ClientProtocol, Priority, Worker
 from gpsl.client.replica_addresses import ReplicaAddresses
 from gpsl.client.sample_list import derive_salt
+from gpsl.client.task_scope import TaskScopeProxy, call_task_code, call_with_running_loop
 from gpsl.client.worker import ClientWorker
 from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.errors import ConfigurationError, GpslError
 from gpsl.model.task import ClientContext
-from gpsl.model.task_modules import TASK_MODULES
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.masking import GradientMasker
 from gpsl.sampling.permutation import INDEX_DTYPE
@@ -42,6 +42,7 @@ from gpsl.transport.heartbeat import HeartbeatTimer
 from gpsl.transport.key_agreement import KeyAgreement
 from gpsl.transport.silence import SilenceTimer
 from gpsl.transport.tls import Credentials, build_client_context, get_peer_identity
+from gpsl.working_directory import WorkingDirectory
 
 logger = logging.getLogger(__name__)
 
@@ -68,10 +69,11 @@ class ComputeResources:
         self.backlog_until = 0.0
         """Until then, received messages may have waited for a long slice: for as long again as it took."""
         self._loop = asyncio.get_running_loop()
+        self.directory = WorkingDirectory()
+        """Where the Task's import, constructor and builders have left the process."""
 
     def get_engine(self, announcement: wire.Announcement) -> ClientEngine:
         if self._engine is None or self._engine[0] != announcement.task_key:
-            TASK_MODULES.unload_changed_modules()
             engine = ClientEngine(announcement.settings, self._device, PassCache(self._has_own_host))
             self._engine = announcement.task_key, engine
         return self._engine[1]
@@ -155,10 +157,14 @@ class ClientRunner:
         resources: ComputeResources,
         dialer: Dialer | None = None,
         on_failure: Callable[[Exception], None] = lambda _: None,
+        process_id: int | None = None,
     ) -> None:
+        self.process_id = secrets.randbits(63) if process_id is None else process_id
+        self._loop = asyncio.get_running_loop()
+        self._directory: WorkingDirectory | None = None
         self._tls_context = build_client_context(config.credentials)
         masker = GradientMasker(KeyAgreement(config.credentials, config.state_directory))
-        self.protocol = ClientProtocol(config.context.client_id, self, masker, secrets.randbits(63))
+        self.protocol = ClientProtocol(config.context.client_id, self, masker, self.process_id)
         self.has_left = asyncio.Event()
         """Set when the departure that `protocol.announce_departure` asked for has committed."""
         self._config = config
@@ -236,7 +242,9 @@ class ClientRunner:
                 f"the run uses task {task_name!r}, but this client is set up for {config.task_name!r}; "
                 "restart it with --task to allow the other"
             )
-        engine = self._resources.get_engine(announcement)
+        resources = self._resources
+        engine = call_task_code(resources.directory, lambda: resources.get_engine(announcement))
+        self._directory = self._directory or WorkingDirectory(resources.directory.path)
         worker = ClientWorker(
             engine,
             announcement,
@@ -245,12 +253,14 @@ class ClientRunner:
             config.records_directory,
             derive_salt(config.credentials.key_path.read_bytes()),
             config.syncs_records,
-            lambda duration_s: self._load_reporter.add_load(duration_s, self._timer.interval_s),
+            lambda duration_s: call_with_running_loop(
+                self._loop, lambda: self._load_reporter.add_load(duration_s, self._timer.interval_s)
+            ),
         )
         if self._worker:
             worker.adopt_datasets(self._worker)
         self._worker = worker
-        return worker
+        return cast(Worker, TaskScopeProxy(worker, self._directory))
 
     def report_failure(self, error: Exception) -> None:
         if str(error) not in self._recent_failures:

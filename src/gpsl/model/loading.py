@@ -3,7 +3,6 @@
 import asyncio
 import functools
 import hashlib
-import os
 import sys
 import traceback
 from collections.abc import Iterator
@@ -24,6 +23,7 @@ from gpsl.model.task import Task
 from gpsl.model.task_modules import TASK_MODULES
 from gpsl.model.tensors import get_state_tensors
 from gpsl.settings import RunSettings, decode_task_value, split_task_name
+from gpsl.working_directory import get_start_directory
 
 _LIBRARY_DIRECTORIES = (str(Path(__file__).parents[1]), str(Path(torch.__file__).parent), "<")
 
@@ -57,10 +57,10 @@ def convert_task_errors(action: str) -> Iterator[None]:
 
 
 def import_task_class(name: str) -> type[Task]:
-    """Import `module:Class` from the Python path or the current directory."""
+    """Import `module:Class` from the Python path or the directory in which the command was started."""
     module_name, class_name = split_task_name(name)
-    if os.getcwd() not in sys.path:
-        sys.path.append(os.getcwd())
+    if get_start_directory() not in sys.path:
+        sys.path.append(get_start_directory())
     with convert_task_errors(f"importing task {name!r}"):
         task_class = getattr(TASK_MODULES.import_module(module_name), class_name)
     if not (isinstance(task_class, type) and issubclass(task_class, Task)):

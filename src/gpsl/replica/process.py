@@ -2,6 +2,7 @@
 
 If any of them exits, the whole replica does. If the trainer or a gateway hangs, all of these workers are
 replaced. The consensus process then keeps running, since its restart would need the peers for recovery.
+A trainer process imports one Task once, so each further `Prepare` replaces it.
 """
 
 import asyncio
@@ -31,7 +32,7 @@ from gpsl.errors import GpslError
 from gpsl.gateway.process import GatewayConfig
 from gpsl.ledger.replica_files import ReplicaFiles
 from gpsl.ledger.state import ClusterState
-from gpsl.processes import Child, count_usable_cores, read_cpu_time, start_child
+from gpsl.processes import EXIT_HANDLER_TIMEOUT_S, Child, count_usable_cores, read_cpu_time, start_child
 from gpsl.protocol.gateway_messages import (
     GatewayCommand,
     GatewayEvents,
@@ -39,7 +40,14 @@ from gpsl.protocol.gateway_messages import (
     ReplyToOperator,
     Roster,
 )
-from gpsl.protocol.trainer_messages import TrainerConfig, TrainerReply, TrainerRequest
+from gpsl.protocol.trainer_messages import (
+    AttemptEnded,
+    EndAttempt,
+    Prepare,
+    TrainerConfig,
+    TrainerReply,
+    TrainerRequest,
+)
 from gpsl.replica.chain_writer import ChainWriter
 from gpsl.replica.gateway_count import count_gateways
 from gpsl.storage.blobs import BLOB_DIRECTORY, read_blob
@@ -52,6 +60,7 @@ from gpsl.transport.shared_buffer import BufferChannel
 logger = logging.getLogger(__name__)
 
 SNAPSHOT_INTERVAL_S = 5.0
+TRAINER_EXIT_TIMEOUT_S = EXIT_HANDLER_TIMEOUT_S + 1
 
 T = TypeVar("T")
 
@@ -107,6 +116,12 @@ class _ReplicaProcess:
         )
         self._address = self.bundle_replicas.addresses[int(self._bundle.identity.name)]
         self._gateways: list[Connection] = []
+        self._is_trainer_used = False
+        self._trainer_exit_deadline: float | None = None
+        """Set from the closing of a used trainer's connection until its successor's is open."""
+        self._held_requests: list[TrainerRequest] = []
+        self._ending_attempts: dict[int, EndAttempt] = {}
+        """The requests that no trainer has answered yet, by attempt."""
         client_count = len(self._bundle.clients)
         self.gateway_count = config.gateway_count or count_gateways(client_count, count_usable_cores())
 
@@ -139,7 +154,19 @@ class _ReplicaProcess:
         self._consensus.send(message)
 
     def send_to_trainer(self, request: TrainerRequest) -> None:
-        self._trainer.send(request)
+        if isinstance(request, Prepare):
+            self._held_requests.clear()  # A replay of the ledger passes many runs.
+            if self._is_trainer_used and self._trainer_exit_deadline is None:
+                self._trainer_exit_deadline = self.get_time() + TRAINER_EXIT_TIMEOUT_S
+                self._trainer.on_close = lambda _: None
+                self._trainer.abort()
+            self._is_trainer_used = True
+        elif isinstance(request, EndAttempt):
+            self._ending_attempts[request.attempt] = request
+        if self._trainer_exit_deadline is None:
+            self._trainer.send(request)
+        elif not isinstance(request, EndAttempt):
+            self._held_requests.append(request)
 
     def send_to_gateway(self, gateway: int, command: GatewayCommand) -> None:
         is_chain_needed = not isinstance(command, ObserveClients | ReplyToOperator | Roster)
@@ -187,20 +214,40 @@ class _ReplicaProcess:
         )
         return self._children["consensus"]
 
+    def _start_trainer(self) -> None:
+        self._trainer = self._start_child(
+            "trainer",
+            "gpsl.trainer.process:serve_trainer",
+            TrainerConfig(self._config.device, str(self._files.consensus_directory), self._arena.descriptor),
+            [self._arena.descriptor],
+            TrainerReply,
+            self._handle_trainer_reply,
+        )
+
+    def _handle_trainer_reply(self, reply: TrainerReply) -> None:
+        if isinstance(reply, AttemptEnded):
+            del self._ending_attempts[reply.attempt]
+        self._coordinator.handle_trainer_reply(reply)
+
+    async def _replace_exited_trainer(self, exit_deadline: float) -> None:
+        """Until the used trainer has exited, it may write to the arena, and it holds the device's memory."""
+        process = self._children["trainer"][0].process
+        if process.poll() is not None:
+            self._start_trainer()
+            await _attach_children([self._children["trainer"]])
+            self._trainer.transport.resume_reading()
+            self._trainer.send(*self._ending_attempts.values(), *self._held_requests)
+            self._trainer_exit_deadline, self._held_requests = None, []
+        elif self.get_time() > exit_deadline:
+            process.kill()
+
     def _start_workers(self) -> list[tuple[Child, Connection]]:
         config = self._config
         for listener in open_listeners(config.listen_host, self._address.client_port):
             listener.close()  # SO_REUSEPORT alone would share the port with another replica.
         self._gateways, arena = [], self._arena.descriptor
         self._held_commands.clear()
-        self._trainer = self._start_child(
-            "trainer",
-            "gpsl.trainer.process:serve_trainer",
-            TrainerConfig(config.device, str(self._files.consensus_directory), arena),
-            [arena],
-            TrainerReply,
-            lambda reply: self._coordinator.handle_trainer_reply(reply),
-        )
+        self._start_trainer()
         for index in range(self.gateway_count):
             with ExitStack() as stack:
                 listeners = open_listeners(config.listen_host, self._address.client_port, reuses_port=True)
@@ -229,6 +276,7 @@ class _ReplicaProcess:
             connection.abort()
             await asyncio.to_thread(child.kill)
         await _attach_children(self._start_workers())
+        self._is_trainer_used, self._trainer_exit_deadline, self._ending_attempts = False, None, {}
         self._coordinator.handle_worker_restart()
         self._resume_reading()
 
@@ -286,6 +334,8 @@ class _ReplicaProcess:
             coordinator.handle_tick()
             if coordinator.health.needs_worker_restart:
                 await self._restart_workers()
+            elif self._trainer_exit_deadline is not None:
+                await self._replace_exited_trainer(self._trainer_exit_deadline)
             self._schedule_processing()
             if collector:
                 collector.status = coordinator.get_status()

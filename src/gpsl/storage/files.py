@@ -207,14 +207,14 @@ def sync_tree(directory: Path) -> None:
 
 
 @contextmanager
-def lock_directory(directory: Path) -> Iterator[None]:
-    """Hold an exclusive lock on `directory`. The kernel releases it when the process dies."""
+def lock_directory(directory: Path) -> Iterator[int]:
+    """Hold an exclusive lock on `directory`, and yield its descriptor. It ends when the process dies."""
     descriptor = os.open(directory, os.O_RDONLY)
     try:
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise StorageError(f"directory {directory} is in use by another process") from None
-        yield
+        yield descriptor
     finally:
         os.close(descriptor)

@@ -27,7 +27,6 @@ from gpsl.trainer.client_update import TrainedWindow
 from gpsl.trainer.cpu.wait_policy import WaitPolicy, apply_wait_policy
 from gpsl.trainer.engine import CLIENT_TREE_COUNT, TrainingEngine, Window
 from gpsl.trainer.evaluator import Evaluator
-from gpsl.trainer.fresh_engine import build_fresh_engine
 from gpsl.trainer.model_description import describe_model
 from gpsl.trainer.task_check import TaskCheck
 from gpsl.transport.arena import Bytes, SharedMemory
@@ -159,11 +158,7 @@ class Trainer:
 
     def _prepare(self, request: messages.Prepare) -> None:
         self._run_id, self._settings, self._is_task_checked = request.run_id, request.settings, False
-        self._wait_policy = WaitPolicy()
-        previous = self._engine if hasattr(self, "_engine") else None
-        if previous:  # The Task's global variables would outlive the previous run.
-            previous.model.task_state.variables.reset_attributes()
-        self._engine = build_fresh_engine(request.settings, self._device, previous)
+        self._engine = TrainingEngine(request.settings, self._device)
         self._evaluator = Evaluator(request.settings, self._engine.model, self._device)
         self._send(describe_model(self._engine.model, request.run_id))
 

@@ -1,4 +1,4 @@
-"""The trainer process. Two threads move frames, so the main thread only computes."""
+"""The trainer process of one `Prepare`. Two threads move frames, so the main thread only computes."""
 
 import functools
 import gc
@@ -15,6 +15,7 @@ import msgspec
 import numpy as np
 
 from gpsl.heap import retain_freed_memory
+from gpsl.processes import release_process_resources
 from gpsl.protocol import trainer_messages as messages
 from gpsl.storage.blobs import read_blob
 from gpsl.trainer.cpu.sgemm import load_native_sgemm
@@ -23,12 +24,14 @@ from gpsl.transport.arena import Arena
 from gpsl.transport.connection import LOCAL_SOCKET_BUFFER_BYTES
 from gpsl.transport.framing import HEADER, encode_frames
 from gpsl.transport.shared_buffer import BufferChannel
+from gpsl.working_directory import WorkingDirectory
 
 logger = logging.getLogger(__name__)
 
 HEARTBEAT_INTERVAL_S = 0.5
 
 _Reply = messages.TrainerReply | Callable[[], messages.TrainerReply]
+_exit_lock = threading.Lock()
 
 
 def serve_trainer(config: messages.TrainerConfig, coordinator_socket: socket.socket) -> None:
@@ -59,17 +62,19 @@ def serve_trainer(config: messages.TrainerConfig, coordinator_socket: socket.soc
     logger.info("%s", build := describe_build(device, has_native_kernel))
     replies.put(messages.TrainerStarted(build))
     trainer = Trainer(device, replies.put, Arena(config.arena_descriptor), read_state)
+    directory = WorkingDirectory()
     while True:
         if trainer.has_work and requests.empty():
             progress.begin_operation("ServerStep")
-            trainer.run_next_step()
+            with directory:
+                trainer.run_next_step()
             continue
         progress.begin_operation("")
         request = requests.get()
         progress.begin_operation(type(request).__name__)
-        trainer.handle_request(request)
+        with directory:
+            trainer.handle_request(request)
         if isinstance(request, messages.Prepare):
-            progress.forget_durations()
             gc.freeze()
 
 
@@ -80,7 +85,9 @@ def _start_thread(description: str, function: Callable[[], None]) -> None:
         try:
             function()
         except (EOFError, ConnectionError):
-            os._exit(0)
+            with _exit_lock:
+                release_process_resources()
+                os._exit(0)
         except BaseException:
             logger.exception("the trainer cannot %s", description)
         finally:

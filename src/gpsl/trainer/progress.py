@@ -27,11 +27,6 @@ class ProgressTracker:
         self._operation_count += 1
         self._operation, self._started_at = name, now
 
-    def forget_durations(self) -> None:
-        """Another run's operations say nothing about the next one's."""
-        self._counts.clear()
-        self._longest_s.clear()
-
     def build_heartbeat(self) -> TrainerHeartbeat:
         name = self._operation
         longest_s = self._longest_s.get(name) if self._counts[name] >= MIN_TIMED_OPERATIONS else None

@@ -93,7 +93,8 @@ def serve_call(config: WorkerConfig, parent_socket: socket.socket) -> None:
     load_native_sgemm()
     import torch
 
-    logging.getLogger().setLevel(logging.WARNING)
+    for logger_name in ("", "gpsl"):
+        logging.getLogger(logger_name).setLevel(logging.WARNING)
     warnings.filterwarnings("ignore", message=r"Detected call of `lr_scheduler.step\(\)` before")
     torch.set_flush_denormal(True)
     function = getattr(importlib.import_module(config.module_name), config.function_name)

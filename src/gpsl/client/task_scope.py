@@ -1,0 +1,57 @@
+"""Runs a client's Task as a script would: without a running event loop, in a working directory of its own.
+
+The Task runs on the thread of the client's event loop, which is blocked meanwhile. Hiding that loop lets the
+Task call `asyncio.run`, and costs no thread switch. See journal/process-lifetime.md.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Generator
+from types import GeneratorType, MethodType
+from typing import Any, TypeVar
+
+from gpsl.working_directory import WorkingDirectory
+
+T = TypeVar("T")
+
+
+def call_with_running_loop(loop: asyncio.AbstractEventLoop | None, function: Callable[[], T]) -> T:
+    """Call `function` while `asyncio.get_running_loop` returns `loop`, or raises if that is None."""
+    previous_loop = asyncio._get_running_loop()
+    asyncio._set_running_loop(loop)
+    try:
+        return function()
+    finally:
+        asyncio._set_running_loop(previous_loop)
+
+
+def call_task_code(directory: WorkingDirectory, function: Callable[[], T]) -> T:
+    with directory:
+        return call_with_running_loop(None, function)
+
+
+class TaskScopeProxy:
+    """Applies `call_task_code` to each method of `target`, and to each step of a returned generator."""
+
+    def __init__(self, target: object, directory: WorkingDirectory) -> None:
+        self._target = target
+        self._directory = directory
+
+    def __getattr__(self, name: str) -> Any:
+        if not isinstance(attribute := getattr(self._target, name), MethodType):
+            return attribute
+
+        def call_method(*arguments: Any, **options: Any) -> Any:
+            result = call_task_code(self._directory, lambda: attribute(*arguments, **options))
+            return self._iterate_steps(result) if isinstance(result, GeneratorType) else result
+
+        return call_method
+
+    def _iterate_steps(self, steps: Generator[None, None, T]) -> Generator[None, None, T]:
+        with contextlib.closing(steps):
+            try:
+                while True:
+                    yield call_task_code(self._directory, steps.__next__)
+            except StopIteration as stop:
+                result: T = stop.value
+                return result
