@@ -280,7 +280,12 @@ class Pipeline:
     def _restore_trainer(self) -> None:
         run = self._run
         plan = trainer.RunPlan(
-            self._settings, run.total_steps, self._layout, run.learning_rate_factor, run.rate_change
+            self._settings,
+            run.total_steps,
+            self._layout,
+            run.learning_rate_factor,
+            run.rate_change,
+            run.settings.cluster.assigned_rates,
         )
         self._environment.send_to_trainer(trainer.Restore(self.training_pass, plan, run.state_digest))
 

@@ -9,7 +9,7 @@ from gpsl.ledger.layout import Layout, RowType
 from gpsl.protocol.fixed_point import GradientFormat
 from gpsl.protocol.window_buffer import WindowSpan
 from gpsl.schedule.memory import TensorSizes
-from gpsl.settings import PipelineSettings, RateChange, RunSettings, WindowSchedule
+from gpsl.settings import AssignedRates, PipelineSettings, RateChange, RunSettings, WindowSchedule
 from gpsl.transport.framing import Message
 from gpsl.transport.shared_buffer import Blob, Content
 
@@ -29,6 +29,7 @@ class RunPlan(msgspec.Struct, frozen=True):
     layout: Layout
     learning_rate_factor: float = 1.0
     rate_change: RateChange | None = None
+    assigned_rates: AssignedRates = "refuse"
 
 
 class Prepare(Message):
