@@ -110,6 +110,11 @@ def create_evaluation_section(history: History) -> list[Element]:
         text += f" Clinics that had departed or did not answer: {len(evaluation.missing_clients):,}."
     if evaluation.unreadable_samples:
         text += f" Unreadable validation samples, left out: {sum(evaluation.unreadable_samples.values()):,}."
+    if counts := evaluation.skipped_samples:
+        text += (
+            f" Validation samples that may have been trained on, skipped: {sum(counts.values()):,}"
+            f" at {len(counts):,} clinics."
+        )
     metric = _choose_metric([name for entry in evaluation.clients for name in entry.metrics])
     entries = [
         entry

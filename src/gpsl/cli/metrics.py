@@ -86,6 +86,7 @@ def _build_document(run_id: bytes, evaluation: "RecordEvaluation", names: list[s
         ],
         "missing_clients": [names[client] for client in evaluation.missing_clients],
         "unreadable_samples": {names[c]: count for c, count in evaluation.unreadable_samples.items()},
+        "skipped_samples": {names[c]: count for c, count in evaluation.skipped_samples.items()},
         "error": evaluation.error,
     }
 
@@ -99,6 +100,8 @@ def _format_evaluation(evaluation: "RecordEvaluation", names: list[str]) -> Iter
         yield f"Departed or not answering, so missing or incomplete: {missing_names}"
     if entries := "; ".join(f"{names[c]}: {count:,}" for c, count in evaluation.unreadable_samples.items()):
         yield f"Unreadable samples, which are left out: {entries}"
+    if entries := "; ".join(f"{names[c]}: {count:,}" for c, count in evaluation.skipped_samples.items()):
+        yield f"Skipped samples, which may have been trained on (the client's log has the cause): {entries}"
 
 
 def _format_history(history: "list[RecordEvaluation]", client: int | None) -> Iterator[str]:

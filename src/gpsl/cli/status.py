@@ -232,6 +232,11 @@ def _format_run(run: "RunStatus") -> Iterator[str]:
                 f"  It omits {len(evaluation.missing_clients):,} clients and "
                 f"{sum(evaluation.unreadable_samples.values()):,} unreadable samples; see `gpsl run metrics`."
             )
+        if counts := evaluation.skipped_samples:
+            yield (
+                f"  It skips {sum(counts.values()):,} samples of {len(counts):,} clients that may have been "
+                "trained on; see `gpsl run metrics`."
+            )
 
 
 def _format_drops(run: "RunStatus") -> Iterator[str]:

@@ -6,11 +6,18 @@ tensor types, or with a shortfall that the drop guard refuses, is asked again af
 
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from gpsl.consensus.interface import MAX_PAYLOAD_BYTES
 from gpsl.coordinator.continuation import extend_horizon
 from gpsl.coordinator.drop_guard import check_admission
 from gpsl.coordinator.epoch_opener import RECOUNT_HEARTBEATS
-from gpsl.coordinator.inventory import build_allocation, describe_layout_mismatch
+from gpsl.coordinator.inventory import (
+    build_allocation,
+    build_split_context,
+    collect_split_summaries,
+    describe_layout_mismatch,
+)
 from gpsl.coordinator.membership import Membership, is_excluded_by_operator
 from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.readmission import plan_admission
@@ -101,6 +108,7 @@ class Admissions:
         label_limit = next(filter(None, (member.max_label_magnitude for member in members)), None)
         allocation = build_allocation(run, client, run.epoch.index, inventory, 0, input_limit, label_limit)
         command = extend_horizon(run, plan_admission(run, client, allocation))
+        command = replace(command, split_summaries=collect_split_summaries({client: inventory}))
         if command.total_steps and not may_change_horizon:
             self._queue_admission(client, on_committed)
             return
@@ -128,8 +136,9 @@ class Admissions:
     def _request_inventory(self, client: int) -> None:
         if self._run.epoch and self._may_admit_client(client):
             self._inventories.pop(client, None)
+            context = build_split_context(self._run, client, self._run.step_count)
             self._requests[client] = InventoryRequest(
-                next(self._proposer.ids), self._run.epoch.index, None, []
+                next(self._proposer.ids), self._run.epoch.index, None, [], context
             )
             self._sessions.send_request(client, self._requests[client])
 

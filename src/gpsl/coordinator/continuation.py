@@ -97,7 +97,8 @@ def adapt_opening(run: RunState, opening: OpenEpoch) -> OpenEpoch | ReopenEpoch:
             [
                 new and _keep_head(new, run.epoch.get_allocation(c))
                 for c, new in enumerate(opening.allocations)
-            ]
+            ],
+            split_summaries=opening.split_summaries,
         )
         sample_count = -sum(allocation.head_count for allocation in command.allocations if allocation)
     members = get_sample_counts(opening.allocations)

@@ -11,6 +11,9 @@ As in training, a burst of unreadable samples may be an outage of the client's s
 repeats the request until `departure_timeout_s` has passed. So may an empty validation set of a client that
 had one, which the result then lists as missing. No timeout runs while the run is paused.
 
+A client skips the samples that may have been trained on, and reports their count. If it skips all that are
+readable, it is missing at once, and the result is not partial: a repetition would skip them again.
+
 Validation labels may be class indices if the training labels are soft, as with mixup. Only labels of one type
 can be pooled, so once all clients have replied, those that deviate from the selected type count as failed.
 """
@@ -22,6 +25,7 @@ import msgspec
 
 from gpsl.coordinator.drop_guard import ALLOWED_UNREADABLE_SAMPLES
 from gpsl.coordinator.environment import Environment
+from gpsl.coordinator.inventory import build_split_context
 from gpsl.coordinator.sessions import Sessions
 from gpsl.ledger.commands import RecordEvaluation
 from gpsl.ledger.layout import Layout, RowType, is_finite
@@ -76,6 +80,8 @@ class Evaluation:
         """The trainer must not pool their rows until new ones replace them."""
         self._burst_start_times: dict[int, float] = {}
         self._unreadable_counts: Counter[int] = Counter()
+        self._skipped_counts: Counter[int] = Counter()
+        self._skip_reasons: dict[int, str] = {}
         self._emptied_clients: set[int] = set()
         self._omitted_clients: set[int] = set()
         self._requested_clients: set[int] = set()
@@ -126,6 +132,7 @@ class Evaluation:
                 self._max_rows,
                 needs_pacing(client_count, client_count * max(reply_bytes, len(self._weights))),
                 self._row_bytes,
+                build_split_context(self._run, client, self.checkpoint.step),
             )
             self._sessions.send_request(client, request, reply_bytes)
 
@@ -140,7 +147,8 @@ class Evaluation:
         """Return what is wrong with the expected `reply`, if anything."""
         layout = self._get_expected_layout(client, reply)
         row_count = len(reply.labels) // layout.label.row_bytes
-        unreadable_count = max(0, min(self._max_rows, reply.total_rows - reply.first_row) - row_count)
+        requested_count = min(self._max_rows, reply.total_rows - reply.first_row)
+        unreadable_count = max(0, requested_count - row_count - reply.skipped_count)
         detail = self._check_reply(reply, layout, row_count)
         if detail:
             if reply.layout and reply.layout.label != self._label_types.get(client, reply.layout.label):
@@ -159,6 +167,9 @@ class Evaluation:
         self._next_rows[client] += self._max_rows
         self._total_rows[client] = reply.total_rows
         self._unreadable_counts[client] += unreadable_count
+        if reply.skipped_count:
+            self._skipped_counts[client] += reply.skipped_count
+            self._skip_reasons[client] = reply.skip_reason
         if row_count:
             self._clients_at_trainer.add(client)
             rows, is_first = (reply.activations, reply.labels), client not in self._label_types
@@ -169,6 +180,10 @@ class Evaluation:
             )
         else:
             self._continue_client(client)
+            if self._skipped_counts[client] and not (
+                client in self._next_rows or client in self._label_types
+            ):
+                self._emptied_clients.add(client)
         return None
 
     def handle_trainer_reply(self, reply: trainer.EvaluationReply) -> RecordEvaluation | None:
@@ -200,7 +215,8 @@ class Evaluation:
                     ),
                     is_compared_by_client=True,
                     is_ranked=True,
-                    error="" if self.is_required else self._describe_empty_result(reply.result),
+                    error=self._describe_empty_result(reply.result),
+                    skipped_samples=self._count_skipped_samples(reply.result),
                 )
             case trainer.EvaluationFailed():
                 return RecordEvaluation(self.checkpoint.step, 0, {}, [], [], reply.detail)
@@ -267,7 +283,7 @@ class Evaluation:
         return problems
 
     def _discard_rows(self, client: int) -> None:
-        del self._label_types[client], self._unreadable_counts[client]
+        del self._label_types[client], self._unreadable_counts[client], self._skipped_counts[client]
         self._next_rows[client] = 0
         self._discarded_clients.add(client)
 
@@ -324,8 +340,8 @@ class Evaluation:
             return f"its validation failed with {reply.error}; see the client's log"
         if reply.layout not in (None, layout):
             return f"its validation samples have {reply.layout}, expected {layout}"
-        if row_count > max(0, min(self._max_rows, reply.total_rows - reply.first_row)):
-            return f"its validation reply has {row_count} rows, more than requested"
+        if row_count + reply.skipped_count > max(0, min(self._max_rows, reply.total_rows - reply.first_row)):
+            return f"its validation reply has {row_count + reply.skipped_count} rows, more than requested"
         activation, label = layout.activation, layout.label
         if (len(reply.activations), len(reply.labels)) != (
             row_count * activation.row_bytes,
@@ -360,6 +376,10 @@ class Evaluation:
         return now >= self._burst_start_times.setdefault(client, now) + self._timeout_s
 
     def _describe_empty_result(self, result: RecordEvaluation) -> str:
+        if not result.sample_count and (clients := self._count_skipped_samples(result)):
+            return f"all validation samples are skipped; for one client, {self._skip_reasons[min(clients)]}"
+        if self.is_required:
+            return ""
         errors = [self._reply_errors[c] for c in result.missing_clients if c in self._reply_errors]
         return (
             f"no client had a valid reply; for one, {errors[0]}" if errors and not result.sample_count else ""
@@ -368,6 +388,14 @@ class Evaluation:
     def _count_unreadable_samples(self, result: RecordEvaluation) -> dict[int, int]:
         counts = +self._unreadable_counts
         return {client: counts[client] for client in sorted(counts.keys() - result.missing_clients)}
+
+    def _count_skipped_samples(self, result: RecordEvaluation) -> dict[int, int]:
+        """The count of a client that failed or departed would depend on how far it got."""
+        counts, incomplete_clients = (
+            +self._skipped_counts,
+            set(result.missing_clients) - self._emptied_clients,
+        )
+        return {client: counts[client] for client in sorted(counts.keys() - incomplete_clients)}
 
     def _continue_client(self, client: int) -> None:
         if self._next_rows.get(client, 0) >= self._total_rows[client]:

@@ -10,7 +10,7 @@ from gpsl.coordinator.sessions import Sessions
 from gpsl.ledger.commands import Allocation, OpenEpoch
 from gpsl.ledger.layout import Layout
 from gpsl.ledger.run_state import RunState
-from gpsl.protocol.client_messages import FIRST_SPLIT_SUFFIX, Inventory, InventoryRequest
+from gpsl.protocol.client_messages import FIRST_SPLIT_SUFFIX, Inventory, InventoryRequest, SplitContext
 from gpsl.sampling.draws import MAX_POOL_SAMPLES, draw_head_slots
 from gpsl.sampling.schedule import Selection
 
@@ -69,7 +69,8 @@ class InventoryRound:
         if client in self.missing_clients:
             positions = self._tail_positions.get(client, [])
             allocation = self._run.epoch.get_allocation(client) if self._run.epoch else None
-            request = InventoryRequest(self.request_id, self._epoch, allocation, positions)
+            context = build_split_context(self._run, client, self._run.step_count)
+            request = InventoryRequest(self.request_id, self._epoch, allocation, positions, context)
             self._sessions.send_request(client, request, _ENCODED_INDEX_BYTES * len(positions))
 
     def discard_inventory(self, client: int) -> None:
@@ -154,7 +155,8 @@ class InventoryRound:
             allocations[client] = build_allocation(
                 self._run, client, self._epoch, inventory, head_counts[client], input_limit, label_limit
             )
-        return OpenEpoch(self._epoch, allocations, head.tobytes())
+        summaries = collect_split_summaries(self.inventories)
+        return OpenEpoch(self._epoch, allocations, head.tobytes(), split_summaries=summaries)
 
     def _compute_limit(self, client_magnitudes: Iterable[float]) -> float | None:
         """Each client counts once, so that even the largest one cannot raise the limit."""
@@ -189,6 +191,14 @@ def build_allocation(
         label_limit,
         is_reordered=inventory.is_reordered,
     )
+
+
+def build_split_context(run: RunState, client: int, step: int) -> SplitContext:
+    return SplitContext(step, run.split_summaries.get(client, b""), run.initial_weights_digest is not None)
+
+
+def collect_split_summaries(inventories: dict[int, Inventory]) -> dict[int, bytes]:
+    return {c: entry.split_summary for c, entry in sorted(inventories.items()) if entry.split_summary}
 
 
 def describe_layout_mismatch(inventory: Inventory, layout: Layout | None) -> str:

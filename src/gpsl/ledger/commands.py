@@ -164,6 +164,8 @@ class OpenEpoch(_Command, frozen=True, tag="OpenEpoch"):
     """Corrects the learning-rate horizon of a `ContinueRun` that no step has followed yet."""
     extended_total_steps: int | None = None
     """The horizon once the epoch has begun, if a client that enters takes the run beyond the current one."""
+    split_summaries: dict[int, bytes] = {}
+    """By client; see `gpsl.client.split_summary`."""
 
 
 class ReopenEpoch(_Command, frozen=True, tag="ReopenEpoch"):
@@ -172,6 +174,7 @@ class ReopenEpoch(_Command, frozen=True, tag="ReopenEpoch"):
     allocations: list[Allocation | None]
     """None for a client that keeps its earlier allocation, if any, and stays departed."""
     total_steps: int | None = None
+    split_summaries: dict[int, bytes] = {}
 
     def merge_allocations(self, previous: list[Allocation | None]) -> list[Allocation | None]:
         return [new or old for new, old in itertools.zip_longest(self.allocations, previous)]
@@ -291,6 +294,7 @@ class AdmitClient(_Command, frozen=True, tag="AdmitClient"):
     """The uint32 offsets of its later slots in the new sequence. It has missed the others."""
     total_steps: int | None = None
     """The new learning-rate horizon, if the client's samples take the run beyond the current one."""
+    split_summaries: dict[int, bytes] = {}
 
 
 class DropMissedSamples(_Command, frozen=True, tag="DropMissedSamples"):
@@ -449,7 +453,7 @@ class RecordEvaluation(_Command, frozen=True, tag="RecordEvaluation"):
     missing_clients: list[int]
     error: str = ""
     unreadable_samples: dict[int, int] = {}
-    """The count of skipped validation samples, by client. Optional in both formats."""
+    """The count of unreadable validation samples, by client. Optional in both formats."""
     is_partial: bool = False
     """Whether `missing_clients` has a client that had not departed, but failed or did not answer in time."""
     non_finite_metrics: list[str] = []
@@ -458,6 +462,8 @@ class RecordEvaluation(_Command, frozen=True, tag="RecordEvaluation"):
     """False before format 4, whose early stopping compared the pooled values even of different clients."""
     is_ranked: bool = False
     """False before format 5, whose early stopping compared it only with the best one so far."""
+    skipped_samples: dict[int, int] = {}
+    """By client, the count of validation samples that are left out because they may have been trained on."""
 
 
 class Build(msgspec.Struct, frozen=True):

@@ -89,6 +89,8 @@ class RunState(msgspec.Struct):
     evaluation: commands.RecordEvaluation | None = None
     validated_clients: set[int] = set()
     """The clients that any evaluation of this run has covered."""
+    split_summaries: dict[int, bytes] = {}
+    """That of each client's last committed inventory, in this run or an earlier one."""
     last_epoch_counts: EpochCounts | None = None
     """Set once `epoch` is the one after the last, which only lends samples to the last step."""
     schedule: WindowSchedule | None = None
@@ -308,6 +310,7 @@ class RunState(msgspec.Struct):
                 assert self.opening is None and command.epoch == self.next_epoch_index and not self.deferrals
                 assert self.get_remaining_samples() < self.settings.training.batch_size
                 self.opening = command
+                self.split_summaries |= command.split_summaries
                 self._update_holdings(get_sample_counts(command.allocations))
                 if not command.head_slots:
                     self._begin_pending_epoch()
@@ -499,6 +502,7 @@ class RunState(msgspec.Struct):
         assert self.epoch and not self.opening
         client, sample_count = command.client, command.allocation.sample_count
         self._update_holdings({client: sample_count})
+        self.split_summaries |= command.split_summaries
         offsets = np.frombuffer(command.offsets, INDEX_DTYPE)
         self.epoch.add_absent_member(client, command.allocation, offsets, self.holdings[client])
         self.departures[client] = msgspec.structs.replace(
@@ -570,10 +574,9 @@ class RunState(msgspec.Struct):
     def _confirm_returns(self, selection: Selection) -> None:
         """A client that trains but never validates must not cost a timeout in each required evaluation."""
         if self.epoch and self.epoch.returned_clients:
-            missing_clients = (
-                self.evaluation.missing_clients if self.evaluation and self.early_stopping else ()
-            )
-            self.epoch.returned_clients -= set(selection.clients.tolist()).difference(missing_clients)
+            result = self.evaluation if self.early_stopping else None
+            failed_clients = set(result.missing_clients).difference(result.skipped_samples) if result else ()
+            self.epoch.returned_clients -= set(selection.clients.tolist()).difference(failed_clients)
 
     def _expire_checkpoints(self) -> list[bytes]:
         """Remove the checkpoints beyond `keep_checkpoints` but the best, and return their digests."""
@@ -610,6 +613,7 @@ class RunState(msgspec.Struct):
         previous = self.epoch
         self.provisional_epoch_index, self.total_steps = None, command.total_steps or self.total_steps
         self._update_holdings(get_sample_counts(command.allocations))
+        self.split_summaries |= command.split_summaries
         self._set_epoch(previous.index, command.merge_allocations(previous.allocations))
         self._end_departures(command.allocations)
         for client in filter(previous.get_allocation, self.departures):

@@ -86,6 +86,7 @@ class ClusterState(msgspec.Struct):
         if previous is None:
             return Effects()
         run.earlier_holdings = previous.earlier_holdings | previous.holdings
+        run.split_summaries = dict(previous.split_summaries)
         if predecessor is None:
             # Earlier releases counted a run that had lost its pool as finished.
             assert previous.is_finished or previous.get_remaining_samples() == 0

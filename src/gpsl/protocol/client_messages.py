@@ -71,6 +71,16 @@ class PassChecksums(msgspec.Struct, frozen=True, array_like=True, gc=False):
     substitutes: Annotated[bytes, Meta(max_length=16)] = b""
 
 
+class SplitContext(msgspec.Struct, frozen=True, array_like=True):
+    """The ledger's part of deciding which validation samples are untrained."""
+
+    step: int = 0
+    """The steps before an inventory's samples can be used, or the evaluated step."""
+    summary: bytes = b""
+    """The client's last committed `Inventory.split_summary`, which may be of an earlier run."""
+    has_initial_weights: bool = False
+
+
 class Heartbeat(Message):
     """Sent by both sides, so that each detects a silently dead connection."""
 
@@ -118,6 +128,8 @@ class Inventory(Message):
     """Whether samples without ids have other indices than in the request's `previous_allocation`."""
     probe_magnitude: Annotated[float, Meta(ge=0, le=1e300)] | None = None
     """The largest absolute input value behind `content_probes`. None stands for `input_magnitude`."""
+    split_summary: Annotated[bytes, Meta(max_length=1024)] = b""
+    """See `gpsl.client.split_summary`."""
 
 
 class ActivationRows(Message):
@@ -209,6 +221,9 @@ class ValidationReply(Message):
     """Whether a validation set that is now empty had samples when an epoch of the run was loaded."""
     is_outage: bool = False
     """As in `Problem`, for `error`."""
+    skipped_count: Count = 0
+    """The requested rows that are left out because they may have been trained on."""
+    skip_reason: Detail = ""
 
 
 class Leave(Message):
@@ -309,6 +324,7 @@ class InventoryRequest(Message):
     """None if the client is not a member of the previous epoch."""
     tail_positions: list[int]
     """The positions in `previous_allocation` that are left over for the boundary step."""
+    split_context: SplitContext = SplitContext()
 
 
 class ForwardRequest(Message):
@@ -384,6 +400,7 @@ class ValidationRequest(Message):
     is_paced: bool = False
     max_row_bytes: int | None = None
     """No accepted layout has larger rows. A client that has them replies with its layout and no row."""
+    split_context: SplitContext = SplitContext()
 
 
 class ReturnOffer(Message):
