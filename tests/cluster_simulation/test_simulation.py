@@ -180,6 +180,5 @@ def test_rare_fault_sequences_break_no_promise(seed):
     assert run_seed(seed).coverage["entries: CommitWindow"]
 
 
-@pytest.mark.xfail(strict=True, raises=SafetyViolation, reason="only a new leader grants time to join")
 def test_client_is_not_deferred_while_it_rejoins_a_leader_that_was_paused():
     assert run_seed(111010870).coverage["entries: CommitWindow"]

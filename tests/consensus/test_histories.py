@@ -10,7 +10,6 @@ from gpsl.consensus.log_segments import LogWriter
 from gpsl.storage.files import StorageError
 from tests.consensus.replica_sets import build_addresses, build_set, complete_change
 from tests.consensus.test_replica_changes import ChangingScenario
-from tests.deterministic.checker import SafetyViolation
 from tests.deterministic.histories import (
     back_up_cluster,
     expect_exclusion,
@@ -168,21 +167,6 @@ def test_a_former_single_replica_on_an_empty_disk_recovers_from_the_added_one(mo
         cluster.nodes[0].replace_disk()
         cluster.run_for(3)
         cluster.wait_for_payloads(payloads)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=SafetyViolation, reason="with its first bundle and no peer, this equals a first start"
-)
-def test_a_former_single_replica_on_an_empty_disk_waits_for_the_added_one(monkeypatch):
-    monkeypatch.setattr(replica_set, "_check_growth", lambda *_: None)
-    cluster = ChangingScenario(1)
-    cluster.begin_change(0, 1)
-    cluster.finish_change()
-    cluster.nodes[1].kill()
-    cluster.nodes[0].replace_disk()
-    cluster.nodes[0].start()
-    cluster.run_for(10)
-    assert cluster.get_status(0).role == "recovering"
 
 
 def test_the_only_voter_does_not_recover_with_a_corrupt_record():

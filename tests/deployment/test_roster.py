@@ -1,6 +1,8 @@
 """The roster and the replicas that `gpsl reissue` reads from a state directory."""
 
-from unittest.mock import Mock
+import shutil
+from pathlib import Path
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -11,7 +13,7 @@ from gpsl.consensus.log_segments import LogWriter
 from gpsl.consensus.metadata import LogSummary, Vote, store_metadata
 from gpsl.deployment.bundle import ClientRegistration, load_bundle, read_bundle_file
 from gpsl.deployment.cluster_description import export_description, read_description
-from gpsl.deployment.provision import issue_replica_bundle
+from gpsl.deployment.provision import issue_replica_bundle, reissue_cluster
 from gpsl.deployment.roster import check_state_directory, update_grown_bundle
 from gpsl.errors import GpslError
 from gpsl.ledger import commands
@@ -99,6 +101,39 @@ def test_bundle_of_a_former_single_replica_gains_the_added_voter(tmp_path, monke
         patch.setattr("gpsl.deployment.provision.write_file_atomically", Mock(side_effect=PermissionError))
         update_bundle()
     assert update_bundle() == replicas
+
+
+@pytest.mark.parametrize(
+    ("release", "options", "has_log", "is_refused"),
+    [
+        ("72dc0bd", [], False, True),
+        ("77b8ade", [], False, True),
+        ("72dc0bd", ["--new-ledger"], False, False),
+        ("72dc0bd", [], True, False),
+        ("30b5bc1", [], False, False),
+    ],
+)
+def test_single_replica_that_may_have_been_grown_does_not_start_empty(
+    release, options, has_log, is_refused, tmp_path, monkeypatch
+):
+    """With its first bundle and no reachable peer, a wiped replica cannot tell that from a first start."""
+    fixture = Path(__file__).parents[1] / "compatibility" / f"{release}-unfinished"
+    template, bundle = read_bundle_file(fixture), tmp_path / "bundles" / "replicas" / "0"
+    reissue_cluster(tmp_path / "bundles", template, template.clients, [])
+    content = msgspec.json.decode((fixture / "bundle.json").read_bytes())
+    content["identity"] = read_bundle_file(bundle).identity
+    content["replicas"] = [replica_set.ReplicaAddress("127.0.0.1")]
+    content["expires_at"] = read_bundle_file(bundle).expires_at
+    if release == "30b5bc1":  # As its `gpsl init` wrote them. A simulation stores none.
+        content["settings"] = {"has_independent_seeds": True}
+    (bundle / "bundle.json").write_bytes(msgspec.json.encode(content))
+    if has_log:
+        shutil.copytree(fixture / "output" / "replicas" / "0", tmp_path / "state")
+    monkeypatch.setattr("gpsl.replica.process.serve_replica", serve_replica := AsyncMock())
+    monkeypatch.setattr("gpsl.logs.configure_logging", Mock())
+    arguments = ["coordinator", "--bundle", bundle, "--state-dir", tmp_path / "state", *options]
+    assert ("--new-ledger" in run_gpsl(*arguments, exit_code=int(is_refused)).stderr) == is_refused
+    assert serve_replica.called != is_refused
 
 
 def test_reissued_replica_bundle_has_the_replicas_of_the_description(tmp_path):

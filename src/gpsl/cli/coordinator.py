@@ -28,6 +28,12 @@ def run_coordinator(
     metrics: Annotated[
         str | None, typer.Option(metavar="HOST:PORT", help="Serve Prometheus metrics over plain HTTP.")
     ] = None,
+    is_new_ledger: Annotated[
+        bool,
+        typer.Option(
+            "--new-ledger", help="Let a single replica with a bundle from before 0.4.0 start empty."
+        ),
+    ] = False,
 ) -> None:
     """Run one replica of the coordinator until SIGTERM or SIGINT."""
     if context.invoked_subcommand:
@@ -35,8 +41,8 @@ def run_coordinator(
     if bundle is None or state_dir is None:
         context.fail(f"Missing option '{'--bundle' if bundle is None else '--state-dir'}'.")
     exit_on_signals()
-    from gpsl.deployment.bundle import load_bundle
-    from gpsl.deployment.roster import check_state_directory, update_grown_bundle
+    from gpsl.deployment.bundle import load_bundle, read_bundle_file
+    from gpsl.deployment.roster import check_first_start, check_state_directory, update_grown_bundle
     from gpsl.logs import configure_logging
     from gpsl.processes import raise_descriptor_limit, run_event_loop
     from gpsl.replica.process import ReplicaConfig, serve_replica
@@ -45,6 +51,8 @@ def run_coordinator(
     contents = load_bundle(bundle, "replica")
     if check_state_directory(state_dir, contents.clients):
         update_grown_bundle(state_dir, bundle, contents)
+    elif not is_new_ledger:
+        check_first_start(state_dir, read_bundle_file(bundle))
     configure_logging("coordinator")
     raise_descriptor_limit()
     config = ReplicaConfig(str(bundle), str(state_dir), device, listen_host, gateways, metrics_address)

@@ -19,7 +19,7 @@ SUSPECT_HEARTBEATS = 1.5
 MIN_TIMEOUT_HEARTBEATS = 2.5
 """Contact is known only to a heartbeat interval at each end of an outage."""
 FIRST_SESSION_HEARTBEATS = SILENT_HEARTBEAT_LIMIT + 3
-"""A healthy client may need this long to replace its dead connection to a restarted replica."""
+"""A healthy client may need this long to replace its dead connection to a restarted or resumed replica."""
 
 
 class Deferrals:
@@ -74,8 +74,10 @@ class Deferrals:
         assert run.epoch
         if client in self._arbiter.get_conflicting_clients():
             return False  # It is silent only between two refused attempts to join.
-        heartbeat_count = FIRST_SESSION_HEARTBEATS if is_connecting else MIN_TIMEOUT_HEARTBEATS
-        min_timeout_s = heartbeat_count * get_heartbeat_interval_s(cluster.departure_timeout_s)
+        interval_s = get_heartbeat_interval_s(cluster.departure_timeout_s)
+        if timers.time_since_pause_s < FIRST_SESSION_HEARTBEATS * interval_s:
+            return False
+        min_timeout_s = interval_s * (FIRST_SESSION_HEARTBEATS if is_connecting else MIN_TIMEOUT_HEARTBEATS)
         if not timers.find_silent_clients([client], max(cluster.silence_timeout_s, min_timeout_s)):
             return False
         row_count = (run.list_planned_steps()[1] - run.step_count) * run.settings.training.batch_size

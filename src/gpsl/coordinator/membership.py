@@ -137,6 +137,8 @@ class Membership:
                 self._proposer.call_when_committed(
                     lambda: self._sessions.send_request(client, wire.Departed("announced"))
                 )
+            elif not self._run.is_finished:  # A departed client has refused an inventory.
+                self.report_problem(client, SAMPLE_LIST_CHANGED, is_outage=True)
             return False
 
         def depart_client() -> None:

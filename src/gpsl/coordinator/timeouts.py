@@ -9,6 +9,7 @@ Rules:
   keeps half of the time that it had left when the ending term began, to reconnect and to start again.
 """
 
+import math
 from collections.abc import Iterable
 from typing import Literal, NamedTuple
 
@@ -78,6 +79,8 @@ class _TimerSet:
 
 class ClientTimers:
     def __init__(self, now: float, inherited: RecordTimers | None = None) -> None:
+        self.time_since_pause_s = math.inf
+        """Since the last pause of the leader in which clients may have given up their connections."""
         self._last_tick = now
         self._excluded_load_s = dict(inherited.excluded_load_s) if inherited else {}
         self._revocable_load_s: dict[int, float] = {}
@@ -131,6 +134,9 @@ class ClientTimers:
             self._begin_term(self._build_record(timeout_s))
         tick_s = min(now - self._last_tick, max(MAX_TICK_FRACTION * timeout_s, MIN_TICK_LIMIT_S))
         self._elapsed_s += tick_s
+        self.time_since_pause_s += tick_s
+        if now - self._last_tick > max(2 * get_heartbeat_interval_s(timeout_s), MIN_TICK_LIMIT_S):
+            self.time_since_pause_s = 0.0
         self._last_tick = now
         start_times = self._waits.start_times
         if awaited_clients is None:

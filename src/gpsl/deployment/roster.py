@@ -10,10 +10,10 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from gpsl.consensus.interface import Entry
-from gpsl.consensus.log_segments import read_entries
+from gpsl.consensus.log_segments import LOG_DIRECTORY, read_entries
 from gpsl.consensus.metadata import LogSummary, read_metadata
 from gpsl.consensus.stored_state import read_recoverable_entries
-from gpsl.deployment.bundle import Bundle, ClientRegistration
+from gpsl.deployment.bundle import Bundle, BundleFile, ClientRegistration
 from gpsl.deployment.provision import update_operator_bundle
 from gpsl.errors import ConfigurationError, GpslError
 from gpsl.ledger import commands
@@ -63,6 +63,22 @@ def check_state_directory(state_directory: Path, initial_clients: list[ClientReg
             "creates a new cluster. Use the bundle of the directory's cluster, or an empty directory"
         )
     return command is not None
+
+
+def check_first_start(state_directory: Path, bundle: BundleFile) -> None:
+    """Refuse an empty directory if release 0.3.0 may have added voters that `bundle` does not list."""
+    is_later_release = bundle.format_version > 2 or (
+        bundle.settings and bundle.settings.has_independent_seeds
+    )
+    if is_later_release or len(bundle.get_replicas().addresses) > 1:
+        return
+    segments = (ReplicaFiles(state_directory).consensus_directory / LOG_DIRECTORY).glob("*.log")
+    if not any(path.stat().st_size for path in segments):
+        raise ConfigurationError(
+            f"--state-dir {state_directory} has no log, and --bundle, which predates gpsl 0.4.0, lists only "
+            "this replica. If replicas were added since, install the bundle that `gpsl replicas change` "
+            "wrote for this one. Otherwise start it once with --new-ledger"
+        )
 
 
 def update_grown_bundle(state_directory: Path, bundle_directory: Path, bundle: Bundle) -> None:
