@@ -1,6 +1,7 @@
 """The settings of a training run, and the loader for TOML files."""
 
 import datetime
+import hashlib
 import math
 import tomllib
 from collections.abc import Sequence
@@ -138,10 +139,14 @@ class RunSettings(Table, frozen=True):
     """Set for every new run. Without it, NumPy and PyTorch share a seed in the Task's builders."""
     has_first_read_order: bool = False
     """The client half orders its layers as release 0.2.0 did. A replica infers it from the fingerprint."""
+    has_first_run_order: bool = False
+    """Set by the leader if `seed` determines the sample order only because it knows of no earlier run."""
 
     def disable_trial(self) -> "RunSettings":
-        """Return the settings of the run that replaces this one if it is abandoned."""
-        return msgspec.structs.replace(self, training=msgspec.structs.replace(self.training, trial=False))
+        """Return the settings of the run that replaces this one if it is abandoned, with another order."""
+        seed = derive_order_seed(b"successor %d" % self.training.get_order_seed())
+        training = msgspec.structs.replace(self.training, trial=False, sample_order_seed=seed)
+        return msgspec.structs.replace(self, training=training, has_first_run_order=False)
 
 
 class RateChange(Table, frozen=True):
@@ -220,6 +225,11 @@ class PipelineSettings(Table, frozen=True):
         if self.window_ramp_steps == 0:
             return window_steps
         return min(window_steps, 1 + completed_steps // self.window_ramp_steps)
+
+
+def derive_order_seed(source: bytes) -> int:
+    """Hash `source` to a `sample_order_seed` of 48 bits, which every JSON reader keeps exact."""
+    return int.from_bytes(hashlib.sha256(source).digest()[:6])
 
 
 def split_task_name(name: str) -> tuple[str, str]:

@@ -33,7 +33,9 @@ def test_expiry_is_reported_until_the_client_uses_its_renewed_bundle(tmp_path):
         deployment.start_client("North")
         deployment.wait_for_leader()
         wait_until(lambda: fetch_expiry_metric(deployment) == old_expiry)
-        assert deployment.get_clients()["South"]["certificate_expires_at"] is None
+        absent_client = deployment.get_clients()["South"]
+        assert datetime.fromisoformat(absent_client["certificate_expires_at"]) == old_expiry
+        deployment.run_operator("clients", "revoke", "South")
 
         deployment.run_operator("clients", "renew", "North")
         run_gpsl("client", "--check", "--bundle", new_bundle, "--data-dir", data_directory)
@@ -57,7 +59,6 @@ def test_expiry_is_reported_until_the_client_uses_its_renewed_bundle(tmp_path):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger has no expiry dates")
 def test_expiry_of_an_absent_client_survives_a_restart_of_the_leader(tmp_path):
     with Deployment(tmp_path, 1, ["North"]) as deployment:
         expiry = read_bundle_file(deployment.bundles / "clients" / "North").expires_at

@@ -182,7 +182,7 @@ class History:
         if self._cluster.is_tracing:
             self._cluster.write_trace(f"entry {entry.index}, term {entry.term}:", _describe_command(command))
         match command:
-            case commands.RecordRequest():
+            case commands.RecordRequest() | commands.RecordExpiry():
                 pass
             case commands.RegisterClients():
                 for name, _ in command.certificates:

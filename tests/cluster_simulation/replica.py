@@ -4,6 +4,7 @@ from collections import defaultdict
 from datetime import UTC, datetime
 
 import msgspec
+from gpsl.coordinator.certificates import CertificateTracker
 
 from gpsl.consensus.interface import Propose
 from gpsl.consensus.log_segments import scan_log
@@ -40,6 +41,8 @@ _DECODERS = {
     "client": (msgspec.msgpack.Decoder(wire.GatewayMessage), msgspec.msgpack.Decoder(wire.ClientMessage)),
     "operator": (msgspec.msgpack.Decoder(api.ToOperator), msgspec.msgpack.Decoder(api.FromOperator)),
 }
+
+CERTIFICATE_EXPIRY = datetime(2100, 1, 1, tzinfo=UTC)
 
 
 def collect_weights(message):
@@ -94,7 +97,7 @@ class GatewayProcess:
 
     def accept_connection(self, identity, endpoint):
         peer = self.gateway.add_peer(
-            identity, encode_certificate(identity), datetime(2100, 1, 1, tzinfo=UTC), endpoint, is_remote=True
+            identity, encode_certificate(identity), CERTIFICATE_EXPIRY, endpoint, is_remote=True
         )
         endpoint.on_message = lambda message: self.gateway.handle_peer_message(peer, collect_weights(message))
         endpoint.on_close = lambda: self.gateway.remove_peer(peer)
@@ -137,7 +140,11 @@ class ReplicaApplication:
         simulation.coverage["starts from a snapshot"] += state.applied_index > 0
         roster = [client.certificate for client in simulation.clients]
         self.coordinator = Coordinator(
-            process.replica_id, state, roster[: simulation.scenario.initial_client_count], self
+            process.replica_id,
+            state,
+            roster[: simulation.scenario.initial_client_count],
+            self,
+            CertificateTracker(CERTIFICATE_EXPIRY),
         )
         self._schedule_advance()
         process.coordinator.schedule(TICK_INTERVAL_S, self._handle_tick)

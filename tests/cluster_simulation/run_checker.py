@@ -190,7 +190,10 @@ class RunChecker:
         """Take over from `previous` what an abandoned run passes on, without reading it from the ledger."""
         previous._check_abandonment()
         require(not previous.is_finished, "a run is abandoned after its end")
-        require(self._training == replace(previous._training, trial=False), "the settings have changed")
+        seed = self._training.get_order_seed()
+        require(seed != previous._training.get_order_seed(), "the sample order is repeated")
+        expected = replace(previous._training, trial=False, sample_order_seed=seed)
+        require(self._training == expected, "the settings have changed")
         previous.is_stopped, self.continuation_count = True, previous.continuation_count
         self.departures, self._guard = dict(previous.departures), deepcopy(previous._guard)
         self._guard.missed_counts.clear()

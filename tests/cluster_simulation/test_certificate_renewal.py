@@ -2,10 +2,11 @@
 
 import pytest
 
-from gpsl.coordinator.operations import revoke_replaced_certificates
 from gpsl.coordinator.run_leader import RunLeader
 from gpsl.ledger import commands
 from gpsl.protocol import operator_messages as api
+from gpsl.protocol.gateway_messages import CertificateInUse
+from tests.cluster_simulation.replica import CERTIFICATE_EXPIRY
 from tests.cluster_simulation.simulation import run_scenario
 from tests.cluster_simulation.test_liveness import SCENARIO, disable_logging  # noqa: F401
 from tests.deterministic.checker import SafetyViolation
@@ -63,13 +64,14 @@ def test_new_leader_ignores_the_use_of_a_certificate_before_its_revocation(monke
     cluster, client = simulation.cluster, simulation.clients[0]
     coordinators = [node.process.application.coordinator for node in cluster.members]
     for coordinator in coordinators:
-        coordinator._serials_in_use[0] = 1
+        coordinator.handle_gateway_events(0, [CertificateInUse(0, 1, CERTIFICATE_EXPIRY)])
     client.certificate = client.name, 2
     client.kill(resets_connections=True)
     for serial in (2, 1):
         simulation.operator.submit_request(api.RegisterClients([(client.name, serial)]))
         cluster.scheduler.run_for(10)
-        revoke_replaced_certificates(cluster.get_leader().process.application.coordinator._proposer, 0, 2)
+        leader = cluster.get_leader().process.application.coordinator
+        leader.handle_gateway_events(0, [CertificateInUse(0, 2, CERTIFICATE_EXPIRY)])
     leader_ids = {cluster.get_leader().replica_id}
     cluster.network.partition(leader_ids, {node.replica_id for node in cluster.nodes} - leader_ids)
     cluster.scheduler.run_for(30)

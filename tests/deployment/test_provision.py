@@ -117,7 +117,7 @@ def test_issuing_needs_a_safe_name_and_the_matching_ca_key(cluster_dir, tmp_path
         (lambda directory: (directory / "key.pem").unlink(), "key.pem is missing"),
         (lambda directory: (directory / "bundle.json").unlink(), "cannot read .*bundle.json"),
         (lambda directory: (directory / "bundle.json").write_text("{"), "not a valid bundle file"),
-        (lambda directory: edit_bundle_file(directory, format_version=3, extra=1), "format version 3"),
+        (lambda directory: edit_bundle_file(directory, format_version=4, extra=1), "format version 4"),
         (
             lambda directory: edit_bundle_file(directory, expires_at="2020-01-02T00:00:00Z"),
             "expired on 2020-01-02",

@@ -200,6 +200,7 @@ class Cluster:
         """Start a run. With `pause_step` and `is_awaited`, return the status when it has paused there."""
         document = {
             "training": {"task": TASK_NAME, "batch_size": BATCH_SIZE, "window_steps": 2, "pipeline_depth": 2}
+            | {"sample_order_seed": training.get("seed", 1)}  # Tests compare the runs of one cluster.
             | training,
             "cluster": cluster or {},
             "task": {"sample_counts": SAMPLE_COUNTS} | (task or {}),

@@ -21,6 +21,7 @@ from tests.end_to_end.command import Simulation, wait_until
 
 TASK = {"failing_window": 5, "optimizer": "adamw", "scheduler": "cosine", "is_random": True}
 ABANDONED_STEPS = 10
+SUCCESSOR = {"trial": False, "sample_order_seed": RunSettings().disable_trial().training.sample_order_seed}
 
 
 @pytest.fixture(autouse=True)
@@ -30,7 +31,9 @@ def force_trial(monkeypatch):
 
 def create_simulation(directory, faults=(), trial=True, **tables):
     directory.mkdir()
-    return Simulation(directory, faults, training={"task": TASK_NAME, "trial": trial}, task=TASK, **tables)
+    return Simulation(
+        directory, faults, training={"task": TASK_NAME} | ({} if trial else SUCCESSOR), task=TASK, **tables
+    )
 
 
 def run_command(*arguments):
@@ -99,12 +102,12 @@ def test_successor_keeps_the_initial_weights_and_the_operator_decisions(tmp_path
         bundle = ("--bundle", cluster.directory.bundles / "operator")
         weights = memoryview(safetensors.torch.save(cluster.train(TASK, max_steps=3).weights))
         cluster.run_id = start_run(
-            training | {"trial": False, "epochs": 2}, task | {"learning_rate": 2**-7}, 0
+            training | SUCCESSOR | {"epochs": 2}, task | {"learning_rate": 2**-7}, 0
         ).run_id
         cluster.resume_run()
         expected = cluster.finish_run()
 
-        request = start_run(training, task, 4)
+        request = start_run(training | {"sample_order_seed": 1}, task, 4)
         with cluster.freeze_clients([0]):
             cluster.call_leader(continuation := api.ContinueRun(os.urandom(16), 2, None, 0.5))
             cluster.call_leader(api.PauseRun(20))

@@ -1,6 +1,7 @@
 import os
 
 import safetensors.torch
+from msgspec.structs import replace
 
 from gpsl.protocol import operator_messages as api
 from gpsl.sampling import iterate_batches
@@ -15,7 +16,8 @@ def test_run_from_initial_weights_has_another_sample_order_on_record(cluster):
     sample_counts = [0, 1, 20, 8, 3, 3]
     first = cluster.train({"sample_counts": sample_counts}, epochs=2)
     cluster.run_id, weights = os.urandom(16), memoryview(safetensors.torch.save(first.weights))
-    cluster.call_leader(api.StartRun(cluster.run_id, get_settings(), weights, None))
+    settings = replace(get_settings(), training=replace(get_settings().training, sample_order_seed=None))
+    cluster.call_leader(api.StartRun(cluster.run_id, settings, weights, None))
     steps, training = cluster.finish_run().steps, get_settings().training
     assert steps != first.steps and training.seed == 1
     assert steps == list_rows(iterate_batches(sample_counts, BATCH_SIZE, 2, seed=training.sample_order_seed))

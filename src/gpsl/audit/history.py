@@ -153,6 +153,8 @@ def extract_run(entries: Iterable[Entry], run_id: str | None, findings: Findings
                     valid_clients.add(client_indices.setdefault(name, len(client_indices)))
             case commands.RevokeClient():
                 valid_clients.discard(command.client)
+            case commands.RestoreRevocations():
+                valid_clients.difference_update(command.revoked_clients)
             case commands.StartRun() if run and run_id and run.start.run_id.hex().startswith(run_id):
                 if run_id != run.start.run_id.hex():
                     _check_no_other_run(itertools.chain([entry], entries), run_id)

@@ -21,7 +21,6 @@ from gpsl.cli.common import (
 from gpsl.errors import ConfigurationError, GpslError
 
 if TYPE_CHECKING:
-    from gpsl.deployment.bundle import ClientRegistration
     from gpsl.deployment.operator import Operator
     from gpsl.protocol.operator_messages import ChangeRequest, ClientStatus, RegistrationPurpose
 
@@ -58,15 +57,15 @@ def add_client(
     client = _find_client(fetch_clients(operator), name)
     name = client.name if client else name
     if issued_dir:
-        registration, directory = _load_registration(bundle, issued_dir, name), issued_dir
+        _check_issued_bundle(bundle, directory := issued_dir, name)
     elif client and not _is_excluded_by_operator(operator, client):
         raise GpslError(f"client {name!r} is already registered; `gpsl clients renew` issues a new bundle")
     else:
-        registration, directory = _issue_bundle(bundle, name, output_dir)
+        directory = _issue_bundle(bundle, name, output_dir)
     if is_issue_only:
         print_lines(f"It is not registered. To register it: {_format_register_command(name, directory)}")
         return
-    _register_certificate(operator, registration, directory, "admit" if client else "add")
+    _register_certificate(operator, directory, "admit" if client else "add")
     print_lines(f"{'Readmitted' if client else 'Registered'} {name!r}.")
 
 
@@ -85,7 +84,9 @@ def renew_client(
     client = require_client(fetch_clients(operator), name)
     if client.state == "revoked":
         raise GpslError(f"client {client.name!r} is revoked; `gpsl clients add` readmits it")
-    _register_certificate(operator, *_issue_bundle(bundle, client.name, output_dir), "renew", revokes_old)
+    _register_certificate(operator, _issue_bundle(bundle, client.name, output_dir), "renew", revokes_old)
+    if revokes_old:
+        fetch_clients(operator)  # Any later request copies the revocation to the bundle.
     outcome = "are revoked" if revokes_old else "stay valid until it connects with the new one"
     print_lines(f"Renewed {client.name!r}. Its earlier certificates {outcome}.")
 
@@ -205,9 +206,7 @@ def _is_excluded_by_operator(operator: "Operator", client: "ClientStatus") -> bo
     )
 
 
-def _issue_bundle(
-    operator_dir: Path, name: str, output_dir: Path | None
-) -> "tuple[ClientRegistration, Path]":
+def _issue_bundle(operator_dir: Path, name: str, output_dir: Path | None) -> Path:
     from gpsl.deployment.provision import issue_client_bundle
 
     if output_dir is None:
@@ -215,13 +214,13 @@ def _issue_bundle(
         candidates = itertools.chain([name], (f"{name}@{number}" for number in itertools.count(2)))
         paths = (operator_dir.resolve().parent / "clients" / candidate for candidate in candidates)
         output_dir = next(path for path in paths if not path.exists())
-    registration = issue_client_bundle(operator_dir, name, output_dir)
+    issue_client_bundle(operator_dir, name, output_dir)
     print_lines(f"Wrote the bundle {output_dir}")
-    return registration, output_dir
+    return output_dir
 
 
-def _load_registration(operator_dir: Path, issued_dir: Path, name: str) -> "ClientRegistration":
-    from gpsl.deployment.bundle import ClientRegistration, load_bundle
+def _check_issued_bundle(operator_dir: Path, issued_dir: Path, name: str) -> None:
+    from gpsl.deployment.bundle import load_bundle
 
     issued, operator = load_bundle(issued_dir, "client"), load_bundle(operator_dir, "operator")
     if issued.credentials.ca_path.read_bytes() != operator.credentials.ca_path.read_bytes():
@@ -230,20 +229,21 @@ def _load_registration(operator_dir: Path, issued_dir: Path, name: str) -> "Clie
         raise ConfigurationError(
             f"--issued {issued_dir} is the bundle of {issued.identity.name!r}, not {name!r}"
         )
-    return ClientRegistration(name, issued.identity.serial)
 
 
 def _register_certificate(
     operator: "Operator",
-    registration: "ClientRegistration",
     directory: Path,
     purpose: "RegistrationPurpose",
     revokes_others: bool = False,
 ) -> None:
+    from gpsl.deployment.bundle import read_bundle_file
     from gpsl.deployment.operator import RequestFailedError
     from gpsl.protocol import operator_messages as api
 
-    request = api.RegisterClients([(registration.name, registration.serial)], revokes_others, purpose)
+    issued = read_bundle_file(directory)
+    certificates = [(issued.identity.name, issued.identity.serial)]
+    request = api.RegisterClients(certificates, revokes_others, purpose, expires_at=issued.expires_at)
     try:
         call_leader(operator, request, api.Done)
     except RequestFailedError as error:
@@ -253,7 +253,7 @@ def _register_certificate(
         remedy = (
             "repeat this command"
             if purpose == "renew"
-            else f"run: {_format_register_command(registration.name, directory)}"
+            else f"run: {_format_register_command(issued.identity.name, directory)}"
         )
         raise GpslError(f"the registration is not confirmed ({error}); {remedy}") from error
 

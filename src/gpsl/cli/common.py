@@ -1,5 +1,6 @@
 """Options and output functions that several commands share."""
 
+import functools
 import json
 import os
 import signal
@@ -36,6 +37,7 @@ JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 def load_operator(bundle_directory: Path, timeout_s: float = DEFAULT_TIMEOUT_S) -> "Operator":
     from gpsl.deployment.bundle import load_bundle
     from gpsl.deployment.operator import Operator
+    from gpsl.deployment.revocation_file import RevocationFile
 
     def store_replicas(replicas: "ReplicaSet") -> None:
         from gpsl.deployment.provision import update_operator_bundle
@@ -47,6 +49,8 @@ def load_operator(bundle_directory: Path, timeout_s: float = DEFAULT_TIMEOUT_S) 
 
     operator = Operator(load_bundle(bundle_directory, "operator"), timeout_s=timeout_s)
     operator.on_replicas_changed = store_replicas
+    print_once = functools.cache(lambda text: print_lines(f"note: {text}", to_stderr=True))
+    operator.revocation_file = RevocationFile(bundle_directory, print_once, is_shared=True)
     return operator
 
 

@@ -39,6 +39,7 @@ def run_reissue(
     from gpsl.deployment.cluster_description import export_description, read_description
     from gpsl.deployment.operator import NoLeaderError
     from gpsl.deployment.provision import issue_replica_bundle, reissue_cluster
+    from gpsl.deployment.revocation_file import read_revocations
     from gpsl.deployment.roster import Roster, replay_roster
     from gpsl.processes import run_event_loop
 
@@ -65,7 +66,7 @@ def run_reissue(
         operator = load_operator(require_bundle(), timeout_s)
         template = read_bundle_file(require_bundle())
         try:
-            roster = replay_roster(run_event_loop(operator.read_ledger()))
+            roster = replay_roster(run_event_loop(operator.read_ledger()), read_revocations(require_bundle()))
         except NoLeaderError:  # The others may be waiting for the replica that has lost its bundle.
             if replica is None or not template.clients:
                 raise

@@ -1,5 +1,6 @@
 """`gpsl run`: starts and controls a training run."""
 
+import contextlib
 import itertools
 import os
 import time
@@ -30,6 +31,8 @@ POLL_INTERVAL_S = 0.5
 PROGRESS_INTERVAL_S = 10.0
 MAX_INITIAL_WEIGHTS_BYTES = 2**32 - 2**20
 """The file and the settings travel in one frame."""
+RUN_MARKER_FILE_NAME = "has-started-run"
+"""An empty file in the operator's bundle, which outlives a ledger that is wiped or restored."""
 
 app = typer.Typer(help="Start, pause, resume and stop a training run.", no_args_is_help=True)
 
@@ -63,9 +66,15 @@ def start_run(
         _check_task(settings, weights, initial_weights)
     _wait_for_final_evaluation(operator)
     run_id = os.urandom(16)
-    request = api.StartRun(run_id, settings, None if weights is None else memoryview(weights), pause_step)
+    content = None if weights is None else memoryview(weights)
+    request = api.StartRun(run_id, settings, content, pause_step, (bundle / RUN_MARKER_FILE_NAME).exists())
     call_leader(operator, request, api.Done)
+    with contextlib.suppress(OSError):  # Without the file, the clients refuse a repeated sample order.
+        (bundle / RUN_MARKER_FILE_NAME).touch(0o600)
     print_lines(f"Started run {run_id.hex()}.")
+    for run in call_leader(operator, api.ListRuns(), api.RunList).runs:
+        if run.run_id == run_id:
+            print_lines(_format_order_seed(run.settings.training.get_order_seed()))
     if wait:
         _wait_for_run(operator, run_id.hex(), pause_step)
 
@@ -204,6 +213,10 @@ def _load_settings(path: Path, overrides: list[str], bundle: "Bundle", operator:
     return cluster_file.get_run_settings()
 
 
+def _format_order_seed(seed: int) -> str:
+    return f"Its sample order has training.sample_order_seed = {seed}"
+
+
 def _read_initial_weights(path: Path) -> bytes:
     import safetensors
 
@@ -286,6 +299,7 @@ def _wait_for_run(operator: "Operator", run_id: str, step: int | None) -> None:
         if run:
             if run.predecessor and run.predecessor.run_id == run_id:
                 print_lines(f"{run.predecessor}; waiting for run {run.run_id}, which replaces it")
+                print_lines(_format_order_seed(run.sample_order_seed))
                 run_id = run.run_id
             if run.run_id != run_id:
                 _report_past_run(operator, run_id, step)

@@ -139,9 +139,9 @@ class ClientProtocol:
     def report_load(self, report: wire.DatasetLoaded) -> None:
         self._send(report)
 
-    def handle_connected(self, replica: int) -> None:
+    def handle_connected(self, replica: int, hello: wire.Hello = wire.HELLO) -> None:
         self._connection_times[replica] = self._environment.get_time()
-        self._environment.send(replica, wire.HELLO)
+        self._environment.send(replica, hello)
 
     def handle_disconnected(self, replica: int) -> None:
         self._announcements.pop(replica, None)

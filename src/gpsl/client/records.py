@@ -167,6 +167,12 @@ def read_withdrawals(run_directory: Path) -> list[Withdrawal]:
     return [Withdrawal(*map(int, match.groups())) for match in matches if match]
 
 
+def find_other_served_run(records_directory: Path, run_id: bytes) -> str | None:
+    """Return the id of any run with sample records, or None if the run `run_id` already has some."""
+    run_ids = {path.parent.name for path in records_directory.glob("*/samples-*")}
+    return None if run_id.hex() in run_ids else min(run_ids, default=None)
+
+
 def read_client_names(records_directory: Path) -> set[str]:
     """Return the clients that have written records to `records_directory`, in any run.
 

@@ -24,11 +24,13 @@ from gpsl.client.engine import ClientEngine
 from gpsl.client.load_reporter import LoadReporter
 from gpsl.client.pass_cache import PassCache
 from gpsl.client.protocol import ClientProtocol, Priority, Worker
+from gpsl.client.records import find_other_served_run
 from gpsl.client.replica_addresses import ReplicaAddresses
 from gpsl.client.sample_list import derive_salt
 from gpsl.client.task_scope import TaskScopeProxy, call_task_code, call_with_running_loop
 from gpsl.client.worker import ClientWorker
 from gpsl.consensus.replica_set import ReplicaSet
+from gpsl.deployment.revocation_file import RevocationFile
 from gpsl.errors import ConfigurationError, GpslError
 from gpsl.model.task import ClientContext
 from gpsl.protocol import client_messages as wire
@@ -180,6 +182,7 @@ class ClientRunner:
         self._timer = HeartbeatTimer(interval_s, self._handle_heartbeat_timer)
         ca_digest = hashlib.sha256(config.credentials.ca_path.read_bytes()).hexdigest()
         self._addresses = ReplicaAddresses(config.replicas, ca_digest, config.state_directory)
+        self._revocations = RevocationFile(config.state_directory)
         self._load_reporter = LoadReporter(
             self._connect_directly, self._list_reachable_addresses, self.protocol.report_load
         )
@@ -241,6 +244,13 @@ class ClientRunner:
             raise ConfigurationError(
                 f"the run uses task {task_name!r}, but this client is set up for {config.task_name!r}; "
                 "restart it with --task to allow the other"
+            )
+        if announcement.settings.has_first_run_order and (
+            run_id := find_other_served_run(config.records_directory, announcement.run_id)
+        ):
+            raise ConfigurationError(
+                f"this client has served run {run_id}, which the ledger lacks, and a repeated sample order "
+                "could reveal its inputs; run `gpsl run stop`, and start the run again for a new order"
             )
         resources = self._resources
         engine = call_task_code(resources.directory, lambda: resources.get_engine(announcement))
@@ -331,6 +341,8 @@ class ClientRunner:
                 )
             elif isinstance(message, wire.HeartbeatInterval):
                 self._timer.set_interval(message.interval_s)
+            elif isinstance(message, wire.RevocationUpdate):
+                self._revocations.add_list(message.signed)
             elif isinstance(message, wire.Admission) and self._addresses.add_report(message.replicas):
                 for changed_replica in self._addresses.replicas.addresses.keys() ^ self._links.keys():
                     self.reconnect(changed_replica)  # This only disconnects a removed one.
@@ -353,7 +365,8 @@ class ClientRunner:
             return GpslError(f"replica {replica} was removed during the handshake")
         self._failure_counts[replica] -= 1
         self._links[replica] = _ReplicaLink(connection)
-        self.protocol.handle_connected(replica)
+        hello = msgspec.structs.replace(wire.HELLO, revocations=self._revocations.lists)
+        self.protocol.handle_connected(replica, hello)
         try:
             return await closed
         finally:

@@ -8,7 +8,6 @@ each batch of them.
 import functools
 import logging
 from collections.abc import Callable
-from datetime import datetime
 from operator import methodcaller
 
 import msgspec
@@ -17,6 +16,7 @@ from gpsl.consensus import interface as consensus
 from gpsl.consensus.log_segments import CorruptLogError
 from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.coordinator import status
+from gpsl.coordinator.certificates import CertificateTracker
 from gpsl.coordinator.environment import Environment, broadcast_command
 from gpsl.coordinator.evaluation import find_unevaluated_checkpoint
 from gpsl.coordinator.health import HealthMonitor
@@ -25,7 +25,6 @@ from gpsl.coordinator.operations import (
     depart_leaving_clients,
     exclude_revoked_clients,
     propose_change,
-    revoke_replaced_certificates,
 )
 from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.reachability import ReachabilityMonitor
@@ -40,6 +39,7 @@ from gpsl.ledger.state import ClusterState
 from gpsl.protocol import gateway_messages as local
 from gpsl.protocol import operator_messages as api
 from gpsl.protocol import trainer_messages as trainer
+from gpsl.protocol.signed_revocations import MAX_SIGNED_REVOCATIONS
 from gpsl.settings import RunSettings
 from gpsl.storage.blobs import BlobError
 
@@ -67,6 +67,7 @@ class Coordinator:
         state: ClusterState,
         initial_roster: list[tuple[str, int]],
         environment: Environment,
+        certificates: CertificateTracker | None = None,
     ) -> None:
         """Continue from `state`, a committed state whose links are all in the environment's chain."""
         self.state = state
@@ -95,8 +96,7 @@ class Coordinator:
         """For each request that waits in the `RunLeader`, a function that handles it again."""
         self._awaiting_step: dict[_Requester, int] = {}
         self._is_roster_stale = True
-        self._certificate_expiries: dict[int, datetime] = {}
-        self._serials_in_use: dict[int, int] = {}
+        self._certificates = certificates or CertificateTracker()
         self._read_retry_time: float | None = None
         self._handover_deadline: float | None = None
         self._report_health()
@@ -148,10 +148,9 @@ class Coordinator:
             elif isinstance(event, local.ChainDamaged):
                 self._handle_chain_damage(event.detail)
             elif isinstance(event, local.CertificateInUse):
-                self._certificate_expiries[event.client] = event.expires_at
-                self._serials_in_use[event.client] = event.serial
-                if self._proposer:
-                    revoke_replaced_certificates(self._proposer, event.client, event.serial)
+                self._certificates.handle_certificate_use(event, self._proposer)
+            elif isinstance(event, local.RevocationsReported):
+                self._handle_reported_revocations(event.revocations)
             else:
                 self._call_run_leader(methodcaller("handle_session_event", gateway, event))
 
@@ -199,8 +198,11 @@ class Coordinator:
         if self._is_roster_stale:
             self._is_roster_stale = False
             settings = run.settings if run else RunSettings()
-            roster = local.Roster(self.state.clients, settings.cluster.departure_timeout_s, self._replicas)
+            revocations = tuple(self.state.revocations[-MAX_SIGNED_REVOCATIONS:])
+            clients = self._certificates.get_clients(self.state)
+            roster = local.Roster(clients, settings.cluster.departure_timeout_s, self._replicas, revocations)
             broadcast_command(self._environment, roster)
+            self._certificates.store_revocations(revocations)
         if run and run.run_id != self._preparing_run_id:
             self._preparing_run_id, self._prepared, self._prepare_error = run.run_id, None, ""
             self._training = run.settings.training
@@ -254,7 +256,7 @@ class Coordinator:
             if state.run
             else None,
             leader,
-            status.find_first_expiry(state, self._certificate_expiries),
+            min(filter(None, (client.get_expiry() for client in state.clients)), default=None),
             self._replicas,
             self._build,
             self._awaits_final_evaluation(state.run),
@@ -442,13 +444,17 @@ class Coordinator:
             self._proposer = Proposer(
                 output.term, self.state, self._environment, self.state.applied_term_nonce
             )
-            if not self.state.clients and self._initial_roster:
-                self._proposer.propose(commands.RegisterClients(self._initial_roster))
+            self._certificates.begin_term(self._proposer, self._initial_roster)
             seal_inherited_windows(self._proposer)
             exclude_revoked_clients(self._proposer, None)
             depart_leaving_clients(self._proposer, None)
-            for client, serial in self._serials_in_use.items():
-                revoke_replaced_certificates(self._proposer, client, serial)
+
+    def _handle_reported_revocations(self, revocations: list[commands.Revocation]) -> None:
+        self._certificates.add_revocations(revocations)
+        self._is_roster_stale = True
+        if self._proposer and self._certificates.restore_revocations(self._proposer):
+            self._end_run_leadership()  # The windows in flight may have rows from a revoked certificate.
+            exclude_revoked_clients(self._proposer, None)
 
     def _apply_entry(self, entry: consensus.Entry) -> None:
         state = self.state
@@ -471,15 +477,13 @@ class Coordinator:
         if isinstance(
             command,
             commands.RegisterClients
+            | commands.RestoreRevocations
             | commands.RevokeCertificates
             | commands.RevokeClient
             | commands.StartRun,
         ):
             self._is_roster_stale = True
-            # A revoked serial that is registered again would otherwise count as the client's newest one.
-            self._serials_in_use = {
-                c: s for c, s in self._serials_in_use.items() if s in state.clients[c].serials
-            }
+            self._certificates.handle_roster_change(state)
         if run and isinstance(command, commands.ChangeSettings):
             self._is_roster_stale = True
             broadcast_command(self._environment, local.SettingsChanged(run.settings.cluster))
@@ -554,9 +558,10 @@ class Coordinator:
                     self._environment.send_to_consensus(consensus.ProposeReplicas(step))
                 self._reply(requester, self.get_status())
             elif isinstance(request, api.ListClients):
-                self._reply(
-                    requester, status.list_clients(self.state, self._run_leader, self._certificate_expiries)
+                state = msgspec.structs.replace(
+                    self.state, clients=self._certificates.get_clients(self.state)
                 )
+                self._reply(requester, status.list_clients(state, self._run_leader))
             elif isinstance(request, api.ReadLastState):
                 self._reply(
                     requester, api.Blob(memoryview(b""), status.find_last_state(self.state, request.run_id))

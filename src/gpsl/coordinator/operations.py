@@ -25,7 +25,7 @@ from gpsl.ledger.metric_goal import MetricGoal
 from gpsl.ledger.run_state import RunState
 from gpsl.protocol import operator_messages as api
 from gpsl.protocol.gateway_messages import StartRunFromWeights
-from gpsl.settings import RunSettings, check_cluster_changes
+from gpsl.settings import RunSettings, check_cluster_changes, derive_order_seed
 from gpsl.training_hours import TrainingHours
 
 
@@ -154,10 +154,9 @@ def _propose_commands(
                 MetricGoal.parse(metric)
             TrainingHours(request.settings.cluster.training_hours, request.settings.cluster.time_zone)
             blobs = [request.weights] if isinstance(request, StartRunFromWeights) else []
-            settings = _vary_sample_order(request.settings, blobs[0][0]) if blobs else request.settings
-            command = commands.StartRun(
-                request.run_id, settings, blobs[0].digest if blobs else None, request.pause_step
-            )
+            weights_digest = blobs[0].digest if blobs else None
+            settings = _choose_sample_order(request, state.run is not None, weights_digest)
+            command = commands.StartRun(request.run_id, settings, weights_digest, request.pause_step)
             proposer.propose(command, blobs, operator)
         case api.ContinueRun():
             revoked_clients = [client for client, entry in enumerate(state.clients) if not entry.serials]
@@ -183,6 +182,7 @@ def _propose_commands(
                 request.certificates,
                 request.revokes_others,
                 lifts_drop=request.purpose == "admit",
+                expires_at=request.expires_at,
                 request_id=request_id,
             )
             proposer.propose(registration, operator=operator)
@@ -256,12 +256,6 @@ def depart_leaving_clients(proposer: Proposer, run_leader: RunLeader | None) -> 
         )
 
 
-def revoke_replaced_certificates(proposer: Proposer, client: int, serial_in_use: int) -> None:
-    serials = proposer.proposed.clients[client].serials
-    if serial_in_use in serials[1:]:
-        proposer.propose(commands.RevokeCertificates(client, serials[: serials.index(serial_in_use)]))
-
-
 def _accept_loss(request: api.AcceptLoss, operator: str, proposer: Proposer, run_leader: RunLeader) -> None:
     run, inventory, loss = proposer.proposed.run, run_leader.opener.inventory, request.loss
     assert run
@@ -285,16 +279,21 @@ def _accept_loss(request: api.AcceptLoss, operator: str, proposer: Proposer, run
         run_leader.membership.accept_absences(departing_clients, sample_counts, operator, request.request_id)
 
 
-def _vary_sample_order(settings: RunSettings, initial_weights_digest: bytes) -> RunSettings:
-    """Give a run from initial weights another order than the run that trained them with the same seed.
+def _choose_sample_order(request: api.StartRun, has_run: bool, weights_digest: bytes | None) -> RunSettings:
+    """Without an explicit seed, give the run an order that no earlier run has had.
 
-    `training.seed` stays: another `random_split` would validate on samples that the weights were trained on.
+    Two runs with equal batches give two gradient sums that differ only in a changed sample, which reveals its
+    input. A later run's order follows from its random id, so a repeated request gets the same one.
+    `training.seed` stays: another `random_split` would validate on samples that an earlier run trained on.
     """
-    training = settings.training
-    if training.sample_order_seed is not None:
-        return settings
-    seed = training.seed ^ int.from_bytes(initial_weights_digest[:6], "little")
-    return replace(settings, training=replace(training, sample_order_seed=seed))
+    settings, seed = request.settings, request.settings.training.sample_order_seed
+    is_first = not (has_run or request.has_earlier_run)
+    settings = replace(settings, has_first_run_order=is_first and seed is None)
+    if seed is None and not is_first:
+        seed = derive_order_seed(request.run_id)
+    elif seed is None and weights_digest:  # Another cluster may have trained the weights with the same seed.
+        seed = settings.training.seed ^ int.from_bytes(weights_digest[:6], "little")
+    return replace(settings, training=replace(settings.training, sample_order_seed=seed))
 
 
 def _find_clients(proposer: Proposer, names: list[str]) -> list[int]:

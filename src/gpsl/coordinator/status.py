@@ -1,7 +1,6 @@
 """Describes the coordinator's state to operators, and its commands to the log."""
 
 from collections.abc import Iterator
-from datetime import datetime
 
 import msgspec
 import numpy as np
@@ -29,6 +28,7 @@ def build_run_status(state: ClusterState, run: RunState, is_off_hours: bool) -> 
         error=run.error,
         is_stopped=run.is_stopped,
         pause_step=run.pause_step,
+        sample_order_seed=run.settings.training.get_order_seed(),
         committed_steps=run.step_count,
         total_steps=run.total_steps or None,
         epoch=run.epoch.index if run.epoch else None,
@@ -102,14 +102,7 @@ def build_leader_status(state: ClusterState, leader: RunLeader, has_validation: 
     )
 
 
-def find_first_expiry(state: ClusterState, expiries: dict[int, datetime]) -> datetime | None:
-    """`expiries` holds the expiry of the certificate that each client last connected with."""
-    return min((expiry for client, expiry in expiries.items() if state.clients[client].serials), default=None)
-
-
-def list_clients(
-    state: ClusterState, leader: RunLeader | None, expiries: dict[int, datetime]
-) -> api.ClientList:
+def list_clients(state: ClusterState, leader: RunLeader | None) -> api.ClientList:
     epoch = state.run.epoch if state.run else None
     counts = state.run.get_epoch_counts() if state.run else None
     activities = leader.activity.get_totals() if leader else {}
@@ -124,7 +117,7 @@ def list_clients(
             )
         if epoch and epoch.get_allocation(client):
             row.state = "member"
-        row.certificate_expires_at = expiries.get(client) if entry.serials else None
+        row.certificate_expires_at = entry.get_expiry()
         if activity := activities.get(client):
             row.waited_s, row.uploaded_bytes, row.downloaded_bytes = msgspec.structs.astuple(activity)
         if not entry.serials:
@@ -218,6 +211,10 @@ def describe_command(
         case commands.RevokeCertificates():
             name = state.clients[command.client].name
             yield f"client {name!r} uses a new certificate, so its earlier ones are revoked"
+        case commands.RestoreRevocations():
+            yield f"{len(command.revocations)} revocations that the ledger had lost are in effect again"
+            for client in command.revoked_clients:
+                yield f"client {state.clients[client].name!r} is revoked"
         case commands.RevokeClient():
             yield f"client {state.clients[command.client].name!r} is revoked"
         case commands.PauseRun() if command.error:

@@ -1,7 +1,7 @@
 """A bundle: the directory with one node's credentials and the cluster's addresses."""
 
 from dataclasses import dataclass
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Annotated
 
@@ -13,7 +13,7 @@ from gpsl.settings import RunSettings, Table
 from gpsl.transport.tls import Credentials, Identity, Role
 
 BUNDLE_FILE_NAME = "bundle.json"
-BUNDLE_FORMAT_VERSION = 2
+BUNDLE_FORMAT_VERSION = 3
 
 
 class ClientRegistration(msgspec.Struct, frozen=True):
@@ -50,6 +50,12 @@ class BundleFile(Table, frozen=True, kw_only=True):
     election_timeout_ms: int
     clients: list[ClientRegistration]
     settings: RunSettings | None = None
+    client_expiry: Annotated[datetime, msgspec.Meta(tz=True)] | None = None
+    """Of the client certificates that were issued together with the CA. Formats 1 and 2 lack it."""
+
+    def get_client_expiry(self) -> datetime:
+        """In formats 1 and 2 they last 730 days, and those of the CA, replicas and operator 3,650."""
+        return self.client_expiry or self.expires_at - timedelta(days=3650 - 730)
 
     def get_replicas(self) -> ReplicaSet:
         return ReplicaSet.from_addresses(self.replicas) if isinstance(self.replicas, list) else self.replicas

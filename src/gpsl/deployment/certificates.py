@@ -70,12 +70,17 @@ class CertificateAuthority:
         return cls(certificate, key)
 
     def issue_certificate(
-        self, role: Role, name: str, validity: timedelta | None = None, serial: int | None = None
+        self,
+        role: Role,
+        name: str,
+        validity: timedelta | None = None,
+        serial: int | None = None,
+        expires_at: datetime | None = None,
     ) -> IssuedCertificate:
         """Return a new key and certificate. Only a replica's certificate can authenticate a TLS server."""
         if validity is None:
             validity = CLIENT_VALIDITY if role == "client" else CA_VALIDITY
-        expires_at = min(datetime.now(UTC) + validity, self._certificate.not_valid_after_utc)
+        expires_at = min(expires_at or datetime.now(UTC) + validity, self._certificate.not_valid_after_utc)
         key = ec.generate_private_key(ec.SECP256R1())
         subject = x509.Name(
             [
@@ -99,6 +104,11 @@ class CertificateAuthority:
             certificate.public_bytes(serialization.Encoding.PEM),
             _encode_key(key),
         )
+
+
+def choose_client_expiry() -> datetime:
+    """Return the expiry of a client certificate that is issued now. X.509 stores whole seconds."""
+    return datetime.now(UTC).replace(microsecond=0) + CLIENT_VALIDITY
 
 
 def generate_serial() -> int:

@@ -7,6 +7,7 @@ import msgspec
 
 from gpsl.consensus.replica_set import select_latest_set
 from gpsl.deployment.bundle import BundleFile, read_bundle_file
+from gpsl.deployment.revocation_file import read_revocations
 from gpsl.deployment.roster import (
     Roster,
     check_state_directory,
@@ -31,7 +32,7 @@ def export_description(bundle_directory: Path, state_directory: Path, output_dir
     if template.clients:
         check_state_directory(state_directory, template.clients)
     entries = read_log(state_directory)
-    roster = replay_roster(entries)
+    roster = replay_roster(entries, read_revocations(bundle_directory))
     replicas = select_latest_set(template.get_replicas(), *(entry.replicas for entry in entries))
     description = ClusterDescription(msgspec.structs.replace(template, replicas=replicas), roster)
     path = output_directory / DESCRIPTION_FILE_NAME

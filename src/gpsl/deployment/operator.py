@@ -12,10 +12,11 @@ import msgspec
 from gpsl.consensus.interface import Entry
 from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.deployment.bundle import Bundle
+from gpsl.deployment.revocation_file import RevocationFile
 from gpsl.deployment.versions import VersionMismatchError, check_version
 from gpsl.errors import GpslError
 from gpsl.protocol import operator_messages as api
-from gpsl.protocol.client_messages import HELLO, Heartbeat, Refusal
+from gpsl.protocol.client_messages import HELLO, Heartbeat, Refusal, RevocationUpdate
 from gpsl.transport.connection import Connection
 from gpsl.transport.dialing import Connector
 from gpsl.transport.silence import SilenceTimer
@@ -56,6 +57,9 @@ class Operator:
         self.replicas = bundle.replicas
         self.addresses = dict(enumerate(addresses)) if addresses else bundle.replicas.get_client_addresses()
         self.on_replicas_changed: Callable[[ReplicaSet], None] = lambda _: None
+        self.revocation_file: RevocationFile | None = None
+        self._synchronized_ids: set[int] = set()
+        """The replicas that have answered since they got `revocation_file`. Status requests omit it."""
         self.expires_at = bundle.expires_at
         self.timeout_s = timeout_s
         self._outcomes: dict[int, _Outcome] = {}
@@ -74,9 +78,16 @@ class Operator:
                 content.extend(message.content)
             if isinstance(message, api.Blob):
                 outcomes.put_nowait(api.Blob(memoryview(content), message.checkpoint))
+            elif isinstance(message, RevocationUpdate):
+                if self.revocation_file:
+                    self.revocation_file.add_list(message.signed)
             elif not isinstance(message, Heartbeat | api.BlobPart):
                 outcomes.put_nowait(message)
 
+        hello, is_repeated_poll = HELLO, replica in self._synchronized_ids and request == api.GetStatus()
+        if self.revocation_file and not is_repeated_poll:
+            hello = msgspec.structs.replace(HELLO, revocations=self.revocation_file.lists)
+        self._synchronized_ids.discard(replica)
         connection = Connection(_decoder, handle_message, outcomes.put_nowait)
         if (address := self.addresses.get(replica)) is None:
             raise ConnectionError("it has been removed from the cluster")
@@ -86,7 +97,7 @@ class Operator:
                 raise ConnectionError(
                     f"it runs with the bundle of replica {name} instead of replica {replica}"
                 )
-            connection.send(HELLO)
+            connection.send(hello)
             _send_request(connection, request)
             outcome = await _wait_while_active(connection, outcomes, idle_timeout_s)
         finally:
@@ -96,6 +107,7 @@ class Operator:
             raise RequestFailedError(outcome.detail)
         if outcome is None or isinstance(outcome, Exception):
             raise ConnectionError(str(outcome or "the replica closed the connection"))
+        self._synchronized_ids.add(replica)
         replicas = outcome.replicas if isinstance(outcome, api.ReplicaStatus) else None
         if replicas and replicas.version > self.replicas.version:
             self.replicas, self.addresses = replicas, replicas.get_client_addresses()

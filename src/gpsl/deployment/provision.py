@@ -6,6 +6,7 @@ import tempfile
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
+from datetime import datetime
 from pathlib import Path
 from typing import Self
 
@@ -20,7 +21,7 @@ from gpsl.deployment.bundle import (
     load_bundle,
     read_bundle_file,
 )
-from gpsl.deployment.certificates import CertificateAuthority, generate_serial
+from gpsl.deployment.certificates import CertificateAuthority, choose_client_expiry, generate_serial
 from gpsl.deployment.client_names import is_valid_client_name, validate_client_name, validate_client_names
 from gpsl.errors import ConfigurationError
 from gpsl.settings import RunSettings
@@ -58,6 +59,7 @@ def provision_cluster(
         task,
         election_timeout_ms,
         settings,
+        choose_client_expiry(),
     )
     writer.write_cluster(output_dir, clients[: len(client_names)], clients)
 
@@ -75,7 +77,7 @@ def reissue_cluster(
     """
     clients = [client for client in current_clients if is_valid_client_name(client.name)]
     writer = _BundleWriter.from_template(CertificateAuthority.generate(), template)
-    writer.write_cluster(output_dir, initial_clients, clients)
+    replace(writer, client_expiry=choose_client_expiry()).write_cluster(output_dir, initial_clients, clients)
     return [client.name for client in current_clients if not is_valid_client_name(client.name)]
 
 
@@ -160,11 +162,18 @@ class _BundleWriter:
     task: str
     election_timeout_ms: int
     settings: RunSettings | None
+    client_expiry: datetime
+    """Of the clients in `write_cluster`."""
 
     @classmethod
     def from_template(cls, authority: CertificateAuthority, template: BundleFile) -> Self:
         return cls(
-            authority, template.get_replicas(), template.task, template.election_timeout_ms, template.settings
+            authority,
+            template.get_replicas(),
+            template.task,
+            template.election_timeout_ms,
+            template.settings,
+            template.get_client_expiry(),
         )
 
     def write_cluster(
@@ -175,7 +184,7 @@ class _BundleWriter:
             clients_dir = _create_private_directory(staging_dir / "clients")
             for client in clients:
                 client_dir = _create_private_directory(clients_dir / client.name)
-                self.write_bundle(client_dir, "client", client.name, serial=client.serial)
+                self.write_bundle(client_dir, "client", client.name, (), client.serial, self.client_expiry)
             self.write_replica_bundles(_create_private_directory(staging_dir / "replicas"), roster)
             operator_dir = _create_private_directory(staging_dir / "operator")
             self.write_bundle(operator_dir, "operator", "operator", roster)
@@ -192,9 +201,10 @@ class _BundleWriter:
         name: str,
         roster: Sequence[ClientRegistration] = (),
         serial: int | None = None,
+        expires_at: datetime | None = None,
     ) -> None:
         """Write a bundle into the empty `directory`."""
-        issued = self.authority.issue_certificate(role, name, serial=serial)
+        issued = self.authority.issue_certificate(role, name, serial=serial, expires_at=expires_at)
         contents = BundleFile(
             identity=issued.identity,
             expires_at=issued.expires_at,
@@ -203,6 +213,7 @@ class _BundleWriter:
             election_timeout_ms=self.election_timeout_ms,
             clients=list(roster),
             settings=self.settings,
+            client_expiry=self.client_expiry,
         )
         credentials = Credentials.from_directory(directory)
         _write_private_file(credentials.ca_path, self.authority.certificate_pem)

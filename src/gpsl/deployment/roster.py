@@ -29,7 +29,8 @@ class Roster:
     """Each client that is not revoked, with its most recently registered serial number."""
 
 
-def replay_roster(entries: Iterable[Entry]) -> Roster:
+def replay_roster(entries: Iterable[Entry], revocations: Iterable[commands.Revocation] = ()) -> Roster:
+    """Apply `entries`, and then those of `revocations` that they lack."""
     state, initial_clients = ClusterState(), None
     for entry in entries:
         if entry.payload:
@@ -38,6 +39,7 @@ def replay_roster(entries: Iterable[Entry]) -> Roster:
             initial_clients = initial_clients or _list_registrations(state)
     if not initial_clients:
         raise GpslError("the ledger has no roster; for a cluster that never had a leader, repeat `gpsl init`")
+    state.clients = state.preview_clients(revocations)
     return Roster(initial_clients, _list_registrations(state))
 
 
@@ -57,7 +59,10 @@ def check_state_directory(state_directory: Path, initial_clients: list[ClientReg
     with contextlib.suppress(GpslError):  # The replica creates an absent log, and reports an unreadable one.
         entries = read_entries(ReplicaFiles(state_directory).consensus_directory, 2)  # Entry 1 is empty.
         command = next((commands.decode_record(e.payload).command for e in entries if e.payload), None)
-    if command and command != commands.RegisterClients([(c.name, c.serial) for c in initial_clients]):
+    certificates = [(client.name, client.serial) for client in initial_clients]
+    if command and not (
+        isinstance(command, commands.RegisterClients) and command.certificates == certificates
+    ):
         raise ConfigurationError(
             f"--state-dir {state_directory} belongs to another cluster than --bundle; each `gpsl init` "
             "creates a new cluster. Use the bundle of the directory's cluster, or an empty directory"

@@ -17,6 +17,7 @@ from gpsl.errors import NON_FINITE_GRADIENT
 from gpsl.gateway.chain_feed import ChainFeed
 from gpsl.gateway.pacing import Flow, Pacer, Priority
 from gpsl.gateway.peer import Channel, Peer
+from gpsl.gateway.revocation_exchange import RevocationExchange
 from gpsl.gateway.traffic import TrafficMeter
 from gpsl.gateway.window_relay import WindowRelay
 from gpsl.gateway.windows import InvalidReplyError
@@ -24,6 +25,7 @@ from gpsl.ledger.chain import ChainStore
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import gateway_messages as local
 from gpsl.protocol import operator_messages
+from gpsl.protocol.signed_revocations import RevocationSigner
 from gpsl.release import describe_mismatch
 from gpsl.transport.arena import SharedMemory
 from gpsl.transport.key_agreement import MaskingKey
@@ -42,10 +44,12 @@ class Gateway:
         arena: SharedMemory,
         pacer: Pacer | None = None,
         is_valid_key: Callable[[MaskingKey, bytes], bool] = lambda *_: True,
+        signer: RevocationSigner | None = None,
     ) -> None:
         self._emit = emit
         self._pacer = pacer
         self._is_valid_key = is_valid_key
+        self._revocations = signer and RevocationExchange(emit, signer)
         self._chain = ChainFeed(open_chain, self._handle_chain_damage)
         self._relay = WindowRelay(emit, arena, self._chain, self._find_responsive_session)
         self._connection_ids = itertools.count()
@@ -252,8 +256,8 @@ class Gateway:
                     peer.channel.close()
                     self.remove_peer(peer)
                     continue
-            if peer.identity.role == "client" and peer.has_sent_hello:
-                self._admit_client(peer)
+            if peer.has_sent_hello:
+                self._admit_peer(peer)
 
     def _handle_hello(self, peer: Peer, message: object) -> None:
         if not isinstance(message, wire.Hello):
@@ -265,13 +269,14 @@ class Gateway:
         elif peer.identity.role == "replica":
             self._refuse_peer(peer, "a replica's certificate is not valid on the client port")
         else:
-            peer.has_sent_hello = True
-            if peer.identity.role == "client":
-                self._admit_client(peer)
+            peer.has_sent_hello, peer.reported_revocations = True, message.revocations
+            self._admit_peer(peer)
 
-    def _admit_client(self, peer: Peer) -> None:
-        if not self._roster.clients:
-            return  # This replica has not applied the roster yet.
+    def _admit_peer(self, peer: Peer) -> None:
+        if self._revocations and self._roster.replicas:  # A refused client may also have lost revocations.
+            self._revocations.update_peer(peer, self._roster)
+        if peer.identity.role != "client" or not self._roster.clients:
+            return  # A client waits until this replica has applied the roster.
         if (client := self._find_client(peer.identity)) is None:
             self._refuse_peer(peer, f"the certificate of {peer.identity.name!r} is revoked or not registered")
         elif peer.client is None:

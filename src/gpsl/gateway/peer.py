@@ -11,7 +11,9 @@ import msgspec
 from gpsl.gateway.pacing import Flow
 from gpsl.gateway.traffic import ByteCounters
 from gpsl.gateway.windows import OpenRequest
+from gpsl.ledger.commands import Revocation
 from gpsl.protocol import client_messages as wire
+from gpsl.protocol.signed_revocations import SignedRevocations
 from gpsl.transport.key_agreement import MaskingKey
 from gpsl.transport.silence import SilenceTimer
 from gpsl.transport.tls import Identity
@@ -48,6 +50,12 @@ class Peer:
     has_sent_hello: bool = False
     has_sent_request: bool = False
     is_expiry_reported: bool = False
+    reported_revocations: list[SignedRevocations] | None = None
+    """Those of its `Hello`, until they are compared with the roster."""
+    revocation_list_count: int | None = None
+    """How many lists it stores. None if it gets no `RevocationUpdate`."""
+    last_revocation: Revocation | None = None
+    """It has the ledger's revocations up to this one."""
     link_count: int = 0
     weights_digest: bytes = b""
     """That of the last weights that the session was sent."""

@@ -21,6 +21,7 @@ from gpsl.ledger.chain import ChainFile
 from gpsl.ledger.replica_files import ReplicaFiles
 from gpsl.protocol import client_messages, operator_messages
 from gpsl.protocol import gateway_messages as local
+from gpsl.protocol.signed_revocations import RevocationSigner
 from gpsl.transport.arena import Arena
 from gpsl.transport.compression import CpuBudget, FrameCodec
 from gpsl.transport.connection import Connection, attach_local_socket
@@ -72,12 +73,14 @@ async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket
         gateway.handle_command(command)
         timer.set_interval(gateway.heartbeat_interval_s)
 
+    credentials = Credentials.from_directory(Path(config.bundle_directory))
     gateway = Gateway(
         emit_event,
         lambda run_id: ChainFile(files.get_chain_path(run_id)),
         Arena(config.arena_descriptor),
         Pacer(time.monotonic, loop.call_later),
         is_valid_masking_key,
+        RevocationSigner(credentials),
     )
     timer = HeartbeatTimer(gateway.heartbeat_interval_s, gateway.handle_heartbeat_timer)
     coordinator = Connection(
@@ -85,7 +88,7 @@ async def serve_gateway(config: GatewayConfig, coordinator_socket: socket.socket
     )
     coordinator.encoder = BufferChannel(config.buffer_descriptor).encoder
     await attach_local_socket(coordinator_socket, coordinator)
-    context = build_server_context(Credentials.from_directory(Path(config.bundle_directory)))
+    context = build_server_context(credentials)
     budget = CpuBudget()
     servers = [
         await loop.create_server(

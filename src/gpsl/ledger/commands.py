@@ -6,6 +6,7 @@ A step number counts completed steps across epochs, so a command with `step=10` 
 import heapq
 import itertools
 from collections.abc import Iterable
+from datetime import datetime
 from typing import Literal
 
 import msgspec
@@ -83,6 +84,33 @@ class RegisterClients(RequestedCommand, frozen=True, tag="RegisterClients"):
     revokes_others: bool = False
     lifts_drop: bool = True
     """Whether a client that an operator has dropped may return. False for a renewal."""
+    expires_at: datetime | None = None
+    """Of all these certificates. None before format 6."""
+
+
+class RecordExpiry(_Command, frozen=True, tag="RecordExpiry"):
+    """Sets an expiry that the registration lacks, or that `gpsl reissue` has changed."""
+
+    certificates: list[tuple[int, int]]
+    """Pairs of client index and certificate serial number."""
+    expires_at: datetime
+
+
+class Revocation(msgspec.Struct, frozen=True, array_like=True):
+    """The effect of a ledger entry that has revoked certificates of one client."""
+
+    entry_digest: bytes
+    """Distinguishes two revocations of a certificate that was registered again in between."""
+    serials: tuple[int, ...]
+    remaining_serials: tuple[int, ...]
+
+
+class RestoreRevocations(_Command, frozen=True, tag="RestoreRevocations"):
+    """Repeats the revocations of a history that was discarded, as by a restore of all replicas."""
+
+    revocations: list[Revocation]
+    revoked_clients: list[int]
+    """Those that lose their last certificate."""
 
 
 class RevokeCertificates(_Command, frozen=True, tag="RevokeCertificates"):
@@ -548,6 +576,8 @@ class RecordTimers(_Command, frozen=True, tag="RecordTimers"):
 Command = (
     RecordRequest
     | RegisterClients
+    | RecordExpiry
+    | RestoreRevocations
     | RevokeCertificates
     | RevokeClient
     | StartRun

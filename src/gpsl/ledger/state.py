@@ -1,6 +1,10 @@
 """The replicated state of a cluster: its roster and its runs."""
 
+import copy
+import hashlib
 import unicodedata
+from collections.abc import Iterable
+from datetime import UTC, datetime, timedelta
 from typing import Any, Self
 
 import msgspec
@@ -12,12 +16,20 @@ from gpsl.ledger.run_state import Checkpoint, Effects, RunState
 from gpsl.settings import RunSettings
 
 MAX_REQUEST_IDS = 4096
+UNRECORDED_VALIDITY = timedelta(days=730)
+"""The client certificates of ledger formats 1 to 5 expire at most this long after their registration."""
 
 
 class ClientEntry(msgspec.Struct):
     name: str
     serials: list[int]
     """The serial numbers of its valid certificates, oldest first; empty if it is revoked."""
+    expiries: dict[int, datetime] = {}
+    """By serial number."""
+
+    def get_expiry(self) -> datetime | None:
+        """Return the expiry of the oldest valid certificate, which the use of a later one would revoke."""
+        return self.expiries.get(self.serials[0]) if self.serials else None
 
 
 class PastRun(msgspec.Struct, frozen=True):
@@ -41,6 +53,7 @@ class ClusterState(msgspec.Struct):
     applied_term_nonce: int = 0
     request_ids: list[bytes] = []
     """Of the latest operator requests that have taken effect."""
+    revocations: list[commands.Revocation] = []
 
     def apply_command(self, command: commands.Command, payload: bytes) -> Effects:
         if isinstance(command, commands.RequestedCommand) and command.request_id:
@@ -49,12 +62,16 @@ class ClusterState(msgspec.Struct):
             case commands.RecordRequest():
                 pass
             case commands.RegisterClients():
-                self._register_clients(command)
+                self._register_clients(command, payload)
+            case commands.RecordExpiry():
+                for client, serial in command.certificates:
+                    self.clients[client].expiries[serial] = command.expires_at
+            case commands.RestoreRevocations():
+                self._restore_revocations(command.revocations)
             case commands.RevokeCertificates():
-                entry = self.clients[command.client]
-                entry.serials = [serial for serial in entry.serials if serial not in command.serials]
+                self._revoke_serials(command.client, command.serials, payload)
             case commands.RevokeClient():
-                self.clients[command.client].serials = []
+                self._revoke_serials(command.client, self.clients[command.client].serials, payload)
             case commands.StartRun():
                 return self._start_run(command)
             case _:
@@ -64,6 +81,18 @@ class ClusterState(msgspec.Struct):
 
     def get_client_indices(self) -> dict[str, int]:
         return {client.name: index for index, client in enumerate(self.clients)}
+
+    def find_unknown_revocations(self, reported: Iterable[commands.Revocation]) -> list[commands.Revocation]:
+        known = set(self.revocations)
+        return [revocation for revocation in reported if revocation not in known]
+
+    def preview_clients(self, reported: Iterable[commands.Revocation]) -> list[ClientEntry]:
+        """Return `clients` as it would be after those revocations in `reported` that this state lacks."""
+        if not (revocations := self.find_unknown_revocations(reported)):
+            return self.clients
+        preview = ClusterState(clients=copy.deepcopy(self.clients), revocations=list(self.revocations))
+        preview._restore_revocations(revocations)
+        return preview.clients
 
     def encode_snapshot(self) -> bytes:
         return msgspec.msgpack.encode(self, enc_hook=_encode_array)
@@ -101,17 +130,45 @@ class ClusterState(msgspec.Struct):
             run.apply_command(inherited_command, b"")
         return Effects()
 
-    def _register_clients(self, command: commands.RegisterClients) -> None:
-        indices = self.get_client_indices()
+    def _revoke_serials(self, client: int, serials: list[int], payload: bytes) -> None:
+        entry, digest = self.clients[client], hashlib.sha256(payload).digest()[:8]
+        entry.serials = [serial for serial in entry.serials if serial not in serials]
+        if serials:
+            self.revocations.append(commands.Revocation(digest, tuple(serials), tuple(entry.serials)))
+
+    def _restore_revocations(self, revocations: list[commands.Revocation]) -> None:
+        """A client that loses a certificate gets those that had replaced it, unless they are revoked too."""
+        replacements: dict[int, list[int]] = {}
+        for revocation in revocations:
+            for serial in revocation.serials:
+                replacements.setdefault(serial, []).extend(revocation.remaining_serials)
+        self.revocations += revocations
+        revoked_serials = {serial for revocation in self.revocations for serial in revocation.serials}
+        for entry in self.clients:
+            serials = list(entry.serials)
+            for serial in serials:  # This also visits the appended ones.
+                serials += [new for new in dict.fromkeys(replacements.get(serial, ())) if new not in serials]
+            kept_serials = [serial for serial in entry.serials if serial not in replacements]
+            added_serials = [s for s in serials[len(entry.serials) :] if s not in revoked_serials]
+            entry.serials = kept_serials + added_serials
+
+    def _register_clients(self, command: commands.RegisterClients, payload: bytes) -> None:
+        indices, expires_at = self.get_client_indices(), command.expires_at
+        if expires_at is None and self.clients:  # The bundles have the initial roster's expiry.
+            expires_at = datetime.fromtimestamp(commands.decode_record(payload).time, UTC)
+            expires_at += UNRECORDED_VALIDITY
         for name, serial in command.certificates:
             if name not in indices:
                 indices[name] = len(self.clients)
                 self.clients.append(ClientEntry(name, []))
             client = indices[name]
+            entry = self.clients[client]
+            if serial not in entry.serials:
+                entry.serials.append(serial)
+            if expires_at:
+                entry.expiries[serial] = expires_at
             if command.revokes_others:
-                self.clients[client].serials = []
-            if serial not in self.clients[client].serials:
-                self.clients[client].serials.append(serial)
+                self._revoke_serials(client, [other for other in entry.serials if other != serial], payload)
             departure = self.run.departures.get(client) if self.run and command.lifts_drop else None
             if self.run and departure and departure.reason in ("operator", "revoked"):
                 self.run.departures[client] = msgspec.structs.replace(departure, may_return=True)

@@ -15,6 +15,7 @@ from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.ledger.commands import Allocation, Withdrawal
 from gpsl.ledger.layout import Layout
 from gpsl.protocol.fixed_point import GradientFormat
+from gpsl.protocol.signed_revocations import SignedRevocations
 from gpsl.release import FIRST_RELEASE, RELEASE
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.settings import RunSettings
@@ -25,6 +26,7 @@ PROTOCOL_VERSION = 5
 MAX_DETAIL_CHARACTERS = 2000
 SECOND_PROCESS_DETAIL = "two processes use its bundle, and one is refused; run each bundle on one host only"
 MAX_CONTROL_FRAME_BYTES = 2**20
+MAX_HELLO_LISTS = 64
 MAX_PART_BYTES = 2**18
 """Activations and their gradients travel in parts of at most this size, or of one row."""
 MIN_PACED_CLIENTS = 32
@@ -91,6 +93,8 @@ class Heartbeat(Message):
 class Hello(Message):
     protocol_version: int
     release: Annotated[str, Meta(max_length=64)] = FIRST_RELEASE
+    revocations: Annotated[list[SignedRevocations], Meta(max_length=MAX_HELLO_LISTS)] | None = None
+    """Those that the sender has stored. With None, it gets no `RevocationUpdate`."""
 
 
 HELLO = Hello(PROTOCOL_VERSION, RELEASE)
@@ -283,6 +287,12 @@ class Announcement(Message):
         return self.run_id, self.settings.training, self.task_digest
 
 
+class RevocationUpdate(Message):
+    """The receiver stores it for every later `Hello`. See `gpsl.gateway.revocation_exchange`."""
+
+    signed: SignedRevocations
+
+
 class Refusal(Message):
     """Why the gateway closes the connection."""
 
@@ -449,6 +459,7 @@ GatewayMessage = (
     | Announcement
     | HeartbeatInterval
     | Refusal
+    | RevocationUpdate
     | Probe
     | Ping
     | UploadGrant

@@ -5,7 +5,7 @@ from datetime import datetime
 import msgspec
 
 from gpsl.consensus.replica_set import ReplicaSet
-from gpsl.ledger.commands import Allocation, ClientActivity
+from gpsl.ledger.commands import Allocation, ClientActivity, Revocation
 from gpsl.ledger.state import ClientEntry
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.fixed_point import GradientFormat
@@ -21,6 +21,8 @@ class Roster(Message):
     clients: list[ClientEntry]
     departure_timeout_s: float
     replicas: ReplicaSet | None = None
+    revocations: tuple[Revocation, ...] = ()
+    """The latest committed ones, oldest first."""
 
 
 class Leadership(Message):
@@ -243,6 +245,12 @@ class CertificateInUse(Message):
     expires_at: datetime
 
 
+class RevocationsReported(Message):
+    """A peer has these with a replica's valid signature, and the `Roster` lacks them."""
+
+    revocations: list[Revocation]
+
+
 class ClientTraffic(Message):
     activities: dict[int, ClientActivity]
 
@@ -293,6 +301,7 @@ SessionEvent = (
 GatewayEvent = (
     SessionEvent
     | CertificateInUse
+    | RevocationsReported
     | HeardClients
     | BarrierPassed
     | BlobUnreadable

@@ -16,7 +16,7 @@ from gpsl.ledger.early_stopping import EarlyStopping
 from gpsl.ledger.epoch_loss import EpochLoss
 from gpsl.ledger.run_state import Checkpoint
 from gpsl.ledger.state import PastRun
-from gpsl.protocol.client_messages import MAX_PART_BYTES, Heartbeat, Hello, Refusal
+from gpsl.protocol.client_messages import MAX_PART_BYTES, Heartbeat, Hello, Refusal, RevocationUpdate
 from gpsl.schedule.speed import Speed
 from gpsl.settings import (
     PipelineSettings,
@@ -78,6 +78,7 @@ class RunStatus(msgspec.Struct):
     discarded_samples: int = 0
     """Those of `dropped_samples` that were in discarded sealed windows."""
     pause_step: int | None = None
+    sample_order_seed: int = 0
 
 
 class GuardedLoss(msgspec.Struct):
@@ -161,7 +162,7 @@ class ClientStatus(msgspec.Struct):
     used_samples: int
     dropped_samples: int
     certificate_expires_at: datetime | None = None
-    """Of the certificate that it last connected with, if it has since this replica started."""
+    """Of its oldest valid certificate. A renewal counts once the client has connected with it."""
     waited_s: float = 0.0
     uploaded_bytes: int = 0
     downloaded_bytes: int = 0
@@ -220,6 +221,8 @@ class StartRun(Message):
     settings: RunSettings
     initial_weights: memoryview | None = None
     pause_step: int | None = None
+    has_earlier_run: bool = False
+    """Whether the operator has started another run before, which the ledger lacks after a restore."""
 
 
 class RunRequest(Message, kw_only=True):
@@ -263,6 +266,7 @@ class RegisterClients(Message):
     """Whether the clients' earlier certificates become invalid."""
     purpose: RegistrationPurpose = "admit"
     request_id: bytes = b""
+    expires_at: datetime | None = None
 
 
 class RevokeClient(Message):
@@ -348,7 +352,7 @@ ReadRequest = ListClients | ListRuns | ReadLastState | ReadLedger | ReadBlob
 OperatorRequest = GetStatus | WaitForStep | OverrideRecovery | ChangeReplicas | ReadRequest | ChangeRequest
 OperatorReply = Done | Failed | NotLeader | ReplicaStatus | ClientList | RunList | LedgerPage | Blob
 FromOperator = Hello | Heartbeat | BlobPart | OperatorRequest
-ToOperator = Heartbeat | Refusal | BlobPart | OperatorReply
+ToOperator = Heartbeat | Refusal | RevocationUpdate | BlobPart | OperatorReply
 
 
 def split_content(content: memoryview, build_last: Callable[[memoryview], Message]) -> Iterator[Message]:

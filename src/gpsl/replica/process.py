@@ -48,6 +48,7 @@ from gpsl.protocol.trainer_messages import (
     TrainerReply,
     TrainerRequest,
 )
+from gpsl.replica.bundle_certificates import load_certificate_tracker
 from gpsl.replica.chain_writer import ChainWriter
 from gpsl.replica.gateway_count import count_gateways
 from gpsl.storage.blobs import BLOB_DIRECTORY, read_blob
@@ -130,7 +131,8 @@ class _ReplicaProcess:
             self._loop.add_signal_handler(signal_number, self._end, None)
         await _attach_children([*self._start_workers(), self._start_consensus()])
         roster = [(client.name, client.serial) for client in self._bundle.clients]
-        self._coordinator = Coordinator(int(self._bundle.identity.name), state, roster, self)
+        certificates = load_certificate_tracker(Path(self._config.bundle_directory))
+        self._coordinator = Coordinator(int(self._bundle.identity.name), state, roster, self, certificates)
         self._resume_reading()
         gc.freeze()
         await self._run_timers()
