@@ -138,7 +138,7 @@ class RunSettings(Table, frozen=True):
     has_independent_seeds: bool = False
     """Set for every new run. Without it, NumPy and PyTorch share a seed in the Task's builders."""
     has_first_read_order: bool = False
-    """The client half orders its layers as release 0.2.0 did. A replica infers it from the fingerprint."""
+    """Unused. Release 0.4.0 stored it, always as False."""
     has_first_run_order: bool = False
     """Set by the leader if `seed` determines the sample order only because it knows of no earlier run."""
 

@@ -4,10 +4,10 @@ from collections import defaultdict
 from datetime import UTC, datetime
 
 import msgspec
-from gpsl.coordinator.certificates import CertificateTracker
 
 from gpsl.consensus.interface import Propose
 from gpsl.consensus.log_segments import scan_log
+from gpsl.coordinator.certificates import CertificateTracker
 from gpsl.coordinator.core import TICK_INTERVAL_S, Coordinator
 from gpsl.errors import GpslError
 from gpsl.gateway.core import Gateway

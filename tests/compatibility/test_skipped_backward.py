@@ -1,37 +1,22 @@
-"""A run of 0.3.0 with partial steps fails its audit, and continues without further ones."""
+"""A run of 0.3.0 with partial steps fails its audit, and does not continue if it has planned more."""
 
-import json
 import shutil
-from types import SimpleNamespace
 
-import numpy as np
-import safetensors.torch
-
-from gpsl.audit.ledger_file import read_ledger
+from gpsl.audit.ledger_file import write_ledger
 from gpsl.audit.run import audit_run
 from gpsl.consensus.log_segments import read_entries
 from gpsl.deployment.bundle import read_bundle_file
 from gpsl.deployment.provision import reissue_cluster
-from gpsl.ledger.chain import MAGIC, decode_links
+from gpsl.errors import OLD_RUN_REMEDY
 from gpsl.ledger.commands import CommitWindow, decode_record
 from gpsl.ledger.replica_files import ReplicaFiles
+from gpsl.model.export import read_state_dicts
+from gpsl.storage.blobs import read_blob
 from gpsl.storage.records import encode_record
 from tests.compatibility.test_released_data import DIRECTORY
-from tests.end_to_end.cluster import read_run
 from tests.end_to_end.command import Simulation
-from tests.training.reference import assert_weights_close, load_batches, split_into_windows, train_pipelined
-from tests.training.tasks import build_task
 
 RELEASE = DIRECTORY / "72dc0bd-skipped-backward-unfinished"
-
-
-def train_reference(result):
-    """Train the batches in the clients' records in plain PyTorch, with the settings of workload.toml."""
-    task = build_task({"optimizer": "adamw", "sample_counts": [205, 150, 90]})
-    rows = (SimpleNamespace(clients=step[:, 1], indices=step[:, 2]) for step in np.array(result.steps))
-    lengths = [commit.step_count for commit in result.list_commands(CommitWindow)]
-    windows = split_into_windows(load_batches(task, rows), lengths)
-    return train_pipelined(task, windows, depth=4, client_lr_power=0.65, skipped_windows=(6, 7))
 
 
 def test_state_of_a_released_snapshot_has_its_skipped_windows(tmp_path):
@@ -48,34 +33,21 @@ def test_state_of_a_released_snapshot_has_its_skipped_windows(tmp_path):
     assert files.load_state().run.skipped_window_limit == 10
 
 
-def test_stored_skip_backward_entry_applies_only_to_committed_windows(tmp_path):
+def test_run_with_planned_partial_steps_is_refused_and_keeps_its_data(tmp_path):
     """Windows 6 and 7 have committed without a backward phase, and 8 and 9 are planned so."""
     simulation = Simulation(tmp_path)
     shutil.copytree(RELEASE, tmp_path, dirs_exist_ok=True)
     output, template = simulation.output_directory, read_bundle_file(RELEASE)
     reissue_cluster(output / "bundles", template, template.clients, template.clients)
     with simulation.start() as process:
-        assert "2 windows, first window 6, are partial steps" in simulation.wait_for_exit(process, 1)
-    directories = output, RELEASE / "expected"
-    summary, released_summary = (json.loads((path / "summary.json").read_text()) for path in directories)
-    assert summary["run_id"] == released_summary["run_id"] and summary["skipped_backward_windows"] == [6, 7]
-    departure, *discards = summary["membership_events"]
-    assert [departure] == released_summary["membership_events"]
-    assert {(event["event"], event["step"]) for event in discards} == {("discard", 32)}
-    assert summary["dropped_samples"] == released_summary["dropped_samples"] + 32
-    assert summary["committed_steps"] == released_summary["committed_steps"] - 8
-    assert summary["borrowed_samples"] == released_summary["borrowed_samples"]
-    chain_paths = list(RELEASE.glob("output/records/*/*/chain"))
-    assert len(chain_paths) == 3
-    for path in chain_paths:
-        assert (tmp_path / path.relative_to(RELEASE)).read_bytes().startswith(path.read_bytes())
-    chain = max((path.read_bytes() for path in output.glob("records/*/*/chain")), key=len)
-    digests = [link.weights_digest for link in decode_links(chain.removeprefix(MAGIC))]
-    assert len(digests) > 10
-    assert [window for window, digest in enumerate(digests[1:]) if digest == digests[window]] == [6, 7]
-    weights = safetensors.torch.load_file(output / "model.safetensors")
-    run_id = bytes.fromhex(summary["run_id"])
-    result = read_run(read_ledger(output / "ledger"), output / "records", run_id, weights)
-    assert_weights_close(weights, train_reference(result))
-    verdicts = audit_run(output / "ledger", output / "records").verdicts
-    assert [verdict.status for verdict in verdicts] == ["failed", *["passed"] * 4]
+        assert OLD_RUN_REMEDY in simulation.wait_for_exit(process, 1)
+    consensus_directory = ReplicaFiles(output / "replicas" / "0").consensus_directory
+    entries = list(read_entries(consensus_directory, 1))
+    records = [decode_record(entry.payload).command for entry in entries if entry.payload]
+    commits = [command for command in records if isinstance(command, CommitWindow)]
+    assert len(commits) == 8
+    assert read_state_dicts(memoryview(read_blob(consensus_directory, commits[-1].state_digest)))
+    write_ledger(output / "ledger", entries)
+    result = audit_run(output / "ledger", output / "records")
+    assert list(result.skipped_backward_windows) == [6, 7, 8, 9]
+    assert [verdict.status == "failed" for verdict in result.verdicts] == [True, *[False] * 4]

@@ -11,12 +11,21 @@ from gpsl.coordinator.inherited_seals import seal_inherited_windows
 from gpsl.coordinator.membership import Membership
 from gpsl.coordinator.operations import propose_change
 from gpsl.coordinator.row_changes import RowChanges
-from gpsl.coordinator.seals import Seals, may_discard_changed_rows, plan_discard
+from gpsl.coordinator.seals import Seals, plan_discard
 from gpsl.coordinator.timeouts import ClientTimers
-from gpsl.ledger.commands import Build, ContinueRun, PauseRun, SealWindow, SkipBackward
+from gpsl.ledger.commands import (
+    UNKNOWN_ATTEMPT,
+    Build,
+    ContinueRun,
+    PauseRun,
+    RestoreBackward,
+    SealWindow,
+    SkipBackward,
+)
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import operator_messages as api
 from tests.audit.recorded_run import RecordedRun
+from tests.coordinator.test_operator_requests import Replica
 from tests.coordinator.test_pipeline import Leader
 
 
@@ -131,54 +140,35 @@ def test_refusal_advises_a_repetition_only_if_max_steps_exceeds_the_inherited_wi
     assert ("only if it trains to step 16" in message) != is_repeatable
 
 
-def test_skip_is_reverted_before_the_end_of_client_training():
-    run = RecordedRun([400, 400], batch_size=8)
-    run.schedules[1] = replace(run.state.schedule, trains_client=False)
-    run.commit_windows(2).append(SkipBackward([2]))
-    run.depart_client(1)
-    upgrade_recorded_run(run)
-    assert [window.trains_client for window in run.state.planned_windows] == [True, False]
-
-
 def test_window_that_the_schedule_planned_without_a_backward_phase_keeps_its_samples():
     run = RecordedRun([400, 400], batch_size=8)
     run.schedules = {0: replace(run.state.schedule, trains_client=False), 1: run.state.schedule}
     upgrade_recorded_run(run.commit_windows(2))
-    assert not any(seal.has_changed_rows for seal in run.state.sealed_windows)
+    assert not run.state.has_skipped_windows
 
 
-def test_skip_of_a_finished_run_is_reverted_before_its_continuation(tmp_path):
-    run = RecordedRun([32, 32], batch_size=8)
-    run.append(SkipBackward([0, 1]))
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_run_with_skipped_windows_continues_only_if_release_0_4_0_has_restored_them(is_upgraded):
+    replica = Replica()
+    replica.start_run()
+    replica.send_request(api.PauseRun())
+    replica.commit_commands(SkipBackward([0]), *[RestoreBackward([0])] * is_upgraded)
+    for request in (api.ResumeRun(), api.ContinueRun(b"id")):
+        replica.send_request(request)
+        assert ("--initial-weights" in replica.state.run.error) != is_upgraded
+        assert (replica.coordinator._run_leader.pipeline is not None) == is_upgraded
+
+
+def test_window_that_release_0_4_0_has_sealed_with_changed_rows_gets_other_samples(tmp_path):
+    run = RecordedRun([400, 400], batch_size=8).commit_windows(2)
+    run.append(SkipBackward([2]))
     run.depart_client(1)
-    proposer = upgrade_recorded_run(run.commit_windows())
-    assert send_request(proposer, api.ContinueRun(b"id", 2)) is None
-    assert run.state.planned_windows[0].trains_client and not run.state.sealed_windows
-    assert list(run.commit_windows().audit(tmp_path).skipped_backward_windows) == [0]
-
-
-@pytest.mark.parametrize(("sample_count", "is_automatic"), [(4000, True), (400, False)])
-def test_skipped_windows_get_their_backward_phase_and_other_samples(tmp_path, sample_count, is_automatic):
-    run = RecordedRun([sample_count] * 2, batch_size=8).commit_windows(2)
-    run.append(SkipBackward([2, 3]))
-    run.depart_client(1)
-    upgrade_recorded_run(run)
-    assert all(window.trains_client for window in run.state.planned_windows)
-    assert not run.state.matches_seal(SealWindow(2, 7, 4, b"inputs", b"gradients"))
-    assert may_discard_changed_rows(run.state) == is_automatic
+    run.append(SealWindow(2, UNKNOWN_ATTEMPT, 4, b"", b"", has_changed_rows=True))
+    run.append(RestoreBackward([2]))
+    assert not (run.state.has_skipped_windows or run.state.matches_seal(SealWindow(2, 7, 4, b"in", b"out")))
     run.change_membership(plan_discard(run.state, 0))
     result = run.commit_windows().audit(tmp_path)
     assert result.passed and not result.skipped_backward_windows
-
-
-def test_skipped_window_that_no_longer_fills_a_step_is_discarded(tmp_path):
-    run = RecordedRun([50, 20], batch_size=8, epochs=2).commit_windows(1)
-    run.drop_samples(1, list(range(int(run.state.epoch.schedule.used_counts[1]) + 3, 20)))
-    run.append(SkipBackward([1]))
-    run.depart_client(0)
-    upgrade_recorded_run(run)
-    assert run.state.discarded_sample_count == 3 and run.state.planned_windows[0].trains_client
-    assert run.commit_windows().audit(tmp_path).passed
 
 
 @pytest.mark.parametrize("pause", [PauseRun(8, "a label is out of range"), PauseRun(16)])

@@ -208,15 +208,6 @@ class Coordinator:
             self._training = run.settings.training
             self._report_health()
             self._environment.send_to_trainer(trainer.Prepare(run.run_id, run.settings))
-        elif (
-            run
-            and run.initialization
-            and (prepared := self._prepared)
-            and prepared.first_read_fingerprint == run.initialization.fingerprint != prepared.fingerprint
-        ):  # The stored weights have their tensors in that order.
-            self._prepared, settings = None, msgspec.structs.replace(run.settings, has_first_read_order=True)
-            self._report_health()
-            self._environment.send_to_trainer(trainer.Prepare(run.run_id, settings))
         if self._describe_build_problem():
             if self._run_leader:
                 self._end_run_leadership()

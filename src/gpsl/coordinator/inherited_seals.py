@@ -3,15 +3,15 @@
 Rules:
 - Each window that may have opened is sealed, and counts as exposed. No client's record can show that it gave
   no sum, because any record may come from a stale backup.
-- Where 0.3.0 changed a summed window's rows, it removed the backward phase. That phase is restored, and the
-  window gets a seal that no repetition matches, so its samples must be discarded.
+- Where 0.3.0 changed a summed window's rows, it removed the backward phase. A run with such an uncommitted
+  window does not continue.
 """
 
 import itertools
 
 from gpsl.coordinator.proposer import Proposer
 from gpsl.errors import GpslError
-from gpsl.ledger.commands import UNKNOWN_ATTEMPT, DiscardSealedWindows, RestoreBackward, SealWindow
+from gpsl.ledger.commands import UNKNOWN_ATTEMPT, SealWindow
 from gpsl.ledger.run_state import RunState
 
 UNSEALED_RELEASE = "0.3.0"
@@ -20,16 +20,9 @@ UNSEALED_RELEASE = "0.3.0"
 def seal_inherited_windows(proposer: Proposer) -> None:
     """Call it before any other proposal of a term that changes rows."""
     run = proposer.proposed.run
-    if not (run and run.epoch and run.build and run.build.release == UNSEALED_RELEASE) or run.is_stopped:
-        return
-    skipped_windows = _list_skipped_windows(run)
-    if not run.is_finished:  # No window after the last step has trained, but a continuation keeps its plan.
-        if not run.discarded_sample_count:
-            _seal_opened_windows(proposer, run, skipped_windows)
-        if run.window_count in skipped_windows and not run.sealed_windows:
-            _discard_tail(proposer, run)
-    if skipped_windows:
-        proposer.propose(RestoreBackward(skipped_windows))
+    is_unsealed = run and run.epoch and run.build and run.build.release == UNSEALED_RELEASE
+    if run and is_unsealed and not (run.is_finished or run.has_skipped_windows or run.discarded_sample_count):
+        _seal_opened_windows(proposer, run)
 
 
 def has_inherited_seals(run: RunState) -> bool:
@@ -68,15 +61,7 @@ def _format_resume_command(run: RunState) -> str:
     return command
 
 
-def _list_skipped_windows(run: RunState) -> list[int]:
-    return [
-        index
-        for index, plan in enumerate(run.planned_windows, run.window_count)
-        if not plan.trains_client and index < run.skipped_window_limit
-    ]
-
-
-def _seal_opened_windows(proposer: Proposer, run: RunState, skipped_windows: list[int]) -> None:
+def _seal_opened_windows(proposer: Proposer, run: RunState) -> None:
     assert run.epoch
     training, cursor = run.settings.training, None
     last_step = run.step_count + (1 if run.opening else run.get_remaining_samples() // training.batch_size)
@@ -86,7 +71,7 @@ def _seal_opened_windows(proposer: Proposer, run: RunState, skipped_windows: lis
         may_have_sum = plan.trains_client and (run.may_open_window(start) or start < run.unpaused_step_limit)
         if run.is_evaluation_due(start) and not run.awaits_evaluation:
             may_have_sum = False  # It waits for the evaluation of a checkpoint that has not committed.
-        if step_count <= 0 or not (may_have_sum or index <= max(skipped_windows, default=-1)):
+        if step_count <= 0 or not may_have_sum:
             return
         if not run.opening:
             selection = run.epoch.schedule.select_samples(step_count * training.batch_size, cursor)
@@ -94,18 +79,4 @@ def _seal_opened_windows(proposer: Proposer, run: RunState, skipped_windows: lis
                 return
             cursor = selection.end
         if index == run.first_unsealed_window:
-            proposer.propose(
-                SealWindow(index, UNKNOWN_ATTEMPT, step_count, b"", b"", index in skipped_windows)
-            )
-
-
-def _discard_tail(proposer: Proposer, run: RunState) -> None:
-    """Drop the rest of a summed window that no longer fills a step. The boundary step would sum it again."""
-    assert run.epoch
-    row_count = run.get_remaining_samples()
-    if 0 < row_count < run.settings.training.batch_size and (
-        tail := run.epoch.schedule.select_samples(row_count)
-    ):
-        clients = sorted(set(tail.clients.tolist()))
-        positions = {c: sorted(tail.positions[tail.clients == c].tolist()) for c in clients}
-        proposer.propose(DiscardSealedWindows(run.step_count, positions))
+            proposer.propose(SealWindow(index, UNKNOWN_ATTEMPT, step_count, b"", b""))

@@ -15,7 +15,7 @@ from typing import NamedTuple, Protocol
 
 from gpsl.coordinator.pipeline import Pipeline
 from gpsl.coordinator.proposer import Proposer
-from gpsl.coordinator.seals import Seals, may_discard_changed_rows
+from gpsl.coordinator.seals import Seals
 from gpsl.coordinator.sessions import Sessions
 from gpsl.ledger import commands
 from gpsl.ledger.run_state import RunState
@@ -108,8 +108,7 @@ class RowChanges:
         if self.seals.has_stale_seal(pipeline):
             self.submit_change(lambda: None)
         elif window := self.seals.find_changed_window(pipeline):
-            is_continued = window.spec.window < run.continued_window_limit  # With other learning rates.
-            if is_continued or may_discard_changed_rows(run):
+            if window.spec.window < run.continued_window_limit:  # It may have other learning rates.
                 attempt = window.spec.sealed_attempt
                 self.submit_change(lambda: self.discard_sealed_windows(attempt), is_from_operator=True)
             elif self._get_time() > window.phase_started_at + retry_s:

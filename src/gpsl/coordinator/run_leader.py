@@ -9,8 +9,6 @@ import contextlib
 import enum
 from collections.abc import Iterator
 
-import msgspec
-
 from gpsl.coordinator.abandonment import plan_successor
 from gpsl.coordinator.activity import ActivityRecorder
 from gpsl.coordinator.admissions import Admissions
@@ -29,7 +27,7 @@ from gpsl.coordinator.sessions import Sessions
 from gpsl.coordinator.spans import Spans
 from gpsl.coordinator.timeouts import ClientTimers
 from gpsl.coordinator.window import Phase, Window
-from gpsl.errors import PASS_MISMATCH, SAMPLE_LIST_CHANGED
+from gpsl.errors import OLD_RUN_REMEDY, PASS_MISMATCH, SAMPLE_LIST_CHANGED
 from gpsl.ledger import commands
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import gateway_messages as local
@@ -100,14 +98,13 @@ class RunLeader:
         )
         environment.write_links(run.run_id, 0, b"")  # The gateways open the chain, and cannot create it.
         fingerprint = prepared.definition_digest or prepared.fingerprint
-        settings = msgspec.structs.replace(run.settings, has_first_read_order=prepared.has_first_read_order)
         past_runs = proposer.proposed.past_runs
         broadcast_command(
             environment,
             local.Leadership(
                 proposer.term,
                 run.run_id,
-                settings,
+                run.settings,
                 fingerprint,
                 run.link_count,
                 prepared.task_digest,
@@ -324,11 +321,13 @@ class RunLeader:
         if self.pipeline and self.pipeline.is_complete:
             self.pipeline = None
             self.reports.discard_attempt()
-        phase, initialization = self.phase, self._run.initialization
+        phase = self.phase
         if phase in (LeaderPhase.READY, LeaderPhase.INVENTORY):
-            if initialization and initialization.fingerprint != self._prepared.fingerprint:
+            if problem := self._describe_model_mismatch():
+                self.fail_run(problem)
+            elif self._run.has_skipped_windows:
                 self.fail_run(
-                    "the leader's Task builds a different client model than the one this run started with"
+                    f"gpsl 0.3.0 has planned steps without a client-side update, so {OLD_RUN_REMEDY}"
                 )
             elif self._run.early_stopping and not self._prepared.has_validation:
                 self.fail_run("training.early_stopping_metric needs a Task with load_validation_dataset")
@@ -354,6 +353,15 @@ class RunLeader:
         self.activity.set_training(phase is not LeaderPhase.IDLE)
         if not self.resumes_at:
             self._advance_evaluation()
+
+    def _describe_model_mismatch(self) -> str:
+        run = self._run
+        if run.initialization is None or run.initialization.fingerprint == self._prepared.fingerprint:
+            return ""
+        problem = "the leader's Task builds a different client model than the one this run started with"
+        if run.settings.has_independent_seeds:
+            return problem
+        return f"{problem}. If the Task is unchanged, gpsl 0.2.0 ordered its layers, and {OLD_RUN_REMEDY}"
 
     def _apply_training_hours(self) -> None:
         self.resumes_at = self._hours.find_next_start(self._environment.get_wall_time())
@@ -398,6 +406,9 @@ class RunLeader:
             and (now >= self._next_evaluation_at or run.awaits_evaluation or self.phase is LeaderPhase.IDLE)
             and (checkpoint := select_checkpoint(self._committed, run, self._proposer.is_idle))
         ):
+            if problem := self._describe_model_mismatch():  # The clients would misread the weights.
+                self._proposer.propose(commands.RecordEvaluation(checkpoint.step, 0, {}, [], [], problem))
+                return
             interval_count = max(1, len(run.holdings) / CLIENTS_PER_EVALUATION_INTERVAL)
             self._next_evaluation_at = now + interval_count * MIN_EVALUATION_INTERVAL_S
             self.evaluation = Evaluation(next(self._ids), run, checkpoint, self._environment, self.sessions)

@@ -16,7 +16,7 @@ import itertools
 import logging
 from collections import Counter
 
-from gpsl.coordinator.drop_guard import GuardedLoss, check_unreadable_samples
+from gpsl.coordinator.drop_guard import GuardedLoss
 from gpsl.coordinator.pipeline import Pipeline
 from gpsl.coordinator.proposer import Proposer
 from gpsl.coordinator.sessions import Sessions
@@ -199,14 +199,6 @@ def count_unchanged_windows(run: RunState, command: commands.Command) -> int:
     if count == len(selections):
         return len(run.sealed_windows)
     return count if count and count_equal_selections(plan_discard(run, count), command) == count else 0
-
-
-def may_discard_changed_rows(run: RunState) -> bool:
-    """Return whether 0.3.0 has changed the next window's rows, and the drop guard allows the discard."""
-    if not run.sealed_windows[0].has_changed_rows:
-        return False
-    counts = Counter(c for selection in run.select_sealed_samples() for c in selection.clients.tolist())
-    return check_unreadable_samples(run, 0, counts) is None
 
 
 def plan_discard(run: RunState, kept_window_count: int) -> commands.DiscardSealedWindows:

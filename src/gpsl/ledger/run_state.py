@@ -113,11 +113,16 @@ class RunState(msgspec.Struct):
     unpaused_step_limit: int = 0
     """A window that starts before this step may have opened before `pause_step` was last set."""
     skipped_window_limit: int = 0
-    """One more than the last window of any `SkipBackward`."""
+    """One more than the last window of any `SkipBackward`, until a `RestoreBackward`."""
 
     @property
     def first_unsealed_window(self) -> int:
         return self.window_count + len(self.sealed_windows)
+
+    @property
+    def has_skipped_windows(self) -> bool:
+        """Whether release 0.3.0 has removed the backward phase of an uncommitted window."""
+        return self.skipped_window_limit > self.window_count
 
     @property
     def is_finished(self) -> bool:
@@ -331,6 +336,7 @@ class RunState(msgspec.Struct):
                 )
             case commands.RestoreBackward():
                 self._set_backward_phase(command.windows, trains_client=True)
+                self.skipped_window_limit = 0
             case commands.SealWindow():
                 if seal := self.get_seal(command.window_index):
                     assert seal.attempt == commands.UNKNOWN_ATTEMPT

@@ -18,7 +18,6 @@ from gpsl.model.determinism import describe_nondeterministic_kernel, require_det
 from gpsl.model.model_part import list_aliases, list_model_parts
 from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import seed_generators
-from gpsl.model.stored_order import list_first_read_paths, sort_members
 from gpsl.model.task import Task
 from gpsl.model.task_modules import TASK_MODULES
 from gpsl.model.tensors import get_state_tensors
@@ -92,8 +91,6 @@ def build_client_model(task: Task, seed: int, device: torch.device) -> torch.nn.
     seed_generators(device, seed, "client model", shares_seed=not task._run_settings.has_independent_seeds)
     with convert_task_errors("build_client_model"):
         model = _prepare_model(_check_module(task.build_client_model(), "build_client_model"), device)
-    if task._run_settings.has_first_read_order:
-        sort_members(model, list_first_read_paths(model))
     check_batch_independence(model)
     _check_client_parameters(model)
     return model

@@ -32,8 +32,6 @@ class Cut:
     """The paths of the tensors of the `state_dict` that are used before the cut, outside those modules."""
     true_conditions: dict[bool, frozenset[Condition]]
     """By training mode, the assumptions with which a placeholder reaches the cut."""
-    first_read_paths: tuple[str, ...] = ()
-    """The members before the cut by their first read, even of a dtype. Release 0.2.0 used that order."""
     watched_values: list[ReadValues] = field(default_factory=list)
 
     def list_ancestors(self) -> dict[str, nn.Module]:

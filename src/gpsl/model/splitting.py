@@ -33,7 +33,6 @@ def split_model(model: nn.Module, name: str) -> tuple[nn.Module, nn.Module]:
         tuple(key for key, member in client_members.items() if isinstance(member, nn.Module) and key != name),
         tuple(key for key in client_members if key in state),
         {mode: paths[0].get_true_conditions(True) for mode, paths in paths_by_mode.items()},
-        tuple(_list_members(model, name, paths, True, counts_metadata=True)),
     )
     client, server = ModelPart(cut, is_client=True), ModelPart(cut, is_client=False)
     _add_members(client, client_members)
@@ -89,7 +88,7 @@ def _select_paths(paths: list[ForwardPath], name: str) -> list[ForwardPath]:
 
 
 def _list_members(
-    model: nn.Module, name: str, paths: list[ForwardPath], is_before_cut: bool, counts_metadata: bool = False
+    model: nn.Module, name: str, paths: list[ForwardPath], is_before_cut: bool
 ) -> dict[str, Member]:
     """The order of first use is that of the half's parameters, on which stored states depend."""
     named_members = (*model.named_modules(), *model.named_parameters(), *model.named_buffers())
@@ -98,7 +97,7 @@ def _list_members(
         names[member_id]: member
         for path in paths
         for member_id, member in path.members[is_before_cut].items()
-        if (counts_metadata or member_id in path.used_ids[is_before_cut]) and member_id in names
+        if member_id in path.used_ids[is_before_cut] and member_id in names
     }
 
 

@@ -12,7 +12,7 @@ from gpsl.model.model_part import join_path, list_model_parts
 @contextlib.contextmanager
 def apply_stored_order(model: torch.nn.Module, stored_keys: Iterable[str]) -> Iterator[None]:
     """In the block, the half `model` lists its parameters in the order of its stored `state_dict` keys."""
-    registries = sort_members(model, stored_keys)
+    registries = _sort_members(model, stored_keys)
     try:
         yield
     finally:
@@ -20,12 +20,7 @@ def apply_stored_order(model: torch.nn.Module, stored_keys: Iterable[str]) -> It
             registry.update({name: registry.pop(name) for name in names})
 
 
-def list_first_read_paths(client_model: torch.nn.Module) -> list[str]:
-    parts = list_model_parts(client_model)
-    return [join_path(key, path) for key, part in parts.items() for path in part.cut.first_read_paths]
-
-
-def sort_members(
+def _sort_members(
     model: torch.nn.Module, stored_keys: Iterable[str]
 ) -> list[tuple[dict[str, Any], list[str]]]:
     """Return each registry of modules or tensors with its previous order."""

@@ -129,9 +129,6 @@ class Prepared(Message):
     """What a client must match. Unlike `fingerprint`, the ledger does not store it."""
     task_digest: str = ""
     """See `Build`."""
-    first_read_fingerprint: bytes | None = None
-    """The `fingerprint` with `RunSettings.has_first_read_order`."""
-    has_first_read_order: bool = False
     task_sources: dict[str, bytes] = msgspec.field(default_factory=dict)
     """The imported content of each file that `task_digest` covers, by path."""
     task_files: dict[str, bytes] = msgspec.field(default_factory=dict)

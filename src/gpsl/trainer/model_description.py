@@ -4,7 +4,6 @@ import torch
 
 from gpsl.model.client_definition import compute_definition_digest
 from gpsl.model.loading import compute_fingerprint
-from gpsl.model.stored_order import apply_stored_order, list_first_read_paths
 from gpsl.model.task_modules import TASK_MODULES
 from gpsl.model.tensors import get_state_tensors
 from gpsl.protocol.trainer_messages import Prepared
@@ -42,8 +41,6 @@ def describe_model(model: SplitModel, run_id: bytes = b"") -> Prepared:
         server_parameter_count=sum(map(torch.numel, model.server.parameters)),
         has_plain_client_optimizer=model.client.has_plain_optimizer,
     )
-    with apply_stored_order(model.client.model, list_first_read_paths(model.client.model)):
-        first_read_fingerprint = compute_fingerprint(training.task, model.client.model)
     code = TASK_MODULES.get_code(training.task)
     return Prepared(
         run_id,
@@ -53,8 +50,6 @@ def describe_model(model: SplitModel, run_id: bytes = b"") -> Prepared:
         has_validation=has_validation(model.task),
         definition_digest=compute_definition_digest(model.task, model.client.model),
         task_digest=describe_task_code(training, model.device),
-        first_read_fingerprint=first_read_fingerprint,
-        has_first_read_order=model.task._run_settings.has_first_read_order,
         task_sources={str(file.path): file.source for file in code.files},
         task_files=code.file_digests,
         former_task_digest=code.former_digest,
