@@ -179,8 +179,7 @@ class RegistryTask(CountingTask):
 def test_validation_leaves_a_global_list_of_optimizers_unchanged():
     def begin_evaluation(run):
         expected = list(OPTIMIZERS)
-        with run.trainer._evaluator._preserve_shared_state():
-            run.trainer._evaluator.load_state(run.state, run.layout)
+        run.trainer._evaluator.load_state(run.state, run.layout)
         assert expected == OPTIMIZERS
 
     assert_same_weights(RegistryTask, begin_evaluation)

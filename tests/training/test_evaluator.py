@@ -1,16 +1,16 @@
 """The metrics are those of a plain validation loop, and validation leaves the trainer unchanged."""
 
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import pytest
 import torch
 
 import gpsl
 from gpsl.client.engine import ClientEngine
+from gpsl.model import attributes
 from gpsl.model.tensors import encode_tensor, get_row_type
 from gpsl.protocol import trainer_messages as messages
 from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings
-from gpsl.trainer import loss_writes
 from gpsl.trainer.core import Trainer
 from gpsl.trainer.engine import TrainingEngine
 from gpsl.trainer.evaluator import Evaluator
@@ -71,7 +71,8 @@ def run_evaluation(client_rows, further_requests=(), **config):
     replies = [
         evaluator.handle_request(r, lambda _: state) for r in (*requests, messages.FinishEvaluation(1, 0, []))
     ]
-    assert [reply for reply in replies if isinstance(reply, messages.EvaluationFailed)] == []
+    for reply in replies:
+        assert not isinstance(reply, messages.EvaluationFailed), reply.detail
     return replies[-1].result
 
 
@@ -188,24 +189,32 @@ def test_pooled_metrics_are_computed_without_gradients(monkeypatch):
     assert run_evaluation([[[1, 3], [1, 1]]]).metrics["scaled"] == 2
 
 
-def test_loss_does_not_search_a_large_nested_attribute(monkeypatch):
-    def initialize_task(self):
-        self.partition = {client: list(range(600)) for client in range(200)}
+def test_passes_do_not_copy_a_large_nested_attribute(monkeypatch):
+    partition, counts = {client: list(range(600)) for client in range(200)}, []
+    monkeypatch.setattr(RegressionTask, "__init__", lambda self: setattr(self, "partition", partition))
+    for client_count in (1, 5):
+        with patch.object(attributes, "encode_tree", wraps=attributes.encode_tree) as encode_tree:
+            run_evaluation([[[1, 3], [1, 1]]] * client_count)
+        counts.append(sum(call.args[0] is partition for call in encode_tree.call_args_list))
+    assert counts[0] == counts[1] > 0
 
-    monkeypatch.setattr(RegressionTask, "__init__", initialize_task)
-    monkeypatch.setattr(loss_writes, "_list_items", list_items := Mock(wraps=loss_writes._list_items))
-    run_evaluation([[[1, 3], [1, 1]]])
-    assert sum(len(call.args[0]) == 600 for call in list_items.call_args_list) < 200
+
+def test_in_place_change_of_a_large_attribute_fails_the_evaluation(monkeypatch):
+    monkeypatch.setattr(RegressionTask, "__init__", lambda self: setattr(self, "counts", torch.zeros(2**15)))
+    monkeypatch.setattr(RegressionTask, "compute_loss", lambda self, *_: self.counts.add_(1)[0])
+    with pytest.raises(AssertionError, match="validation changed the attribute"):
+        run_evaluation([[[1, 3], [1, 1]]])
 
 
-def test_client_metrics_do_not_search_the_attributes_of_a_stateless_loss(monkeypatch):
-    search_counts = []
-    monkeypatch.setattr(loss_writes, "_iterate_contents", search := Mock(wraps=loss_writes._iterate_contents))
-    monkeypatch.setattr(
-        RegressionTask, "compute_metrics", lambda *_: search_counts.append(search.call_count) or {}
-    )
-    run_evaluation([[[1, 3], [1, 1]]] * 3)
-    assert search_counts == search_counts[:1] * 4
+def test_loss_starts_from_the_committed_state_dict(monkeypatch):
+    def load_state_dict(self, state):
+        self.counts = state["counts"]
+
+    monkeypatch.setattr(RegressionTask, "__init__", lambda self: setattr(self, "counts", torch.zeros(2**15)))
+    monkeypatch.setattr(RegressionTask, "state_dict", lambda self: {"counts": self.counts})
+    monkeypatch.setattr(RegressionTask, "load_state_dict", load_state_dict)
+    monkeypatch.setattr(RegressionTask, "compute_loss", lambda self, *_: self.counts.add_(1)[0])
+    assert run_evaluation([[[1, 2, 3, 4], [1] * 4], [[5, 6], [1, 1]]]).metrics["loss"] == 1
 
 
 def test_metric_that_is_none_is_omitted(monkeypatch):
@@ -319,7 +328,6 @@ def test_loss_may_replace_the_list_to_which_the_forward_pass_appends(monkeypatch
     assert run_evaluation([[[1, 2, 3, 4], [1] * 4], [[5, 6], [1, 1]]]).metrics["loss"] == 3.5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a forward pass's writes are not undone")
 def test_model_that_observes_its_inputs_gives_equal_metrics_in_any_reply_order(monkeypatch):
     def run_forward_pass(self, inputs):
         self.penalty = max(getattr(self, "penalty", 0), inputs.max())
@@ -330,18 +338,7 @@ def test_model_that_observes_its_inputs_gives_equal_metrics_in_any_reply_order(m
     assert run_evaluation(client_rows).metrics == run_evaluation(client_rows[::-1]).metrics
 
 
-@pytest.mark.parametrize(
-    "count_length",
-    [
-        1,
-        pytest.param(
-            2**15,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="only its version is compared"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("count_length", [1, 2**15])
 def test_loss_may_write_to_a_buffer_through_its_data(monkeypatch, count_length):
     def build_server_model(self):
         self.server = Server()

@@ -122,7 +122,7 @@ def test_descriptor_in_a_state_of_format_3_is_ignored():
     fail_over(run)
     run.trainer._evaluator.load_state(run.state, run.layout)
     run.train_window(run.batches[1:2])
-    for task in (run.trainer._engine.model.task, run.trainer._evaluator._task):
+    for task in (run.trainer._engine.model.task, run.trainer._evaluator._model.task):
         assert task.own_descriptor == sys.__stdout__.fileno()
 
 
@@ -287,7 +287,7 @@ def test_random_validation_loss_does_not_depend_on_the_progress_of_training():
         weights, _ = evaluator.load_state(state, run.layout)
         evaluator.add_rows(0, run.engine.run_validation(weights, inputs), labels.numpy().data.cast("B"))
         losses.add(evaluator.compute_metrics([0])[1]["loss"])
-    assert len(losses) == 1 and not evaluator._has_auxiliary_loss()
+    assert len(losses) == 1 and not evaluator._rows.clients[0].check.has_auxiliary_loss
 
 
 class OwnRateTask(ConfigurableTask):

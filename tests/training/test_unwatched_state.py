@@ -3,10 +3,10 @@
 import hashlib
 
 import pytest
-import torch
 from torch import nn
 
 import gpsl
+from gpsl.errors import TaskError
 from tests.training.tasks import CLASSES, CUT, FEATURES
 from tests.training.test_common_recipes import evaluate_batches
 from tests.training.test_known_issues import mark_known_issue
@@ -68,15 +68,14 @@ class FlagTask(CountingTask):
         return loss
 
 
-@pytest.mark.parametrize("is_read_in_training", [True, mark_known_issue(False, "only steps are compared")])
-def test_flag_before_the_cut_is_refused_or_reaches_validation(is_read_in_training):
-    run, model = build_run(FlagTask, is_read_in_training=is_read_in_training), FlagModel(False).eval()
-    try:
-        weights = run.train_windows()
-    except TrainerFailedError as error:
-        assert "state that training has changed" in str(error)
-        return
-    model.load_state_dict({name.partition(".")[2]: tensor for name, tensor in weights.items()})
-    inputs, labels = run.batches[0]
-    expected = torch.nn.functional.cross_entropy(model(2 * inputs), labels).item()
-    assert evaluate_batches(run, run.batches[:1])["loss"] == pytest.approx(expected)
+def test_changed_flag_before_the_cut_pauses_training():
+    with pytest.raises(TrainerFailedError, match="state that training has changed"):
+        build_run(FlagTask, is_read_in_training=True).train_windows()
+
+
+def test_changed_flag_that_only_evaluation_reads_before_the_cut_fails_the_evaluation():
+    run = build_run(FlagTask, is_read_in_training=False)
+    assert evaluate_batches(run, run.batches[:1])["loss"] > 0
+    run.train_windows()
+    with pytest.raises(TaskError, match=r"training has changed .* in evaluation mode"):
+        evaluate_batches(run, run.batches[:1])

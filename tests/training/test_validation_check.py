@@ -100,7 +100,6 @@ def test_validation_equals_that_of_the_exported_model(config, options):
         ({"output": "number"}, "returned float for 6 samples"),
         ({"metric": "wrong_shape"}, "validation on the first batch failed"),
         ({"metric": "top_k_classes"}, "k out of range"),
-        ({"metric": "wrong_key"}, "KeyError"),
         ({"metric": "vector"}, "compute_metrics to numbers"),
     ],
 )
@@ -137,9 +136,13 @@ def test_metric_may_be_undefined_on_the_first_batch(metric):
     assert train_first_step({"metric": metric}).completed_steps == 1
 
 
-@pytest.mark.xfail(strict=True, raises=TrainerFailedError, reason="a class name looks like a wrong key")
 def test_metric_may_read_the_name_of_an_absent_class():
     assert train_first_step({"metric": "class_name"}).completed_steps == 1
+
+
+def test_wrong_key_of_a_metric_is_logged_before_the_first_step(caplog):
+    train_first_step({"metric": "wrong_key"})
+    assert "KeyError: 'logit'" in caplog.text
 
 
 def test_validation_leaves_the_global_variables_of_training_unchanged():

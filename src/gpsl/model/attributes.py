@@ -73,13 +73,13 @@ class AttributeStore:
 
         `name` begins the store's keys in a tree.
         """
-        self.name, self._list_namespaces, self._task, self._device = name, list_namespaces, task, device
+        self.name, self.list_namespaces, self._task, self._device = name, list_namespaces, task, device
         self._model_tensors = list(model_tensors)
         namespaces, model_storages = list_namespaces(), _list_storages(self._model_tensors)
         self._initial_names = {
             key: space.values.keys() - space.internal_names for key, space in namespaces.items()
         }
-        self._initial_values = _flatten_namespaces(namespaces)
+        self._initial_values = flatten_namespaces(namespaces)
         self._initial_objects = _select_objects(self._initial_values)
         self._guard = ChangeGuard(self._initial_objects, task, queries or {})
         self._descriptor_names = {name for name, members in (queries or {}).items() if DESCRIPTOR in members}
@@ -101,15 +101,13 @@ class AttributeStore:
         self._local_objects: Objects = {}
 
     def list_values(self) -> dict[str, Any]:
-        return {
-            join_path(*path): value for path, value in _flatten_namespaces(self._list_namespaces()).items()
-        }
+        return {join_path(*path): value for path, value in flatten_namespaces(self.list_namespaces()).items()}
 
     def list_mutable_ids(self) -> set[int]:
         """Return the ids of the namespaces, their owners and their mutable values."""
         values = (
             value
-            for space in self._list_namespaces().values()
+            for space in self.list_namespaces().values()
             for value in (space.owner, *space.values.values())
         )
         return {id(value) for value in values if not isinstance(value, int | float | str | tuple | None)}
@@ -124,7 +122,7 @@ class AttributeStore:
         """Give each process-local attribute of `tree` its last object. Return whether all are open."""
         is_complete = True
         for key, name in tree.get(f"{self.name}_local", ()):
-            namespace = self._list_namespaces().get(key)
+            namespace = self.list_namespaces().get(key)
             if namespace is None or is_process_local(namespace.values.get(name), self._task):
                 continue
             value = self._local_objects.get((key, name))
@@ -136,7 +134,7 @@ class AttributeStore:
     def save_attributes(self) -> dict[str, Any]:
         """Return this store's entries of a tree."""
         saved, objects, late_namespaces = {}, {}, {}
-        for key, namespace in self._list_namespaces().items():
+        for key, namespace in self.list_namespaces().items():
             values = {}
             for name, value in namespace.list_items():
                 if name in self._descriptor_names and isinstance(value, int) and value >= 0:
@@ -193,22 +191,22 @@ class AttributeStore:
 
     def load_attributes(self, tree: dict[str, Any]) -> None:
         if saved := tree.get(self.name):
-            load_attributes(self._list_namespaces(), saved, self._device)
+            load_attributes(self.list_namespaces(), saved, self._device)
         self.load_views(tree)
 
     def load_views(self, tree: dict[str, Any]) -> None:
         """Call this when the attributes and the model's tensors have the values of `tree`."""
         if views := tree.get(f"{self.name}_views"):
-            namespaces = self._list_namespaces()
+            namespaces = self.list_namespaces()
             for (key, name, _), *_ in views:  # `load_attributes` may have kept an equal initial tensor.
                 value = namespaces[key].values.get(name) if key in namespaces else None
                 if value is self._initial_values.get((key, name)) and type(value) is torch.Tensor:
                     namespaces[key].values[name] = value.detach()
-            restore_views(views, self._index_tensors(_flatten_namespaces(namespaces)))
+            restore_views(views, self._index_tensors(flatten_namespaces(namespaces)))
 
     def begin_attempt(self, tree: dict[str, Any]) -> None:
         """Call this when a restore from `tree` is complete."""
-        self._restored_keys = set(self._list_namespaces())
+        self._restored_keys = set(self.list_namespaces())
         # Format 2 classified the objects differently.
         assigned_objects = tree[f"{self.name}_objects"] if f"{self.name}_local" in tree else None
         self._guard.begin_attempt(objects := self._list_objects(), assigned_objects)
@@ -217,33 +215,25 @@ class AttributeStore:
     @contextlib.contextmanager
     def preserve_attributes(self) -> Iterator[None]:
         """Undo the block's changes."""
-        checkpoint = _Checkpoint(self._list_namespaces(), self.encode_values(), self._device)
-        containers = [
-            (value, dict(value) if isinstance(value, dict) else list(value), _list_item_ids(value))
-            for value in self._list_objects().values()
-            if isinstance(value, dict | list | set) and len(value) <= MAX_SEARCHED_ITEMS
-        ]
+        restore_attributes = save_namespaces(self.list_namespaces(), self.encode_values(), self._device)
         try:
             yield
         finally:
-            for container, items, item_ids in containers:
-                if _list_item_ids(container) != item_ids:
-                    overwrite_value(container, items)
-            checkpoint.undo_changes()
+            restore_attributes()
 
     def encode_values(self) -> dict[AttributePath, bytes]:
         """Return the content of all plain data but the constants."""
         return {
             path: content
-            for path, value in _flatten_namespaces(self._list_namespaces()).items()
+            for path, value in flatten_namespaces(self.list_namespaces()).items()
             if not (path in self._uncopied_paths and self._initial_values[path] is value)
             if is_plain_data(value) and (content := try_encode(value))
         }
 
     def save_values(self, paths: Iterable[AttributePath]) -> dict[str, Any]:
         """Return a tree for `load_attributes` with only the plain data at `paths`."""
-        namespaces = self._list_namespaces()
-        present_values, selected = _flatten_namespaces(namespaces), dict[str, dict[str, Any]]()
+        namespaces = self.list_namespaces()
+        present_values, selected = flatten_namespaces(namespaces), dict[str, dict[str, Any]]()
         for key, name in sorted(paths):
             if is_plain_data(value := present_values.get((key, name), _MISSING)):
                 selected.setdefault(key, {})[name] = value
@@ -255,7 +245,7 @@ class AttributeStore:
         }
 
     def _list_objects(self) -> Objects:
-        return _select_objects(_flatten_namespaces(self._list_namespaces()))
+        return _select_objects(flatten_namespaces(self.list_namespaces()))
 
     def _select_local_objects(self, objects: Objects) -> Objects:
         return {
@@ -300,6 +290,26 @@ class AttributeStore:
 
     def _is_off_device(self, value: Any) -> bool:
         return self._device.type != "cpu" and any(getattr(x, "is_cpu", False) for x in tree_leaves(value))
+
+
+def save_namespaces(
+    namespaces: Namespaces, copies: dict[AttributePath, bytes], device: torch.device
+) -> Callable[[], None]:
+    """Return a function that restores the present attributes. `copies` has the encoded plain data."""
+    checkpoint = _Checkpoint(namespaces, copies, device)
+    containers = [
+        (value, dict(value) if isinstance(value, dict) else list(value), _list_item_ids(value))
+        for value in flatten_namespaces(namespaces).values()
+        if isinstance(value, dict | list | set | deque) and len(value) <= MAX_SEARCHED_ITEMS
+    ]
+
+    def restore_namespaces() -> None:
+        for container, items, item_ids in containers:
+            if (container or items) and _list_item_ids(container) != item_ids:
+                overwrite_value(container, items)
+        checkpoint.undo_changes()
+
+    return restore_namespaces
 
 
 def build_descriptor_error(path: str) -> TaskError:
@@ -391,7 +401,7 @@ def _move_tensors(value: Any, device: torch.device) -> Any:
     return tree_map_only(torch.Tensor, lambda tensor: tensor.to(device), value)
 
 
-def _flatten_namespaces(namespaces: Namespaces) -> Objects:
+def flatten_namespaces(namespaces: Namespaces) -> Objects:
     return {(key, name): value for key, space in namespaces.items() for name, value in space.list_items()}
 
 

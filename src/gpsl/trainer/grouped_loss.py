@@ -28,13 +28,18 @@ def _shuffle_rows(row_count: int) -> torch.Tensor:
     return torch.randperm(row_count, generator=torch.Generator().manual_seed(0), device="cpu")
 
 
-def has_superlinear_memory(compute_loss: Callable[[torch.Tensor], float], row_count: int) -> bool:
-    """Return whether 4 times the rows give the loss a tensor of more than 6 times the size; pairs give 16."""
+def has_superlinear_memory(
+    prepare_loss: Callable[[torch.Tensor], Callable[[], float]], row_count: int
+) -> bool:
+    """Return whether 4 times the rows give the loss a tensor of more than 6 times the size; pairs give 16.
+
+    `prepare_loss` takes row indices, and returns a function that computes their loss.
+    """
     rows, sizes = _shuffle_rows(row_count)[:MAX_GROUP_ROWS], []
-    for group in (rows[: len(rows) // 4], rows):
+    for compute_loss in map(prepare_loss, (rows[: len(rows) // 4], rows)):
         # The loss may be undefined for few rows. An error of all rows recurs in the final call.
         with contextlib.suppress(Exception), (meter := _TensorSizeMeter()):
-            compute_loss(group)
+            compute_loss()
         sizes.append(meter.max_element_count)
     return sizes[1] > 6 * sizes[0]
 

@@ -34,6 +34,11 @@ class _EmptyOperandMonitor(TorchFunctionMode):
 
 def check_metrics(evaluator: Evaluator, row_count: int) -> None:
     """`evaluator` holds `row_count` rows of client 0. PyTorch raises `RuntimeError` for too few rows too."""
+    if evaluator.needs_single_pass():
+        logger.warning(
+            "the server model's outputs cannot be concatenated, so an evaluation runs one forward pass on "
+            "all samples, and fails above training.max_in_flight_bytes; Task.select_metric_inputs avoids that"
+        )
     try:
         _compute_repeated_metrics(evaluator, 1)
     except RuntimeError as error:
@@ -54,16 +59,9 @@ def _compute_repeated_metrics(evaluator: Evaluator, copy_count: int) -> None:
     try:
         evaluator.compute_metrics([0] * copy_count)
     except (ValueError, ArithmeticError, LookupError, RuntimeError) as error:  # One batch may lack a class.
-        if isinstance(error, KeyError) and not _has_numeric_key(error):
-            raise
         if isinstance(error, RuntimeError) and not _fails_on_empty_tensor(evaluator, copy_count):
             raise
         logger.warning("the first batch has no validation metrics: %s", describe_exception(error))
-
-
-def _has_numeric_key(error: KeyError) -> bool:
-    """A class is a key such as `1` or `"1.0"`. A wrong name of an output would raise in every evaluation."""
-    return any(str(key).replace(".", "", 1).isdigit() for key in error.args)
 
 
 def _fails_on_empty_tensor(evaluator: Evaluator, copy_count: int) -> bool:

@@ -14,8 +14,11 @@ from gpsl.trainer.scheduler_codec import load_scheduler
 logger = logging.getLogger(__name__)
 
 
-def build_validation_optimizers(task: Task, halves: Sequence[torch.nn.Module], trees: dict[str, Any]) -> None:
-    """They get the options of the committed groups, but no moments."""
+def build_validation_optimizers(
+    task: Task, halves: Sequence[torch.nn.Module], trees: dict[str, Any]
+) -> list[dict[str, Any]]:
+    """Return their parameter groups. They get the committed options, but no moments."""
+    groups = []
     builders = {"client": task.build_client_optimizer, "server": task.build_optimizer}
     for (name, build_optimizer), model in zip(builders.items(), halves, strict=True):
         if not (parameters := get_trainable_parameters(model)):
@@ -28,6 +31,7 @@ def build_validation_optimizers(task: Task, halves: Sequence[torch.nn.Module], t
                 task.build_scheduler(optimizer, tree["total_steps"]) if tree.get("total_steps") else None
             )
             register_saved_objects(optimizer, scheduler)
+            groups += optimizer.param_groups
             for group, saved in zip(
                 optimizer.param_groups, tree["optimizer"].get("param_groups", ()), strict=False
             ):
@@ -36,3 +40,4 @@ def build_validation_optimizers(task: Task, halves: Sequence[torch.nn.Module], t
                 load_scheduler(scheduler, tree["scheduler"])
         except Exception as error:  # Most Tasks validate without them.
             logger.warning("validation lacks the %s-side optimizer: %s", name, describe_exception(error))
+    return groups
