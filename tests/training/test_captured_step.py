@@ -224,9 +224,9 @@ def train_model(monkeypatch, is_captured, build_model, change=None, build_optimi
         model=model,
         parameters=parameters,
         optimizer=(build_optimizer or torch.optim.Adam)(parameters, 0.01),
-        advance_scheduler=lambda step_count, follows_update: None,
+        advance_scheduler=lambda step_count: None,
         clip_gradients=lambda: None,
-        remove_rate_factor=contextlib.nullcontext,
+        watch_rates=contextlib.nullcontext,
         wrap_optimizer_step=contextlib.nullcontext,
     )
     task = types.SimpleNamespace(compute_loss=functional.cross_entropy)

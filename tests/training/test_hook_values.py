@@ -1,16 +1,25 @@
-"""A client-side hook sees the values of its own window, however far the server half has run ahead."""
+"""A client-side hook or scheduler sees the values of its own window, whenever the clients reply."""
 
+import mmap
+import random
+
+import numpy as np
 import pytest
 import torch
 
-from gpsl.errors import TaskError
+from gpsl.model.state_codec import decode_state, encode_tree
+from gpsl.model.tensors import encode_tensor
+from gpsl.protocol import trainer_messages as messages
+from gpsl.protocol.fixed_point import GradientFormat, encode_sum
+from gpsl.protocol.window_buffer import WindowBuffer, WindowShape, WindowSpan
 from gpsl.settings import PipelineSettings
-from gpsl.trainer.engine import Window
 from tests.training.reference import assert_weights_close
-from tests.training.test_known_issues import mark_known_issue
 from tests.training.test_late_changes import CHANGE_STEP, CountingTask, build_run
+from tests.training.test_trainer import ARENA, BATCH_SIZE, TrainerFailedError, fail_over
 
-WINDOW_COUNT, WINDOW_STEPS = 6, 2
+pytestmark = pytest.mark.filterwarnings("ignore:Detected call of")
+
+WINDOW_COUNT, WINDOW_STEPS, PIPELINE_DEPTH = 6, 2, 3
 
 
 class SharedValueTask(CountingTask):
@@ -42,59 +51,80 @@ class SharedValueTask(CountingTask):
         return gradient * self.scale
 
     def build_client_optimizer(self, parameters):
-        optimizer, hook = torch.optim.SGD(parameters, 0.02), getattr(self, self.config["hook"])
+        optimizer, hook = torch.optim.SGD(parameters, 0.02), getattr(self, self.config.get("hook", ""), None)
         if hook == self.scale_gradient:
             parameters[0].register_hook(hook)
-        else:
+        elif hook:
             optimizer.register_step_pre_hook(hook)
         return optimizer
 
 
-def train_windows(hook, lead_steps, task_class=SharedValueTask):
-    """Run the server half up to `lead_steps` beyond each window before its update."""
-    run = build_run(task_class, PipelineSettings(WINDOW_STEPS, 3), hook=hook)
-    engine, trained_windows = run.trainer._engine, []
-    row_count = WINDOW_STEPS * run.settings.training.batch_size
-    activations, labels = (
-        memoryview(bytearray(row_count * row.row_bytes)) for row in (run.layout.activation, run.layout.label)
-    )
+def train_windows(task_class, generator=None, failover_window=None, **config):
+    """Return each window's state, and whether any server-side step ran before an earlier window's update.
 
-    def run_server_steps():
-        for number in range(WINDOW_COUNT):
-            batches = engine.server_trainer.decode_batches(activations, labels, None, None)
-            window = Window(number, number * WINDOW_STEPS, max(0, number - 2), None)
-            trained_windows.append((yield from engine.train_server_half(window, batches)))
-            yield
+    `generator` draws how many steps the trainer may run before each update. Without it, none runs ahead.
+    """
+    run = build_run(task_class, PipelineSettings(WINDOW_STEPS, PIPELINE_DEPTH), **config)
+    gradient_format = GradientFormat(run.sizes, 8, (0,) * len(run.sizes))
+    words, gradient_format = encode_sum(encode_tensor(torch.ones(sum(run.sizes))), gradient_format)
+    shape = WindowShape(run.layout, WINDOW_STEPS * BATCH_SIZE, 1, len(words))
+    span_bytes = -(-sum(shape.region_bytes) // mmap.PAGESIZE) * mmap.PAGESIZE
+    states, requested_count, has_run_ahead = [], 0, False
 
-    steps, client = run_server_steps(), engine.model.client
-    for number in range(WINDOW_COUNT):
-        for _ in range(WINDOW_STEPS + (0 if number else lead_steps)):
-            next(steps, None)
-        engine.update_client_half(trained_windows[number], list(map(torch.ones_like, client.parameters)))
-    task = engine.model.task
-    return client.model.state_dict(), (task.step, task.is_late, task.call_count)
+    def request_training(window):
+        buffer = WindowBuffer(ARENA, span := WindowSpan(window * span_bytes, shape))
+        buffer.activations[:], buffer.labels[:], buffer.gradient_sums[0] = (
+            0,
+            0,
+            np.frombuffer(words, np.uint8),
+        )
+        version = max(0, window + 1 - PIPELINE_DEPTH)
+        run.trainer.handle_request(
+            messages.TrainWindow(run.attempt, window, window * WINDOW_STEPS, span, version)
+        )
+
+    for window in range(WINDOW_COUNT):
+        if window == failover_window:
+            fail_over(run)
+            requested_count = window
+        while requested_count < min(window + PIPELINE_DEPTH, WINDOW_COUNT):
+            request_training(requested_count)
+            requested_count += 1
+        while run.trainer.has_work and window not in run.trainer._pending:
+            run.trainer.run_next_step()
+        for _ in range(generator.randint(1, 2 * WINDOW_STEPS) if generator else 0):
+            if run.trainer.has_work:
+                run.trainer.run_next_step()
+                has_run_ahead = True
+        run.trainer.handle_request(messages.ApplyGradient(run.attempt, window, [0], gradient_format))
+        if isinstance(reply := run.replies[-1], messages.TrainerFailed):
+            raise TrainerFailedError(reply.detail)
+        run.state = memoryview(reply.state.content)
+        states.append(decode_state(run.state))
+    return states, has_run_ahead
 
 
-@pytest.mark.parametrize("lead_steps", [1, 2, 4])
-@pytest.mark.parametrize(
-    "hook",
-    [
-        "set_rate",
-        "read_flag",
-        "scale_gradient",
-        "count_call",
-        mark_known_issue("read_dict", "dicts are not undone"),
-    ],
-)
-def test_hook_is_independent_of_timing(hook, lead_steps):
-    (weights, values), (expected_weights, expected_values) = (train_windows(hook, n) for n in (lead_steps, 0))
-    assert_weights_close(weights, expected_weights, 0)
-    assert values == expected_values
+def assert_independent_of_timing(task_class, runs_ahead, **config):
+    expected_states, _ = train_windows(task_class, **config)
+    for seed in range(3):
+        generator = random.Random(seed)
+        failover_window = generator.randrange(1, WINDOW_COUNT) if seed else None
+        states, has_run_ahead = train_windows(task_class, generator, failover_window, **config)
+        for state, expected in zip(states, expected_states, strict=True):
+            for half in ("client", "server"):
+                assert_weights_close(state[half]["model"], expected[half]["model"], 0)
+                assert state[half]["optimizer"]["param_groups"] == expected[half]["optimizer"]["param_groups"]
+                assert encode_tree(state[half]["scheduler"]) == encode_tree(expected[half]["scheduler"])
+        assert has_run_ahead == runs_ahead
 
 
-@pytest.mark.parametrize("lead_steps", [0, 1, 4])
-def test_hook_matches_a_plain_loop(lead_steps):
-    run = build_run(SharedValueTask, PipelineSettings(WINDOW_STEPS, 3), hook="set_rate")
+@pytest.mark.parametrize("hook", ["set_rate", "read_flag", "scale_gradient", "count_call", "read_dict"])
+def test_hook_is_independent_of_timing(hook):
+    assert_independent_of_timing(SharedValueTask, False, hook=hook)
+
+
+def test_hook_matches_a_plain_loop():
+    run = build_run(SharedValueTask, PipelineSettings(WINDOW_STEPS, PIPELINE_DEPTH), hook="set_rate")
     model = run.trainer._engine.model.client.model
     optimizer = torch.optim.SGD(model.parameters(), 0.02)
     for step in range(WINDOW_STEPS, (WINDOW_COUNT + 1) * WINDOW_STEPS, WINDOW_STEPS):
@@ -102,7 +132,8 @@ def test_hook_matches_a_plain_loop(lead_steps):
         for parameter in model.parameters():
             parameter.grad = torch.ones_like(parameter)
         optimizer.step()
-    assert_weights_close(train_windows("set_rate", lead_steps)[0], model.state_dict(), 1e-6)
+    states, _ = train_windows(SharedValueTask, random.Random(0), hook="set_rate")
+    assert_weights_close(states[-1]["client"]["model"], model.state_dict(), 1e-6)
 
 
 class FactorLoggingTask(SharedValueTask):
@@ -119,21 +150,10 @@ class FactorLoggingTask(SharedValueTask):
         return torch.optim.lr_scheduler.LambdaLR(optimizer, self.store_factor)
 
 
-@pytest.mark.parametrize("lead_steps", [1, 2, 4])
-def test_hook_may_log_a_value_that_both_schedulers_assign(lead_steps):
-    weights, expected = (train_windows("log_factor", n, FactorLoggingTask)[0] for n in (lead_steps, 0))
-    assert_weights_close(weights, expected, 0)
-
-
 class FactorDecayingTask(FactorLoggingTask):
     def store_factor(self, step):
         self.last_factor += 1
         return 1 / self.last_factor
-
-
-def test_value_that_both_schedulers_increment_is_refused():
-    with pytest.raises(TaskError, match="change 'last_factor'"):
-        train_windows("log_factor", 2, FactorDecayingTask)
 
 
 class RateTable(dict):
@@ -150,13 +170,6 @@ class RateTableTask(SharedValueTask):
         return torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: sum(rates.values()) / 0.02)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no constant key names the entry")
-@pytest.mark.filterwarnings("ignore:Detected call of")
-def test_scheduler_that_reads_a_dict_subclass_is_independent_of_timing():
-    weights, expected = (train_windows("count_call", n, RateTableTask)[0] for n in (2, 0))
-    assert_weights_close(weights, expected, 0)
-
-
 class TaskReadingScheduler(torch.optim.lr_scheduler.LRScheduler):
     def __init__(self, optimizer, task):
         self.task = task
@@ -171,8 +184,73 @@ class SchedulerReferenceTask(SharedValueTask):
         return TaskReadingScheduler(optimizer, self)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="dicts are not undone")
-@pytest.mark.filterwarnings("ignore:Detected call of")
-def test_scheduler_that_reads_a_dict_through_the_task_is_independent_of_timing():
-    weights, expected = (train_windows("count_call", n, SchedulerReferenceTask)[0] for n in (2, 0))
-    assert_weights_close(weights, expected, 0)
+class NestedLambdaTask(SharedValueTask):
+    def build_scheduler(self, optimizer, total_steps):
+        calls = []
+
+        def compute_factor(step):
+            calls.append(step)
+            return getattr(self, "SCALE".lower()).item() * random.random() / len(calls)
+
+        warm_up = torch.optim.lr_scheduler.LinearLR(optimizer, total_iters=3)
+        decay = torch.optim.lr_scheduler.LambdaLR(optimizer, compute_factor)
+        return torch.optim.lr_scheduler.SequentialLR(optimizer, [warm_up, decay], [3])
+
+
+class WeightReadingLambdaTask(SharedValueTask):
+    def build_scheduler(self, optimizer, total_steps):
+        weight = optimizer.param_groups[0]["params"][0].detach()
+        return torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: weight.norm().item())
+
+
+class OptimizerSubclassTask(SharedValueTask):
+    def build_client_optimizer(self, parameters):
+        task = self
+
+        class RateSettingOptimizer(torch.optim.SGD):
+            def step(self):
+                task.read_dict(self)
+                super().step()
+
+        return RateSettingOptimizer(parameters, 0.02)
+
+
+class ClientRateSettingTask(SharedValueTask):
+    def build_client_optimizer(self, parameters):
+        self.client_optimizer = torch.optim.RMSprop(parameters, 0.02)
+        return self.client_optimizer
+
+    def change_loss(self, loss):
+        self.read_dict(self.client_optimizer)
+        return super().change_loss(loss)
+
+
+@pytest.mark.parametrize(
+    "task_class",
+    [FactorLoggingTask, FactorDecayingTask, RateTableTask, NestedLambdaTask, ClientRateSettingTask],
+)
+def test_steps_run_ahead_of_a_torch_scheduler_whatever_its_function_reads(task_class):
+    assert_independent_of_timing(task_class, True)
+
+
+@pytest.mark.parametrize(
+    "task_class", [SchedulerReferenceTask, WeightReadingLambdaTask, OptimizerSubclassTask]
+)
+def test_steps_wait_for_an_update_that_runs_the_code_of_the_task(task_class):
+    assert_independent_of_timing(task_class, False)
+
+
+@pytest.mark.parametrize("task_class", [FactorLoggingTask, FactorDecayingTask])
+def test_hook_may_log_a_value_that_both_schedulers_assign(task_class):
+    assert_independent_of_timing(task_class, False, hook="log_factor")
+
+
+class LateHookTask(ClientRateSettingTask):
+    def change_loss(self, loss):
+        self.client_optimizer.register_step_pre_hook(self.read_dict)
+        return loss
+
+
+def test_hook_that_a_step_adds_to_a_pipelined_optimizer_is_refused():
+    with pytest.raises(TrainerFailedError, match="changed the client-side optimizer's hooks"):
+        train_windows(LateHookTask)

@@ -148,10 +148,8 @@ class SharedCounterTask(CountingTask):
         return torch.optim.lr_scheduler.LambdaLR(optimizer, lambda _: 0.1 if self.step > CHANGE_STEP else 1)
 
 
-def test_scheduler_that_reads_the_server_side_step_count_is_refused_only_in_a_pipeline():
+def test_scheduler_that_reads_the_server_side_step_count_is_restored():
     assert_same_weights(SharedCounterTask)
-    with pytest.raises(TrainerFailedError, match=r"scheduler reads 'self\.step'"):
-        build_run(SharedCounterTask, PipelineSettings(1, 2)).train_windows()
 
 
 class RandomRateTask(ConfigurableTask):
@@ -311,13 +309,13 @@ class OwnRateTask(ConfigurableTask):
 
 @pytest.mark.parametrize("is_relative", [False, True])
 @pytest.mark.parametrize("caller", ["loss", "pre", "post"])
-def test_rate_factor_applies_once_to_a_rate_that_the_task_sets(caller, is_relative):
-    run, reference = (
-        build_run(OwnRateTask, caller=caller, is_relative=is_relative, rate=r) for r in (0.1, 0.3)
-    )
+def test_rate_factor_refuses_a_rate_that_the_task_sets(caller, is_relative):
+    run = build_run(OwnRateTask, caller=caller, is_relative=is_relative, rate=0.1)
     plan = messages.RunPlan(run.pipeline, STEP_COUNT, run.layout, 3.0, RateChange(0, STEP_COUNT, 1.0))
     run.send_request(messages.Restore(run.attempt, plan, DIGEST))
-    assert_weights_close(run.train_windows(), reference.train_windows())
+    with pytest.raises(TrainerFailedError, match="--lr-factor 3 is ambiguous"):
+        run.train_windows()
+    assert run.completed_steps == 0
 
 
 class MasterWeightSgd(torch.optim.SGD):

@@ -1,6 +1,7 @@
-"""A client's entry and a continuation keep a rate that the Task has lowered beside a scheduler."""
+"""A client's entry and a continuation give the rates of a longer run, or are refused as ambiguous."""
 
 import itertools
+import random
 
 import pytest
 import torch
@@ -12,7 +13,7 @@ from gpsl.protocol import trainer_messages as messages
 from gpsl.settings import RateChange
 from gpsl.trainer import own_rate_changes
 from tests.training.tasks import ConfigurableTask
-from tests.training.test_trainer import DIGEST, STEP_COUNT, SplitRun, fail_over
+from tests.training.test_trainer import DIGEST, STEP_COUNT, SplitRun, TrainerFailedError, fail_over
 
 pytestmark = pytest.mark.filterwarnings("ignore:Detected call of")
 
@@ -36,13 +37,13 @@ class HalvingCosineTask(HalvingTask):
         return torch.optim.lr_scheduler.CosineAnnealingLR(optimizer, total_steps)
 
 
-def train_across_entry(task_type):
+def train_across_entry(task_type, assigned_rates="repeat"):
     run = SplitRun({}, task_name=f"{__name__}:{task_type.__name__}")
     for batch in run.batches[:4]:
         run.train_window([batch])
     change = RateChange(4, STEP_COUNT, 1.0, run.settings.training)
     run.attempt += 1
-    plan = messages.RunPlan(run.pipeline, 2 * STEP_COUNT, run.layout, 1.0, change)
+    plan = messages.RunPlan(run.pipeline, 2 * STEP_COUNT, run.layout, 1.0, change, assigned_rates)
     run.send_request(messages.Restore(run.attempt, plan, DIGEST))
     run.train_window([run.batches[4]])
     return decode_state(run.state)["server"]
@@ -56,6 +57,40 @@ def test_longer_horizon_keeps_the_lowered_rate():
     tree = train_across_entry(HalvingTask)
     assert tree["optimizer"]["param_groups"][0]["lr"] == pytest.approx(0.1 / 2**5)
     assert tree["scheduler_steps_left"] == 2 * STEP_COUNT - 6
+
+
+class PlateauWrapper:
+    def __init__(self, optimizer, task):
+        self.plateau, self.task = lr_scheduler.ReduceLROnPlateau(optimizer, patience=1), task
+
+    def step(self):
+        if self.task.has_loss:
+            self.plateau.step(1.0)
+
+    def state_dict(self):
+        return self.plateau.state_dict()
+
+    def load_state_dict(self, state):
+        self.plateau.load_state_dict(state)
+
+
+class PlateauWrapperTask(ConfigurableTask):
+    has_loss = False
+
+    def build_optimizer(self, parameters):
+        return torch.optim.SGD(parameters, 0.1)
+
+    def build_scheduler(self, optimizer, total_steps):
+        return PlateauWrapper(optimizer, self)
+
+    def compute_loss(self, outputs, labels):
+        self.has_loss = True
+        return super().compute_loss(outputs, labels)
+
+
+def test_scheduler_that_follows_the_loss_keeps_its_state():
+    tree = train_across_entry(PlateauWrapperTask, "refuse")
+    assert tree["optimizer"]["param_groups"][0]["lr"] == pytest.approx(0.001)
 
 
 SCHEDULERS = {
@@ -76,10 +111,15 @@ SCHEDULERS = {
 def build_scheduler(optimizer, total_steps, name, change):
     """Return it, after adding a hook that changes the rate."""
     scheduler = SCHEDULERS[name](optimizer, total_steps)
+    plateau = lr_scheduler.ReduceLROnPlateau(optimizer, patience=3)
 
     def change_rate(*_):
         group, is_lowered = optimizer.param_groups[0], scheduler.last_epoch in (2, 8)
-        if change == "minimum":
+        if change == "none":
+            return
+        if change == "plateau":
+            plateau.step(1.0)
+        elif change == "minimum":
             group["lr"] = max(group["lr"], 0.02)
         elif change == "base rate" and is_lowered:
             scheduler.base_lrs[0] /= 4
@@ -118,115 +158,131 @@ class ChangedRateTask(ConfigurableTask):
         return build_scheduler(optimizer, total_steps, self.config["name"], self.config["change"])
 
 
-def assert_rates_of_a_longer_run(name, change, edit_state=lambda state: state):
+def train_run(name, change, step_count=STEP_COUNT):
     run = SplitRun({"name": name, "change": change}, task_name=f"{__name__}:ChangedRateTask")
-    run.train_windows(before_window=fail_over)
-    run.state, previous_total, previous_factor = edit_state(run.state), STEP_COUNT, 1.0
-    for total_steps, factor in ((2 * STEP_COUNT, 3.0), (3 * STEP_COUNT, 0.5)):
-        rate_change = RateChange(run.completed_steps, previous_total, previous_factor, run.settings.training)
-        run.settings = replace(run.settings, training=replace(run.settings.training, max_steps=total_steps))
+    for batch in run.batches[:step_count]:
+        fail_over(run)
+        run.train_window([batch])
+    return run
+
+
+def change_horizon(run, total_steps, factor=1.0, is_entry=False):
+    """Return the plan of a continuation, or of a client's entry."""
+    plan, training = run.trainer._engine.plan, run.settings.training
+    change = RateChange(run.completed_steps, plan.total_steps, plan.learning_rate_factor, training)
+    if not is_entry:
+        run.settings = replace(run.settings, training=replace(training, max_steps=total_steps))
         run.replace_trainer()
-        plan = messages.RunPlan(run.pipeline, total_steps, run.layout, factor, rate_change)
-        run.send_request(messages.Restore(run.attempt, plan, DIGEST))
-        optimizer = torch.optim.SGD([torch.zeros(1)], 0.1)
-        scheduler = build_scheduler(optimizer, total_steps, name, change)
-        for _ in range(run.completed_steps):
-            optimizer.step()
-            scheduler.step()
-        for half in (run.trainer._engine.model.client, run.trainer._engine.model.server):
-            assert half.optimizer.param_groups[0]["lr"] == pytest.approx(
-                factor * optimizer.param_groups[0]["lr"]
-            )
-        if change in ("minimum", "cooldown", "bounded decay", "rounded decay", "warm-up"):
-            return  # A factor may refuse their assignments.
+    return messages.RunPlan(run.pipeline, total_steps, run.layout, factor, change)
+
+
+def assert_rates_of_a_longer_run(run, plan):
+    run.send_request(messages.Restore(run.attempt, plan, DIGEST))
+    optimizer = torch.optim.SGD([torch.zeros(1)], 0.1)
+    scheduler = build_scheduler(optimizer, plan.total_steps, **run.settings.task)
+    for _ in range(run.completed_steps):
+        optimizer.step()
+        scheduler.step()
+    expected_rate = plan.learning_rate_factor * optimizer.param_groups[0]["lr"]
+    for half in (run.trainer._engine.model.client, run.trainer._engine.model.server):
+        assert half.optimizer.param_groups[0]["lr"] == pytest.approx(expected_rate)
+
+
+def assert_refused_until_chosen(run, assigned_rates, is_entry=False):
+    plan = change_horizon(run, 2 * STEP_COUNT, is_entry=is_entry)
+    with pytest.raises(TrainerFailedError, match=r"ambiguous after total_steps changed from 12 to 24"):
+        assert_rates_of_a_longer_run(run, plan)
+    assert_rates_of_a_longer_run(run, replace(plan, assigned_rates=assigned_rates))
+
+
+@pytest.mark.parametrize("change", ["none", "plateau"])
+@pytest.mark.parametrize("name", SCHEDULERS)
+def test_scheduler_and_plateau_reductions_continue_without_a_choice(name, change):
+    run = train_run(name, change)
+    for total_steps, factor, is_entry in (
+        (24, 3.0, False),
+        (30, 3.0, True),
+        (30, 2.0, False),
+        (36, 0.5, False),
+    ):
+        assert_rates_of_a_longer_run(run, change_horizon(run, total_steps, factor, is_entry))
         run.train_window(run.batches[:1])
-        previous_total, previous_factor = total_steps, factor
 
 
 @pytest.mark.parametrize(
-    ("name", "change"),
+    ("name", "change", "assigned_rates"),
     [
-        *((name, "twice") for name in SCHEDULERS),
-        ("lambda", "base rate"),
-        ("cosine", "minimum"),
-        ("cosine", "reversed"),
-        ("step", "cooldown"),
-        ("constant", "bounded decay"),
-        ("cosine", "warm-up"),
-        *itertools.product(("constant", "step", "lambda"), ("tensor decay", "rounded decay", "warm-up")),
+        *((name, "twice", "repeat") for name in SCHEDULERS),
+        ("lambda", "base rate", "repeat"),
+        ("cosine", "minimum", "discard"),
+        ("step", "reversed", "repeat"),
+        ("step", "cooldown", "discard"),
+        ("constant", "bounded decay", "repeat"),
+        ("cosine", "warm-up", "repeat"),
+        ("lambda", "twice", "refuse"),
+        *itertools.product(
+            ("constant", "step", "lambda"), ("tensor decay", "rounded decay", "warm-up"), ["repeat"]
+        ),
     ],
 )
-def test_continuations_reach_the_rate_of_a_run_that_began_with_their_horizon(name, change):
-    assert_rates_of_a_longer_run(name, change)
+def test_continuations_reach_the_rate_of_a_run_that_began_with_their_horizon(name, change, assigned_rates):
+    run = train_run(name, change)
+    assert_rates_of_a_longer_run(run, replace(change_horizon(run, 24), assigned_rates=assigned_rates))
+    run.train_window(run.batches[:1])
+    assert_rates_of_a_longer_run(run, replace(change_horizon(run, 36, 3.0), assigned_rates=assigned_rates))
 
 
-@pytest.mark.parametrize("change", ["each step", "even steps"])
+@pytest.mark.parametrize("change", ["warm-up", "bounded decay", "even steps"])
 @pytest.mark.parametrize("name", ["step", "lambda"])
 def test_merged_changes_give_the_same_rate(monkeypatch, name, change):
-    monkeypatch.setattr(own_rate_changes, "MAX_CHANGES_PER_RATE", 3)
-    assert_rates_of_a_longer_run(name, change)
+    monkeypatch.setattr(own_rate_changes, "MAX_CHANGES_PER_RATE", 2)
+    run = train_run(name, change)
+    assert_rates_of_a_longer_run(run, replace(change_horizon(run, 24, 3.0), assigned_rates="repeat"))
 
 
-def test_long_linear_cooldown_is_not_repeated():
-    optimizer = torch.optim.SGD([torch.zeros(1)], 0.1)
-    changes, (group,) = own_rate_changes.OwnRateChanges(optimizer, object()), optimizer.param_groups
-    for step in range(100):
-        changes.record_rates()
-        group["lr"] = 0.1 * (1 - step / 100_000)
-        changes.record_changes(step, True)
-    group["lr"] = 0.1
-    for step in changes.list_steps():
-        changes.repeat_changes(step)
-    assert group["lr"] == 0.1
+@pytest.mark.parametrize("is_entry", [False, True])
+def test_reduction_that_followed_from_the_old_horizon_is_refused_until_discarded(is_entry):
+    assert_refused_until_chosen(train_run("step", "late reduction", STEP_COUNT - 1), "discard", is_entry)
 
 
-def test_exponential_decay_of_a_tensor_rate_is_repeated():
-    optimizer = torch.optim.SGD([torch.zeros(1)], torch.tensor(0.1))
-    changes, (group,) = own_rate_changes.OwnRateChanges(optimizer, object()), optimizer.param_groups
-    for step in range(70):
-        changes.record_rates()
-        group["lr"] *= 0.97
-        changes.record_changes(step, True)
-    group["lr"] = torch.tensor(0.1)
-    for step in changes.list_steps():
-        changes.repeat_changes(step)
-    assert float(group["lr"]) == pytest.approx(0.1 * 0.97**70, rel=1e-4)
+@pytest.mark.parametrize("name", ["cosine", "sequential"])
+def test_decay_in_each_step_is_refused_until_repeated(monkeypatch, name):
+    monkeypatch.setattr(own_rate_changes, "MAX_CHANGES_PER_RATE", 2)
+    assert_refused_until_chosen(train_run(name, "each step"), "repeat")
 
 
-@pytest.mark.parametrize("convert_rate", [torch.tensor, lambda rate: round(rate, 6)])
-@pytest.mark.parametrize("cooldown_steps", [10, 1000, 100_000])
-def test_linear_cooldown_whose_rounded_rates_also_fit_a_factor_is_not_repeated(convert_rate, cooldown_steps):
-    optimizer = torch.optim.SGD([torch.zeros(1)], convert_rate(0.1))
-    changes, (group,) = own_rate_changes.OwnRateChanges(optimizer, object()), optimizer.param_groups
-    for step in range(6):
-        changes.record_rates()
-        group["lr"] = convert_rate(0.1 * (1 - step / cooldown_steps))
-        changes.record_changes(step, True)
-    group["lr"] = 0.1
-    for step in changes.list_steps():
-        changes.repeat_changes(step)
-    assert group["lr"] == 0.1
+@pytest.mark.parametrize("seed", range(16))
+def test_random_horizon_change_gives_the_rates_of_a_longer_run_or_is_refused(seed):
+    generator = random.Random(seed)
+    change = generator.choice(["late reduction", "each step", "cooldown", "minimum", "warm-up", "plateau"])
+    run = train_run(generator.choice(list(SCHEDULERS)), change, generator.randint(8, STEP_COUNT))
+    plan = change_horizon(run, generator.randint(17, 40), is_entry=generator.random() < 0.5)
+    try:
+        assert_rates_of_a_longer_run(run, plan)
+    except TrainerFailedError as error:
+        if change == "plateau" or "cluster.assigned_rates" not in str(error):
+            raise
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a plateau's reduction has the same record")
-def test_continuation_omits_a_reduction_that_followed_from_the_old_horizon():
-    assert_rates_of_a_longer_run("step", "late reduction")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the decay is repeated as one factor")
-def test_continuation_repeats_a_decay_beside_a_minimum_rate_exactly():
-    assert_rates_of_a_longer_run("cosine", "each step")
-
-
-def remove_recorded_changes(state):
+def replace_recorded_changes(run, entries):
     snapshot = Snapshot()
-    for name, tree in decode_state(state).items():
+    for name, tree in decode_state(run.state).items():
         if name in ("client", "server"):
-            del tree["own_rate_changes"]
+            tree = {key: value for key, value in tree.items() if not key.endswith("rate_changes")} | entries
         snapshot.add_tree(name, tree)
-    return memoryview(snapshot.encode_state())
+    run.state = memoryview(snapshot.encode_state())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="release 0.3.0 has not recorded the reduction")
-def test_continuation_keeps_a_rate_that_the_task_lowered_before_the_upgrade():
-    assert_rates_of_a_longer_run("cosine", "twice", remove_recorded_changes)
+def test_change_that_release_0_3_0_has_not_recorded_is_refused_until_repeated():
+    run = train_run("linear", "twice", 9)
+    replace_recorded_changes(run, {})
+    fail_over(run)
+    run.train_window(run.batches[:1])
+    assert_refused_until_chosen(run, "repeat")
+
+
+def test_plateau_reductions_that_release_0_4_0_has_recorded_continue():
+    run = train_run("constant", "plateau")
+    records = [(4, 0.1, 0.1, 0.01, False, 0.01), (8, 0.1, 0.01, 0.001, False, 0.001)]
+    replace_recorded_changes(run, {"own_rate_changes": {"lr 0": records}})
+    assert_rates_of_a_longer_run(run, change_horizon(run, 24))

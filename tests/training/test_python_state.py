@@ -28,6 +28,7 @@ from gpsl.settings import PipelineSettings
 from gpsl.trainer.engine import Window
 from tests.training.reference import assert_weights_close
 from tests.training.tasks import CUT, ConfigurableTask
+from tests.training.test_hook_values import assert_independent_of_timing
 from tests.training.test_trainer import (
     BATCH_SIZE,
     SplitRun,
@@ -405,12 +406,9 @@ def test_task_attribute_that_a_client_side_hook_changes_is_restored():
     assert_restored(ClientHookTask, counter="client_steps")
 
 
-def test_client_side_hook_may_read_server_side_state_only_without_a_pipeline():
+def test_client_side_hook_may_read_server_side_state():
     assert_restored(ClientHookTask, counter="server_steps")
-    with pytest.raises(TrainerFailedError, match="share no changing value"):
-        start_run(ClientHookTask, PipelineSettings(3, 2), counter="server_steps").train_windows(
-            WINDOW_LENGTHS
-        )
+    assert_independent_of_timing(ClientHookTask, False, counter="server_steps")
 
 
 def test_random_numbers_do_not_depend_on_when_the_client_side_update_runs():

@@ -1,6 +1,7 @@
 """The rates that a Task's code reads under `--lr-factor`."""
 
 import io
+import random
 
 import pytest
 import torch
@@ -74,15 +75,15 @@ def test_code_that_uses_a_rate_reads_the_scaled_one(caller):
     assert_weights_close(build_scaled_run(RateReadingTask, caller=caller).train_windows(), expected)
 
 
-@pytest.mark.parametrize("task_class", [PlateauRateTask, RateUsingPlateauTask, SettingRateTask])
-def test_rate_from_a_scheduler_or_a_setting_gets_the_factor_once(task_class):
+@pytest.mark.parametrize("task_class", [PlateauRateTask, RateUsingPlateauTask])
+def test_rate_from_a_scheduler_gets_the_factor_once(task_class):
     expected = build_run(task_class, rate=0.3).train_windows()
     assert_weights_close(build_scaled_run(task_class).train_windows(), expected)
 
 
 def test_code_that_sets_and_uses_a_rate_is_refused_before_its_step_commits():
     run = build_scaled_run(RateReadingTask, caller="pre", sets_rate=True)
-    with pytest.raises(TrainerFailedError, match="pre-hook changed the 'lr' of parameter group 0"):
+    with pytest.raises(TrainerFailedError, match="its hook changed the 'lr' of parameter group 0"):
         run.train_windows()
     assert run.completed_steps == CHANGE_STEP - 1
 
@@ -159,10 +160,7 @@ class LoweredOptionTask(ComputedRateKeyTask):
         return loss
 
 
-@pytest.mark.parametrize(
-    "task_class",
-    [GroupRateTask, LastRateTask, LastPlateauRateTask, LoweredOptionTask, UpdatedRateTask, LoggedWarmUpTask],
-)
+@pytest.mark.parametrize("task_class", [GroupRateTask, LastRateTask, LastPlateauRateTask])
 def test_loss_reads_the_scaled_rate_across_restores(task_class):
     def restore_state(run):
         if run.completed_steps:
@@ -180,18 +178,122 @@ class LoweredLastRateTask(LastRateTask):
         return super().change_loss(loss) * self.scheduler.optimizer.param_groups[0]["lr"]
 
 
+class AssignedLastRateTask(LastRateTask):
+    def change_loss(self, loss):
+        self.scheduler.optimizer.param_groups[0]["lr"] = self.config["rate"]
+        return super().change_loss(loss)
+
+
+class AssignedRateKeyTask(ComputedRateKeyTask):
+    def change_loss(self, loss):
+        (group,) = self.optimizer.param_groups
+        group["lr"] = group["lr"] * 0.9
+        return loss * group[self.key]
+
+
+class LoggedReductionTask(ComputedRateKeyTask):
+    def change_loss(self, loss):
+        (group,) = self.optimizer.param_groups
+        group["lr"] *= 0.5
+        print(group["lr"])
+        return loss
+
+
 class UpdatedLastRateTask(LastRateTask):
     def change_loss(self, loss):
         self.scheduler.optimizer.param_groups[0].update(lr=0.01)
         return super().change_loss(loss)
 
 
-@pytest.mark.parametrize("task_class", [LoweredLastRateTask, UpdatedLastRateTask])
-def test_loss_that_changes_and_uses_a_scheduled_rate_is_refused_before_its_step_commits(task_class):
+@pytest.mark.parametrize(
+    "task_class",
+    [
+        LoweredLastRateTask,
+        UpdatedLastRateTask,
+        LoweredOptionTask,
+        UpdatedRateTask,
+        LoggedWarmUpTask,
+        ComputedRateKeyTask,
+        AssignedLastRateTask,
+        AssignedRateKeyTask,
+        LoggedReductionTask,
+    ],
+)
+def test_loss_that_assigns_a_rate_is_refused_before_its_step_commits(task_class):
     run = build_scaled_run(task_class)
     with pytest.raises(TrainerFailedError, match="changed the 'lr' of parameter group 0"):
         run.train_windows()
     assert run.completed_steps == CHANGE_STEP - 1
+
+
+def test_hook_that_assigns_a_configured_rate_is_refused():
+    with pytest.raises(TrainerFailedError, match="changed the 'lr' of parameter group 0"):
+        build_scaled_run(SettingRateTask).train_windows()
+
+
+ASSIGNMENTS = {
+    "none": None,
+    "decay": lambda rate: rate * 0.9,
+    "constant": lambda rate: 0.01,
+    "constant that equals the scaled rate": lambda rate: 0.1 * 3,
+}
+
+
+class RateAssigningTask(CountingTask):
+    def build_client_optimizer(self, parameters):
+        self.client = torch.optim.SGD(parameters, self.config["rate"])
+        return self.client
+
+    def build_optimizer(self, parameters):
+        task = self
+
+        class RateAssigningOptimizer(torch.optim.SGD):
+            def step(self):
+                task.assign_rate("optimizer")
+                super().step()
+
+        self.server = RateAssigningOptimizer(parameters, self.config["rate"])
+        self.server.register_step_post_hook(lambda *_: self.assign_rate("hook"))
+        return self.server
+
+    def assign_rate(self, caller):
+        (group,), compute_rate = (
+            getattr(self, self.config["half"]).param_groups,
+            ASSIGNMENTS[self.config["assignment"]],
+        )
+        if compute_rate and caller == self.config["caller"] and self.step >= CHANGE_STEP:
+            group["lr"] = compute_rate(group["lr"])
+        return group["LR".lower()]
+
+    def change_loss(self, loss):
+        return loss * self.assign_rate("loss")
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_random_assignment_is_refused_and_continues_without_the_factor(seed):
+    choose = random.Random(seed).choice
+    config = {
+        "assignment": choose(list(ASSIGNMENTS)),
+        "caller": choose(["loss", "hook", "optimizer"]),
+        "half": choose(["client", "server"]),
+    }
+    run = build_scaled_run(RateAssigningTask, **config)
+    if config["assignment"] == "none":
+        assert_weights_close(
+            run.train_windows(), build_run(RateAssigningTask, rate=0.3, **config).train_windows()
+        )
+        return
+    with pytest.raises(TrainerFailedError, match="--lr-factor 1"):
+        run.train_windows()
+    assert run.completed_steps == CHANGE_STEP - 1
+    change = RateChange(run.completed_steps, STEP_COUNT, 3.0, run.settings.training)
+    run.send_request(
+        messages.Restore(
+            run.attempt, messages.RunPlan(run.pipeline, STEP_COUNT, run.layout, 1.0, change), DIGEST
+        )
+    )
+    assert run.trainer._engine.model.server.optimizer.param_groups[0]["lr"] == pytest.approx(0.1)
+    run.train_window(run.batches[:1])
 
 
 class CheckpointingTask(CountingTask):

@@ -4,19 +4,17 @@ import dataclasses
 import enum
 from collections import OrderedDict, defaultdict, deque, namedtuple
 from types import SimpleNamespace
-from unittest.mock import patch
 
 import pytest
 import torch
 from torch.optim.lr_scheduler import ChainedScheduler, ExponentialLR, LambdaLR, LRScheduler
 
-from gpsl.model.state_codec import decode_state, decode_tree, encode_tree
-from gpsl.protocol import trainer_messages as messages
-from gpsl.protocol.fixed_point import GradientFormat
+from gpsl.model.state_codec import decode_tree, encode_tree
 from gpsl.settings import PipelineSettings
 from gpsl.trainer.scheduler_aliases import SchedulerAliases
 from gpsl.trainer.scheduler_codec import load_scheduler
 from tests.training.reference import assert_weights_close
+from tests.training.test_hook_values import assert_independent_of_timing
 from tests.training.test_late_changes import CHANGE_STEP, CountingTask, build_run
 from tests.training.test_trainer import TrainerFailedError, fail_over
 
@@ -125,9 +123,8 @@ def test_pipelined_scheduler_may_read_a_constant_with_the_name_of_a_counter(kind
 
 
 @pytest.mark.parametrize("kind", ["attribute", "key", "getattr", "vars"])
-def test_pipelined_scheduler_that_reads_a_counter_is_refused(kind):
-    with pytest.raises(TrainerFailedError, match=r"scheduler reads 'self\..*step'"):
-        build_run(EqualNameTask, PipelineSettings(1, 2), kind=kind).train_windows()
+def test_pipelined_scheduler_may_read_a_counter(kind):
+    assert_independent_of_timing(EqualNameTask, True, kind=kind)
 
 
 class HistoryScheduler(LRScheduler):
@@ -154,11 +151,10 @@ class HistoryTask(CountingTask):
         return loss
 
 
-def test_list_of_the_task_stays_shared_and_is_refused_in_a_pipeline():
+def test_list_of_the_task_stays_shared_also_in_a_pipeline():
     expected = build_run(HistoryTask, is_reference=True).train_windows()
     assert_weights_close(build_run(HistoryTask).train_windows(before_window=fail_over), expected)
-    with pytest.raises(TrainerFailedError, match="scheduler shares 'history'"):
-        build_run(HistoryTask, PipelineSettings(1, 2)).train_windows()
+    assert_independent_of_timing(HistoryTask, False)
 
 
 class MilestoneScheduler(HistoryScheduler):
@@ -204,7 +200,7 @@ def test_shared_value_that_the_schedulers_change_is_refused():
 def test_large_shared_value_keeps_its_identity_in_a_restore():
     values = torch.zeros(100_000)
     scheduler = SimpleNamespace(values=values)
-    aliases = SchedulerAliases(scheduler, {id(values)}, False)
+    aliases = SchedulerAliases(scheduler, {id(values)})
     changes = aliases.save_aliases()
     scheduler.values = values.clone()
     aliases.restore_aliases(changes)
@@ -299,9 +295,8 @@ def test_failover_keeps_the_data_of_a_scheduler(kind):
 
 
 @pytest.mark.parametrize("kind", SHARED_LIST_KINDS)
-def test_changing_list_of_a_helper_is_refused_in_a_pipeline(kind):
-    with pytest.raises(TrainerFailedError, match="scheduler shares"):
-        build_run(HelperTask, PipelineSettings(1, 2), kind=kind).train_windows()
+def test_pipelined_helper_may_read_a_changing_list(kind):
+    assert_independent_of_timing(HelperTask, kind == "callable", kind=kind)
 
 
 class HelperOptionsTask(SharedOptionsTask):
@@ -310,27 +305,9 @@ class HelperOptionsTask(SharedOptionsTask):
         return HelperScheduler(optimizer, helper, lambda helper: len(helper.options["milestones"]))
 
 
-def train_client_window(run, completed_steps, is_server_ahead):
-    """Return the state after the window that follows `completed_steps`, at a depth of 2."""
-    for batch in run.batches[:completed_steps]:
-        run.train_window([batch])
-    run.train_server([run.batches[completed_steps]])
-    if is_server_ahead:
-        with patch.multiple(run, versions=[*run.versions, None], completed_steps=completed_steps + 1):
-            run.train_server([run.batches[completed_steps + 1]])
-    gradient_format = GradientFormat(run.sizes, 8, (0,) * len(run.sizes), 1)
-    run.buffer.gradient_sums[0] = 0
-    (reply,) = run.send_request(messages.ApplyGradient(run.attempt, completed_steps, [0], gradient_format))
-    return decode_state(memoryview(reply.state.content))
-
-
 @pytest.mark.parametrize("task_class", [SharedOptionsTask, HelperOptionsTask])
 def test_saved_scheduler_omits_the_changes_of_uncommitted_steps(task_class):
-    first, second = (
-        train_client_window(build_run(task_class, PipelineSettings(1, 2)), CHANGE_STEP, is_server_ahead)
-        for is_server_ahead in (False, True)
-    )
-    assert first["client"]["scheduler"] == second["client"]["scheduler"]
+    assert_independent_of_timing(task_class, False)
 
 
 DICT_READS = {
@@ -349,11 +326,8 @@ class ComputedKeyTask(SharedOptionsTask):
 
 
 @pytest.mark.parametrize("kind", DICT_READS)
-def test_changed_entry_that_a_scheduler_reads_by_a_computed_key_is_refused_in_a_pipeline(kind):
-    run = build_run(ComputedKeyTask, PipelineSettings(1, 2), kind=kind)
-    with pytest.raises(TrainerFailedError, match="scheduler shares 'helper'"):
-        run.train_windows()
-    assert run.completed_steps == CHANGE_STEP - 1
+def test_pipelined_scheduler_may_read_a_changed_entry_by_a_computed_key(kind):
+    assert_independent_of_timing(ComputedKeyTask, False, kind=kind)
 
 
 class TaskReadingScheduler(HistoryScheduler):
@@ -367,11 +341,7 @@ class StepSharingTask(CountingTask):
 
 
 def test_scheduler_method_reads_the_step_count_of_its_own_window():
-    first, second = (
-        train_client_window(build_run(StepSharingTask, PipelineSettings(1, 2)), CHANGE_STEP, is_server_ahead)
-        for is_server_ahead in (False, True)
-    )
-    assert first["client"]["scheduler"] == second["client"]["scheduler"]
+    assert_independent_of_timing(StepSharingTask, False)
 
 
 class DerivedScheduler(ExponentialLR):
@@ -403,15 +373,6 @@ class RateLoggingTask(CountingTask):
 def test_loss_reads_the_rate_from_an_object_of_its_own_class(kind):
     weights = build_run(RateLoggingTask, kind=kind).train_windows(before_window=fail_over)
     assert_weights_close(weights, build_run(RateLoggingTask, kind="stock").train_windows())
-
-
-@pytest.mark.parametrize("kind", DICT_READS)
-def test_scheduler_may_read_an_unchanged_dict_by_a_computed_key_in_a_pipeline(kind):
-    first, second = (
-        train_client_window(build_run(ComputedKeyTask, PipelineSettings(1, 2), kind=kind), CHANGE_STEP - 3, x)
-        for x in (False, True)
-    )
-    assert first["client"]["optimizer"]["param_groups"] == second["client"]["optimizer"]["param_groups"]
 
 
 class PartialScheduler(ExponentialLR):

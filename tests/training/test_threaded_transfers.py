@@ -25,9 +25,9 @@ def train_window(activation_dtype, gradient_dtype, channels_last):
         model=model,
         parameters=list(model.parameters()),
         optimizer=torch.optim.SGD(model.parameters(), 0.1),
-        advance_scheduler=lambda _, follows_update: None,
+        advance_scheduler=lambda _: None,
         clip_gradients=lambda: None,
-        remove_rate_factor=contextlib.nullcontext,
+        watch_rates=contextlib.nullcontext,
         wrap_optimizer_step=contextlib.nullcontext,
     )
     halves = SimpleNamespace(

@@ -9,7 +9,7 @@ import enum
 import functools
 import inspect
 import types
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, Self
 
 import numpy as np
@@ -53,30 +53,6 @@ class ReadValues:
 
     def has_name(self, name: str) -> bool:
         return name in self._names
-
-    def list_named_values(self, name: str) -> list[Any]:
-        return [namespace[name] for _, namespace in self._namespaces.values() if name in namespace]
-
-    def list_variable_dicts(self) -> list[dict[str, Any]]:
-        """Return the namespaces of objects and modules. A plain dict may be assigned by a computed key."""
-        return [
-            namespace
-            for key, (_, namespace) in self._namespaces.items()
-            if isinstance(namespace, dict) and key not in self.reached_objects
-        ]
-
-    def list_names(self, namespace: Mapping[str, Any]) -> set[str]:
-        """Return the names in `namespace` that the code may read, and does not assign."""
-        return namespace.keys() & self._names
-
-    def describe_scalars(self, is_read: Callable[[Mapping[str, Any], str], bool]) -> dict[str, str]:
-        """Omit the containers, to which the code may only append."""
-        return {
-            f"{path}.{name}": repr(namespace[name])
-            for path, namespace in self._namespaces.values()
-            for name in namespace.keys() & self._names
-            if isinstance(namespace[name], _SCALAR_TYPES) and name != "training" and is_read(namespace, name)
-        }
 
     def _describe_values(self) -> dict[str, str]:
         values = {path: str(parameter.requires_grad) for path, parameter in self._parameters.items()}
@@ -166,10 +142,6 @@ class ReadValues:
         self._namespaces.setdefault(id(namespace), (path, namespace))
 
 
-def is_scalar(value: object) -> bool:
-    return isinstance(value, _SCALAR_TYPES)
-
-
 def describe_value(value: Any) -> str:
     """Return a text that changes with a scalar or a constant tensor, but not with the processor's rounding.
 
@@ -194,17 +166,6 @@ def list_instructions(code: types.CodeType) -> Iterator[dis.Instruction]:
     for constant in code.co_consts:
         if isinstance(constant, types.CodeType):
             yield from list_instructions(constant)
-
-
-def is_key_read(instructions: Sequence[dis.Instruction], index: int) -> bool:
-    """Return whether the instruction at `index` loads the string of `x["key"]` or `x.get("key")`."""
-    if instructions[index].opname != "LOAD_CONST" or not isinstance(instructions[index].argval, str):
-        return False
-    following = instructions[index + 1]
-    is_subscript = (
-        following.opname == "BINARY_SUBSCR" or following.argrepr == "[]"
-    )  # Python 3.14 has the latter.
-    return is_subscript or instructions[index - 1].argval == "get"
 
 
 def _is_dense_tensor(value: object) -> bool:

@@ -1,6 +1,6 @@
 """Refuses changes of the client half that the clients would miss, or whose effect would depend on timing.
 
-With several windows in flight, the server-side steps run ahead of the client-side updates by a number of
+If the server-side steps run ahead of the client-side updates (`client_rates.py`), they do so by a number of
 steps that depends on when the clients reply. So those steps must not change what an update reads or saves.
 """
 
@@ -10,9 +10,8 @@ from torch.optim import Optimizer
 from gpsl.errors import TaskError
 from gpsl.model.model_part import list_model_parts
 from gpsl.model.tensors import WeightsCodec
-from gpsl.trainer.parameter_groups import describe_groups
-from gpsl.trainer.scheduler_reads import SchedulerReads
-from gpsl.trainer.scheduler_state import list_scheduler_functions
+from gpsl.trainer.client_rates import has_task_code
+from gpsl.trainer.parameter_groups import list_optimized_tensors
 
 
 class ClientParameterError(TaskError):
@@ -52,17 +51,12 @@ class ClientGradientGuard:
 
 class ClientHalfGuard:
     def __init__(
-        self,
-        model: torch.nn.Module,
-        optimizer: Optimizer | None,
-        codec: WeightsCodec,
-        pipeline_depth: int,
-        scheduler: object,
+        self, model: torch.nn.Module, optimizer: Optimizer | None, codec: WeightsCodec, is_pipelined: bool
     ) -> None:
         self._model, self._optimizer, self._codec = model, optimizer, codec
-        self._is_pipelined = pipeline_depth > 1
+        self._is_pipelined = is_pipelined
         self._tensors = self._list_tensors()
-        self._scheduler_values = SchedulerReads(list_scheduler_functions(scheduler).values())
+        self._optimized_ids = list(map(id, list_optimized_tensors(optimizer)))
         self.record_update()
 
     def record_update(self) -> None:
@@ -75,29 +69,23 @@ class ClientHalfGuard:
                     "value; change it in place"
                 )
         if self._is_pipelined:
-            self._weights, self._groups = self._codec.encode_weights(), describe_groups(self._optimizer)
-            self._scalars = self._scheduler_values.describe_scalars()
+            self._weights = self._codec.encode_weights()
 
     def check_server_steps(self) -> None:
         """Call this before each client-side update."""
         if not self._is_pipelined:
             return
-        changed_options = sorted(describe_groups(self._optimizer).items() ^ self._groups.items(), key=str)
         if key := self._codec.find_changed_tensor(self._weights):
             change = f"tensor {key!r}"
-        elif changed_options:
-            change = f"optimizer's {changed_options[0][0]}"
-        elif changes := self._scheduler_values.describe_scalars().items() - self._scalars.items():
-            raise TaskError(
-                f"the client-side scheduler reads {min(changes)[0]!r}, which a server-side step has "
-                "changed, so the result would depend on timing; use the scheduler's own step argument, "
-                "or set training.window_steps = 1"
-            )
+        elif list(map(id, list_optimized_tensors(self._optimizer))) != self._optimized_ids:
+            change = "optimizer's parameters"
+        elif self._optimizer and has_task_code(self._optimizer):
+            change = "optimizer's hooks"
         else:
             return
         raise TaskError(
             f"a server-side step changed the client-side {change}, so the result would depend on timing; "
-            "change it in the client-side optimizer's hook or scheduler, or set training.window_steps = 1"
+            "change it in a hook that build_client_optimizer registers, or set training.window_steps = 1"
         )
 
     def _list_tensors(self) -> dict[str, torch.Tensor]:

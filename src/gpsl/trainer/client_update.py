@@ -107,12 +107,11 @@ class ClientUpdater:
             for parameter, gradient in pairs
             if gradient is not None and window.has_activation_gradient
         }
-        rate_sums = self._advance_to_last_step(position.step_count)
-        if gradients and self._integrator:
-            failure = self._integrate_window(self._integrator, window, used_gradients, rate_sums)
-        elif gradients:
-            self._step_with_scaled_rate(position, used_gradients)
-        self._half.advance_scheduler(1, follows_update=True)
+        with self._half.apply_window_rates(position.step_count) as rate_sums:
+            if gradients and self._integrator:
+                failure = self._integrate_window(self._integrator, window, used_gradients, rate_sums)
+            elif gradients:
+                self._step_with_scaled_rate(position, used_gradients)
         completed_steps = position.completed_steps + position.step_count
         if failure := failure or self._controller.finish_window(completed_steps, rate_sums):
             return WindowSchedule(1, 1, reason=failure, abandons_run=True)
@@ -166,14 +165,6 @@ class ClientUpdater:
             if self._pipeline.client_update != "integrated":  # Otherwise the integrator has the moments.
                 self._integrator = None
 
-    def _advance_to_last_step(self, step_count: int) -> list[float]:
-        """Return each parameter group's learning rate, summed over the window's steps."""
-        rates = [self._read_rates()]
-        for _ in range(step_count - 1):
-            self._half.advance_scheduler(1)
-            rates.append(self._read_rates())
-        return list(map(sum, zip(*rates, strict=True)))
-
     def _integrate_window(
         self,
         integrator: IntegratedUpdate,
@@ -221,12 +212,8 @@ class ClientUpdater:
         if not (window.is_exact or self._controller.state.exact_reason):
             scale = self._controller.get_update_scale(window.completed_steps + window.step_count / 2)
             factor = scale * window.step_count**self._pipeline.client_lr_power
-            rates = [rate * factor for rate in self._read_rates()]
+            rates = None if factor == 1 else [rate * factor for rate in self._half.read_rates()]
         self._step_optimizer(gradients, rates)
-
-    def _read_rates(self) -> list[float]:
-        optimizer = self._half.optimizer
-        return [float(group["lr"]) for group in optimizer.param_groups] if optimizer else []
 
     def _step_optimizer(self, gradients: Gradients, rates: list[float] | None) -> None:
         """`rates` replace the parameter groups' own for this step."""

@@ -75,7 +75,8 @@ class Trainer:
 
     @property
     def has_work(self) -> bool:
-        return bool(self._jobs)
+        """Whether a step can run now. `client_rates.py` says which steps wait for a client-side update."""
+        return bool(self._jobs) and (not self._pending or self._engine.model.is_pipelined)
 
     def handle_request(self, request: messages.TrainerRequest) -> None:
         try:

@@ -1,8 +1,9 @@
 """The training engine: the server-side steps and the client-side update of each window, on tensors.
 
 A replica's `Trainer` feeds it from the arena, and a rehearsal from a client model in the same process.
-Windows pass through `train_server_half` in order, and then through `update_client_half` in order. The result
-does not depend on how the two sequences interleave.
+Windows pass through `train_server_half` in order, and then through `update_client_half` in order. If
+`SplitModel.is_pipelined`, the result does not depend on how the two sequences interleave. Otherwise they
+must alternate.
 """
 
 import statistics
@@ -21,8 +22,7 @@ from gpsl.trainer.client_guard import ClientGradientGuard, ClientHalfGuard
 from gpsl.trainer.client_update import ClientUpdater, TrainedWindow, WindowPosition
 from gpsl.trainer.cpu.threads import set_trainer_threads
 from gpsl.trainer.halves import SplitModel
-from gpsl.trainer.hook_values import HookValues
-from gpsl.trainer.longer_horizon import extend_saved_schedulers
+from gpsl.trainer.horizon_change import plan_schedulers
 from gpsl.trainer.server_step import ServerTrainer, WindowBatches
 
 CLIENT_TREE_COUNT = 3
@@ -51,7 +51,6 @@ class TrainingEngine:
         self._built_values: BuiltValues
         self._client_guard: ClientHalfGuard
         self._gradient_guard: ClientGradientGuard
-        self._hook_values: HookValues
         self._paired_window: Window | None = None
         """The last window of the server half, unless it had no staleness."""
 
@@ -85,25 +84,19 @@ class TrainingEngine:
     def _restore_trees(self, trees: dict[str, Any], plan: RunPlan) -> None:
         self.plan, model, change = plan, self.model, plan.rate_change
         self._set_threads(plan.pipeline)
+        has_new_schedulers = plan_schedulers(model, trees, self._settings, plan)
         replace_built_values(model, trees, self._settings, plan)
-        keeps_rates = extend_saved_schedulers(model, trees, plan, self._training)
         model.prepare_restore(trees, plan.pipeline, plan.total_steps, plan.layout)
         self._built_values = trees.get("built_values") or hash_built_values(model)
-        if change and not keeps_rates:
-            model.load_state(trees, plan.learning_rate_factor, change.completed_steps, change.previous_factor)
+        if change:
+            replanned_steps = change.completed_steps if has_new_schedulers else None
+            model.load_state(trees, plan.learning_rate_factor, replanned_steps, change.previous_factor)
         else:
             model.load_state(trees, plan.learning_rate_factor)
         self._client_guard = ClientHalfGuard(
-            model.client.model,
-            model.client.optimizer,
-            model.weights_codec,
-            plan.pipeline.pipeline_depth,
-            model.client.scheduler,
+            model.client.model, model.client.optimizer, model.weights_codec, model.is_pipelined
         )
         self._gradient_guard = ClientGradientGuard(model.client.model, model.server.model)
-        self._hook_values = HookValues(
-            model.client.optimizer, plan.pipeline.pipeline_depth, model.client.list_scheduler_code()
-        )
         self.server_trainer = ServerTrainer(model, self._training, plan.layout, self._device)
         self._reset_client_updater(plan.total_steps)
         if tree := trees.get("client_update"):
@@ -122,7 +115,8 @@ class TrainingEngine:
         steps = self.server_trainer.run_steps(
             window.number, window.completed_steps, batches, self.client_updater.needs_loss_curvature
         )
-        losses, loss_curvature, has_gradient = yield from self._hook_values.track_steps(window.number, steps)
+        losses, loss_curvature, has_gradient = yield from steps
+        self.model.schedule_client_update(window.number, len(losses))
         self._gradient_guard.check_gradients()
         self.model.server.update_average(len(losses))
         position = WindowPosition(window.completed_steps, len(losses), delay_windows)
@@ -138,10 +132,7 @@ class TrainingEngine:
         """
         self._client_guard.check_server_steps()
         self._gradient_guard.check_gradients()
-        with (
-            self._hook_values.undo_later_steps(window.number),
-            self.model.isolate_client_update(window.number),
-        ):
+        with self.model.isolate_client_update(window.number):
             schedule = self.client_updater.apply_window(window, gradients)
         self._gradient_guard.clear_gradients()
         self._client_guard.record_update()

@@ -2,15 +2,19 @@
 
 import cmath
 import contextlib
+import copy
+import functools
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from typing import Any
 
 import torch
+from torch.optim.lr_scheduler import ReduceLROnPlateau
 from torch.utils._pytree import tree_leaves
 
 from gpsl.errors import DivergenceError, TaskError
 from gpsl.ledger.layout import Layout
-from gpsl.model.attributes import AttributeStore
+from gpsl.model.attributes import AttributeStore, try_encode
 from gpsl.model.hidden_state import Queries
 from gpsl.model.initial_weights import load_weights_file
 from gpsl.model.loading import (
@@ -22,7 +26,7 @@ from gpsl.model.loading import (
 )
 from gpsl.model.model_part import list_model_parts
 from gpsl.model.module_state import load_model_state, save_model_state
-from gpsl.model.namespaces import Namespaces, list_model_namespaces, list_namespaces
+from gpsl.model.namespaces import Namespaces, is_plain_data, list_model_namespaces, list_namespaces
 from gpsl.model.object_kinds import register_saved_objects
 from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import preserve_generators, seed_generators
@@ -35,6 +39,13 @@ from gpsl.model.task import Task
 from gpsl.model.tensors import WeightsCodec, get_state_tensors
 from gpsl.settings import PipelineSettings
 from gpsl.trainer.averaging import MovingAverage, is_schedule_free, read_optimizer_average
+from gpsl.trainer.client_rates import (
+    ScheduledWindow,
+    can_advance_before_update,
+    copy_options,
+    has_task_code,
+    replace_options,
+)
 from gpsl.trainer.optimizers import (
     check_optimizer,
     check_scheduler,
@@ -45,7 +56,7 @@ from gpsl.trainer.optimizers import (
     run_custom_zero_grad,
     save_omitted_state,
 )
-from gpsl.trainer.own_rate_changes import OwnRateChanges
+from gpsl.trainer.own_rate_changes import OwnRateChanges, decode_changes, record_plateau_reductions
 from gpsl.trainer.parameter_blocks import Gradients
 from gpsl.trainer.parameter_groups import (
     GroupIndices,
@@ -56,7 +67,7 @@ from gpsl.trainer.parameter_groups import (
     list_group_names,
 )
 from gpsl.trainer.parameter_hooks import ParameterHooks
-from gpsl.trainer.rate_factor import RateScopes
+from gpsl.trainer.rate_factor import keep_rates_scaled
 from gpsl.trainer.scheduled_keys import find_scheduled_keys, replan_groups
 from gpsl.trainer.scheduler_aliases import SchedulerAliases
 from gpsl.trainer.scheduler_codec import SchedulerCodec
@@ -118,9 +129,14 @@ class ModelHalf:
         self._queries = queries
         self._other_stores: list[AttributeStore] = []
         self._scheduler_codec: SchedulerCodec | None = None
-        self._scheduler_aliases = SchedulerAliases(None, set(), False)
-        self._rate_scopes = RateScopes(None, 1.0)
-        self._own_changes = OwnRateChanges(None, None)
+        self._scheduler_aliases = SchedulerAliases(None, set())
+        self._scheduled_windows: deque[ScheduledWindow] = deque()
+        """The windows through which the scheduler has advanced before their updates."""
+        self._updated_window: ScheduledWindow | None = None
+        """The last such window that has had its update."""
+        self.watch_rates: Callable[[str], contextlib.AbstractContextManager[object]] = contextlib.nullcontext
+        """Encloses the Task's code that the argument names, which may change a rate of either half."""
+        self.own_changes = OwnRateChanges(None, None)
         tensors = _list_tensors(halves)
         self.model_attributes = AttributeStore(
             "attributes", lambda: list_model_namespaces(model, task), task, tensors, device, queries
@@ -146,6 +162,7 @@ class ModelHalf:
         """Build a new optimizer, and a scheduler unless `total_steps` is still unknown."""
         self._scheduler_steps_left = (total_steps or 1) - 1
         self.scheduler, self._total_steps = None, total_steps or 0
+        self._scheduled_windows, self._updated_window = deque(), None
         if not self.parameters:
             return
         with convert_task_errors(f"building the {self.name}-side optimizer and scheduler"):
@@ -188,9 +205,8 @@ class ModelHalf:
         self._scheduler_codec = (
             SchedulerCodec(self.scheduler, self._task, shared_ids) if self.scheduler else None
         )
-        self._own_changes = OwnRateChanges(self.optimizer, self.scheduler)
-        is_pipelined_client = self.name == "client" and self._task.pipeline.pipeline_depth > 1
-        self._scheduler_aliases = SchedulerAliases(self.scheduler, shared_ids, is_pipelined_client)
+        self.own_changes = OwnRateChanges(self.optimizer, self.scheduler)
+        self._scheduler_aliases = SchedulerAliases(self.scheduler, shared_ids)
         functions = list_scheduler_functions(self.scheduler)
         if self._scheduler_codec:
             add_helper_functions(functions, self._scheduler_codec.list_unshared_objects())
@@ -204,8 +220,13 @@ class ModelHalf:
                 self._queries,
             )
 
-    def list_scheduler_code(self) -> list[object]:
-        return self._scheduler_aliases.list_custom_code()
+    @property
+    def has_independent_update(self) -> bool:
+        """Whether an update runs none of the Task's code once `schedule_window` has run."""
+        return not self.optimizer or (
+            not (has_task_code(self.optimizer) or self.has_builder_hooks)
+            and can_advance_before_update(self.scheduler)
+        )
 
     def build_checked_optimizer(self) -> torch.optim.Optimizer:
         trainable = set(self.parameters)
@@ -227,9 +248,9 @@ class ModelHalf:
         if max_norm := self._task.training_settings.max_gradient_norm:
             torch.nn.utils.clip_grad_norm_(self._all_parameters, max_norm)
 
-    def advance_scheduler(self, step_count: int, follows_update: bool = False) -> None:
+    def advance_scheduler(self, step_count: int) -> None:
         """Stop at the last planned step's rate. Clients or samples that enter later lengthen a run."""
-        self._own_changes.record_changes(self._scheduled_steps, follows_update)
+        self.own_changes.record_assignments()
         step_count = min(step_count, self._scheduler_steps_left)
         self._scheduler_steps_left -= step_count
         if self.scheduler and step_count:
@@ -238,7 +259,39 @@ class ModelHalf:
                     self._scale_rates(1 / self._rate_factor)  # It may derive a rate from the last one.
                     self.scheduler.step()
                     self._scale_rates(self._rate_factor)
-        self._own_changes.record_rates()
+        self.own_changes.record_rates(self._scheduled_steps)
+
+    def schedule_window(self, step_count: int) -> None:
+        """Advance the scheduler through a window now, and keep the results for `apply_window_rates`."""
+        if self.optimizer:
+            rate_sums, options = self._advance_to_last_step(step_count), copy_options(self.optimizer)
+            self.advance_scheduler(1)
+            tree = copy.deepcopy(self._save_scheduler())
+            self._scheduled_windows.append(
+                ScheduledWindow(rate_sums, options, copy_options(self.optimizer), tree)
+            )
+
+    @contextlib.contextmanager
+    def apply_window_rates(self, step_count: int) -> Iterator[list[float]]:
+        """The block is a window's update, with the options of its last step. Yield each group's rate sum."""
+        if self.optimizer and self._scheduled_windows:
+            self._updated_window = window = self._scheduled_windows.popleft()
+            with replace_options(self.optimizer, window.update_options):
+                yield window.rate_sums
+        else:
+            yield self._advance_to_last_step(step_count)
+            self.advance_scheduler(1)
+
+    def _advance_to_last_step(self, step_count: int) -> list[float]:
+        """Return each parameter group's learning rate, summed over the window's steps."""
+        rates = [self.read_rates()]
+        for _ in range(step_count - 1):
+            self.advance_scheduler(1)
+            rates.append(self.read_rates())
+        return list(map(sum, zip(*rates, strict=True)))
+
+    def read_rates(self) -> list[float]:
+        return [float(group["lr"]) for group in self.optimizer.param_groups] if self.optimizer else []
 
     @property
     def _scheduled_steps(self) -> int:
@@ -246,16 +299,19 @@ class ModelHalf:
 
     def _scale_rates(self, factor: float) -> None:
         for group in self.optimizer.param_groups if self.optimizer and factor != 1 else ():
-            group["lr"] = group["lr"] * factor
+            if group.get("lr"):
+                group["lr"] = group["lr"] * factor
 
-    def remove_rate_factor(self) -> contextlib.AbstractContextManager[None]:
-        """The block is a server-side pass. A rate that it sets gets the factor too."""
-        return self._rate_scopes.wrap_loss(self._task, self._halves[1])
+    def finish_rate_change(self, tree: dict[str, Any], factor_ratio: float) -> None:
+        """Call this when the Task's own state is restored too, because it may include the optimizer's."""
+        self._scale_rates(factor_ratio)
+        self.own_changes.record_rates(self._scheduled_steps)
+        self.advance_scheduler(tree.get("deferred_steps", 0))
 
     @contextlib.contextmanager
     def wrap_optimizer_step(self) -> Iterator[None]:
-        """The block is the optimizer's step. A rate that its hooks set gets the factor too."""
-        with self._rate_scopes.wrap_hooks():
+        """The block is the optimizer's step."""
+        with self.watch_rates(f"the {self.name}-side optimizer or its hook"):
             yield
         run_custom_zero_grad(self.optimizer)
 
@@ -277,7 +333,12 @@ class ModelHalf:
     def save_state(self, snapshot: Snapshot) -> None:
         """Add this half to `snapshot`. Raise `TaskError` if a weight or an optimizer value is not finite."""
         self._parameter_hooks.check_hooks(self._task if self.name == "server" else None)
-        optimizer_state = self.optimizer.state_dict() if self.optimizer else {"state": {}}
+        window, optimizer_state = self._updated_window, dict[str, Any](state={})
+        if self.optimizer:
+            with (
+                replace_options(self.optimizer, window.final_options) if window else contextlib.nullcontext()
+            ):
+                optimizer_state = self.optimizer.state_dict()
         unfrozen = (parameter for parameter in self._initially_frozen.values() if parameter.requires_grad)
         tensors = [*self.parameters, *unfrozen, *tree_leaves(optimizer_state.get("state", optimizer_state))]
         # An attention mask has negative infinities, and a running minimum starts at positive infinity.
@@ -286,32 +347,43 @@ class ModelHalf:
             for name, buffer in self.model.named_buffers()
         ):
             raise DivergenceError(f"the {self.name}-side weights, buffers or optimizer state are not finite")
-        replacements = self._scheduler_aliases.list_replacements()
-        scheduler_state = self._scheduler_codec.save_state(replacements) if self._scheduler_codec else None
         tree = {
             **save_model_state(self.model),
             "optimizer": optimizer_state,
             "omitted_state": save_omitted_state(self.optimizer, self.model, optimizer_state),
             "group_names": list_group_names(self.optimizer, self.model),
             "frozen_names": [name for name, p in self.model.named_parameters() if not p.requires_grad],
-            "scheduler": scheduler_state,
-            "scheduler_aliases": self._scheduler_aliases.save_aliases(),
             "hook_changes": self._parameter_hooks.list_changes(),
-            "own_rate_changes": self._own_changes.changes,
             "total_steps": self._total_steps,
-            "scheduler_steps_left": self._scheduler_steps_left,
             "average": self.read_average(),
             "average_steps": self._average.step_count,
             **self.model_attributes.save_attributes(),
             **self.other_attributes.save_attributes(),
-            **(self.scheduler_attributes.save_attributes() if self.scheduler_attributes else {}),
+            **(window.scheduler_tree if window else self._save_scheduler()),
         }
         snapshot.add_tree(self.name, tree)
 
+    def _save_scheduler(self) -> dict[str, Any]:
+        return {
+            "scheduler": self._scheduler_codec.save_state() if self._scheduler_codec else None,
+            "scheduler_aliases": self._scheduler_aliases.save_aliases(),
+            "rate_changes": self.own_changes.changes,
+            "scheduler_steps_left": self._scheduler_steps_left,
+            **(self.scheduler_attributes.save_attributes() if self.scheduler_attributes else {}),
+        }
+
+    def describe_schedule(self) -> object:
+        """Return a value that is equal for two schedulers with equal states, functions' values and groups."""
+        groups = self.optimizer.param_groups if self.optimizer else []
+        options = [
+            {key: x for key, x in group.items() if key != "params" and is_plain_data(x)} for group in groups
+        ]
+        attributes = self.scheduler_attributes and self.scheduler_attributes.encode_values()
+        return try_encode([options, self._save_scheduler()["scheduler"]]), attributes
+
     def load_state(self, tree: dict[str, Any], rate_factor: float = 1.0) -> None:
         self._rate_factor = rate_factor
-        self._rate_scopes = RateScopes(self.optimizer, rate_factor)
-        self._own_changes = self._load_own_changes(tree)
+        self.own_changes = self._load_own_changes(tree)
         self.load_weights(tree)
         if "frozen_names" in tree:
             self._set_frozen_parameters(set(tree["frozen_names"]))
@@ -338,7 +410,7 @@ class ModelHalf:
         if tree.get("lost_steps"):  # In state format 2, a scheduler may lag.
             self.advance_scheduler(tree["lost_steps"] * self._scheduler_steps_left // self._total_steps)
         self.other_attributes.load_attributes(tree)
-        self._own_changes.record_rates()
+        self.own_changes.record_rates(self._scheduled_steps)
 
     @contextlib.contextmanager
     def preserve_replanned_schedule(self, tree: dict[str, Any]) -> Iterator[None]:
@@ -347,7 +419,7 @@ class ModelHalf:
             yield
             return
         groups = [dict(group) for group in self.optimizer.param_groups]
-        scheduler_state = self._scheduler_codec.save_state({}) if self._scheduler_codec else None
+        scheduler_state = self._scheduler_codec.save_state() if self._scheduler_codec else None
         aliases = dict.fromkeys(self._scheduler_aliases.save_aliases(), False)
         yield
         for group, values in zip(self.optimizer.param_groups, groups, strict=False):
@@ -357,7 +429,7 @@ class ModelHalf:
             self._scheduler_aliases.restore_aliases(aliases)
 
     def _load_own_changes(self, tree: dict[str, Any]) -> OwnRateChanges:
-        return OwnRateChanges(self.optimizer, self.scheduler, self._rate_factor, tree.get("own_rate_changes"))
+        return OwnRateChanges(self.optimizer, self.scheduler, self._rate_factor, decode_changes(tree))
 
     def begin_attempt(self, tree: dict[str, Any]) -> None:
         """Call this when the Task's own state is restored too."""
@@ -426,6 +498,8 @@ class SplitModel:
             "client", models[0], task, task.build_client_optimizer, device, models, queries
         )
         self.server = ModelHalf("server", models[1], task, task.build_optimizer, device, models, queries)
+        self.is_pipelined = False
+        """Whether server-side steps may run before the previous window's client-side update."""
         self._client_values = ReadValues({})
         self.weights_codec = WeightsCodec(self.client.model)
         variables = AttributeStore(
@@ -455,12 +529,36 @@ class SplitModel:
     def seed_private_generators(self, window: int) -> None:
         self._generators.seed_all(self._seed, "server window", window)
 
+    def schedule_client_update(self, window: int, step_count: int) -> None:
+        """Call this directly after the server-side steps of `window`."""
+        if self.is_pipelined:
+            with self.isolate_client_update(window):
+                self.client.schedule_window(step_count)
+
+    def list_plateau_schedulers(self) -> list[ReduceLROnPlateau]:
+        return [
+            value for value in tree_leaves(self.list_attributes()) if isinstance(value, ReduceLROnPlateau)
+        ]
+
+    @contextlib.contextmanager
+    def _watch_rates(self, rate_factor: float, code_name: str) -> Iterator[None]:
+        optimizers = [half.optimizer for half in (self.client, self.server) if half.optimizer]
+        with (
+            record_plateau_reductions([self.client.own_changes, self.server.own_changes]),
+            contextlib.nullcontext()
+            if rate_factor == 1
+            else keep_rates_scaled(optimizers, rate_factor, code_name),
+        ):
+            yield
+
     @contextlib.contextmanager
     def isolate_client_update(self, window: int) -> Iterator[None]:
         """The block runs between any two server-side steps, so it has random numbers of its own."""
         client = self.client
-        is_plain = not client.optimizer or (
-            client.has_plain_optimizer and not (client.scheduler_attributes or client.has_builder_hooks)
+        is_plain = (
+            self.is_pipelined
+            or not client.optimizer
+            or (client.has_plain_optimizer and not (client.scheduler_attributes or client.has_builder_hooks))
         )
         tracking = contextlib.nullcontext() if is_plain else self.task_state.track_client_changes()
         with tracking, preserve_generators(), self._generators.preserve_states():
@@ -484,6 +582,7 @@ class SplitModel:
         self.server.reset_optimizer(total_steps)
         for half in (self.client, self.server):
             half.watch_scheduler(store for _, store in self.stores)
+        self.is_pipelined = pipeline.pipeline_depth > 1 and self.client.has_independent_update
         self._find_generators()
 
     def _find_generators(self) -> None:
@@ -517,7 +616,7 @@ class SplitModel:
                 "clients receive only its state_dict; use that state only in the server model"
             )
         self.client.save_state(snapshot)
-        snapshot.add_tree("task_changes", self.task_state.save_client_changes())
+        snapshot.add_tree("task_changes", [] if self.is_pipelined else self.task_state.save_client_changes())
 
     def encode_state(self) -> memoryview:
         snapshot = Snapshot()
@@ -549,9 +648,13 @@ class SplitModel:
         trees: dict[str, Any],
         rate_factor: float = 1.0,
         replanned_steps: int | None = None,
-        previous_factor: float = 1.0,
+        previous_factor: float | None = None,
     ) -> None:
-        """With `replanned_steps`, new schedulers advance that far instead of loading the saved ones."""
+        """With `replanned_steps`, new schedulers advance that far instead of loading the saved ones.
+
+        `previous_factor` is the `--lr-factor` of the saved rates, if it is not `rate_factor`.
+        """
+        previous_factor = previous_factor or rate_factor
         self.remove_descriptors(trees)
         if replanned_steps is not None:  # That comes first, because a builder may set an attribute.
             trees = trees | {
@@ -564,8 +667,14 @@ class SplitModel:
         with self.server.preserve_replanned_schedule(trees["server"]):
             self.task_state.load_state(trees)
         self.client.load_state(trees["client"], rate_factor)
+        is_watched = rate_factor != 1 or self.list_plateau_schedulers()
         for half in (self.server, self.client):
-            half.advance_scheduler(trees[half.name].get("deferred_steps", 0))
+            half.watch_rates = (
+                functools.partial(self._watch_rates, rate_factor) if is_watched else contextlib.nullcontext
+            )
+            half.finish_rate_change(
+                trees[half.name], rate_factor / previous_factor if replanned_steps is None else 1
+            )
             half.begin_attempt(trees[half.name])
         for name, store in self.stores:
             store.begin_attempt(trees.get(name, {}))

@@ -1,16 +1,10 @@
-"""Records how the Task changes its rates between a scheduler's steps, as a `ReduceLROnPlateau` does.
+"""Records how the Task changes its rates between the steps of the scheduler that `build_scheduler` returns.
 
-A new scheduler advances without the training steps, so it gets the same changes before the same steps. Its
-own rule then keeps or overwrites them.
-
-- A reduction is repeated as a factor.
-- An increase reverses earlier reductions, and is otherwise a lower bound: the factor that lifts a decayed
-  rate to a minimum would multiply an undecayed one.
-- Changes in consecutive updates count as one, if they end rising, as a warm-up does, or have one factor
-  within the precision of the rates. Any others are a schedule that the Task assigns, such as a cooldown.
-  They are not repeated, because the Task assigns it again for the new horizon.
+For a new horizon, a new scheduler advances without the training steps, and gets the recorded changes before
+the same steps. Its own rule then keeps or overwrites them. `horizon_change.py` decides which changes it gets.
 """
 
+import contextlib
 import math
 import sys
 from collections.abc import Iterable, Iterator, Sequence
@@ -18,34 +12,39 @@ from typing import Any, NamedTuple
 
 import torch
 from torch.optim import Optimizer
+from torch.optim.lr_scheduler import ReduceLROnPlateau
+
+from gpsl.trainer.rate_factor import replace_method
 
 MAX_CHANGES_PER_RATE = 64
 """Beyond it, the two closest changes are merged, which is exact for a schedule that multiplies the rate."""
 
-_FLOAT64_ERROR = 5e-14
-"""It is relative. The factors of a linear cooldown over n steps differ by only 1 / n**2."""
 
-_Interval = Sequence[float]
+class Change(NamedTuple):
+    """Replaces a rate by `factor * rate + offset`, at the scheduler's step counts in `steps`."""
 
-
-class _Change(NamedTuple):
-    step: int
-    """The number of the scheduler's steps before the change."""
+    first_step: int
     factor: float
-    """The product over consecutive updates."""
-    previous_rate: float
-    rate: float
-    """The rates before and after the last of these updates, without `--lr-factor`."""
-    is_lower_bound: bool
-    decimal_unit: float
-    """The last decimal digit that any of the resulting rates uses. The Task may have rounded them to it."""
-    update_count: int = 1
-    factors: _Interval = (-math.inf, math.inf)
-    differences: _Interval = (-math.inf, math.inf)
-    """The constant factors, and the constant differences, that give every resulting rate after rounding."""
-    is_rising: bool = False
-    is_assigned_schedule: bool = False
-    is_of_last_update: bool = True
+    offset: float = 0.0
+    """It excludes `--lr-factor`."""
+    is_assigned: bool = True
+    """False for a reduction by `ReduceLROnPlateau`, which follows from the loss and not from the horizon."""
+    repetition_count: int = 1
+    step_interval: int = 1
+
+    @classmethod
+    def from_rates(cls, step: int, previous_rate: float, rate: float) -> "Change":
+        """A reduction is a factor. An increase is a value, because its factor is huge after a rate near 0."""
+        return cls(step, rate / previous_rate) if abs(rate) < abs(previous_rate) else cls(step, 0.0, rate)
+
+    @property
+    def steps(self) -> range:
+        end_step = self.first_step + self.repetition_count * self.step_interval
+        return range(self.first_step, end_step, self.step_interval)
+
+
+Changes = dict[str, list[Change]]
+"""By the name of the rate."""
 
 
 class OwnRateChanges:
@@ -54,48 +53,56 @@ class OwnRateChanges:
         optimizer: Optimizer | None,
         scheduler: object,
         rate_factor: float = 1.0,
-        saved: dict[str, list[Sequence[Any]]] | None = None,
+        changes: Changes | None = None,
     ) -> None:
         self._optimizer, self._scheduler, self._rate_factor = optimizer, scheduler, rate_factor
-        self.changes = {name: [_Change(*item) for item in items] for name, items in (saved or {}).items()}
-        self._scheduled_rates: dict[str, float] = {}
+        self.changes = changes or {}
+        self._expected_rates: dict[str, float] = {}
+        self._step = 0
 
-    def record_rates(self) -> None:
-        """Call this after the scheduler's steps, and after a restore."""
-        self._scheduled_rates = {name: float(owner[key]) for name, owner, key, _ in self._iterate_rates()}
+    def read_rates(self) -> dict[str, float]:
+        """Return them by name, without `--lr-factor`. A half without a scheduler has none."""
+        return {name: float(owner[key]) / scale for name, owner, key, scale in self._iterate_rates()}
 
-    def record_changes(self, step: int, follows_update: bool) -> None:
-        """Call this before the scheduler's next step. A client half has one update for each window."""
-        for name, owner, key, scale in self._iterate_rates():
-            rate = float(owner[key])
-            previous = self._scheduled_rates.get(name, rate)
-            if not math.isclose(rate, previous):
-                factor = rate / previous if previous else 1.0
-                error = _get_relative_error(owner[key])
-                unit = _find_decimal_unit(rate / scale, error)
-                change = _Change(
-                    step, factor, previous / scale, rate / scale, abs(rate) > abs(previous), unit
-                )
-                _append_change(self.changes.setdefault(name, []), change, error)
-            elif follows_update and (changes := self.changes.get(name)):
-                changes[-1] = changes[-1]._replace(is_of_last_update=False)
+    def record_rates(self, step: int) -> None:
+        """Call this after the scheduler has advanced to `step`, and after a restore."""
+        self._expected_rates, self._step = self.read_rates(), step
+
+    def record_assignments(self) -> None:
+        """Call this before the scheduler's next step."""
+        for name, rate in self.read_rates().items():
+            if not math.isclose(rate, expected_rate := self._expected_rates.get(name, rate)):
+                self._add_change(name, Change.from_rates(self._step, expected_rate, rate))
+
+    def record_reductions(self, previous_rates: dict[str, float]) -> None:
+        """Call this after a step of `ReduceLROnPlateau`, with the result of `read_rates` before it."""
+        for name, rate in self.read_rates().items():
+            if rate != previous_rates[name] and name in self._expected_rates:
+                factor = rate / previous_rates[name]
+                self._expected_rates[name] *= factor
+                self._add_change(name, Change(self._step, factor, is_assigned=False))
 
     def list_steps(self) -> list[int]:
-        return sorted({change.step for changes in self.changes.values() for change in changes})
+        return sorted({step for items in self.changes.values() for change in items for step in change.steps})
 
     def repeat_changes(self, step: int) -> None:
         for name, owner, key, scale in self._iterate_rates():
-            reduction = 1.0
             for change in self.changes.get(name, ()):
-                if change.is_assigned_schedule:
-                    continue
-                factor = min(change.factor, 1 / reduction)
-                reduction = reduction * factor if reduction * factor > 0 else 1.0
-                if change.step == step:
-                    rate = float(owner[key]) * factor
-                    if change.is_lower_bound:
-                        rate = max(rate, change.rate * scale)
+                if step in change.steps:
+                    rate = float(owner[key]) * change.factor + change.offset * scale
                     owner[key] = torch.full_like(owner[key], rate) if torch.is_tensor(owner[key]) else rate
+
+    def _add_change(self, name: str, change: Change) -> None:
+        changes = self.changes.setdefault(name, [])
+        if changes and (extended := _extend_change(changes[-1], change)):
+            changes[-1] = extended
+            return
+        if len(changes) >= MAX_CHANGES_PER_RATE:
+            index = min(
+                range(len(changes) - 1), key=lambda i: changes[i + 1].steps[-1] - changes[i].first_step
+            )
+            changes[index : index + 2] = [_merge_changes(*changes[index : index + 2])]
+        changes.append(change)
 
     def _iterate_rates(self) -> Iterator[tuple[str, Any, str | int, float]]:
         """Yield each rate's name, its container and key, and the `--lr-factor` that it includes."""
@@ -121,74 +128,52 @@ def _is_number(value: object) -> bool:
     return isinstance(value, int | float) or (torch.is_tensor(value) and value.numel() == 1)
 
 
-def _get_relative_error(rate: Any) -> float:
-    """Return a bound for the rounding of a multiplication, and of the scaling by `--lr-factor` around it."""
-    if torch.is_tensor(rate) and rate.is_floating_point():
-        return max(2 * torch.finfo(rate.dtype).eps, _FLOAT64_ERROR)
-    fits_float32 = (math.frexp(rate)[0] * 2**24).is_integer()  # So does the result of a tensor's `item`.
-    return 2 * torch.finfo(torch.float32).eps if fits_float32 else _FLOAT64_ERROR
+@contextlib.contextmanager
+def record_plateau_reductions(recorders: Sequence[OwnRateChanges]) -> Iterator[None]:
+    """Outside such a block, a reduction by `ReduceLROnPlateau` counts as an assignment."""
+    step = ReduceLROnPlateau.step
+
+    def run_step(*arguments: Any, **keywords: Any) -> None:
+        previous_rates = [recorder.read_rates() for recorder in recorders]
+        step(*arguments, **keywords)
+        for recorder, rates in zip(recorders, previous_rates, strict=True):
+            recorder.record_reductions(rates)
+
+    with replace_method(ReduceLROnPlateau, "step", run_step):
+        yield
 
 
-def _find_decimal_unit(rate: float, relative_error: float) -> float:
-    """Return the largest power of 10 of which `rate` is a multiple, within `relative_error`."""
-    unit = 1.0
-    while math.isfinite(rate) and unit and abs(math.remainder(rate, unit)) > abs(rate) * relative_error:
-        unit /= 10
-    return unit
+def decode_changes(tree: dict[str, Any], plateaus: Sequence[ReduceLROnPlateau] = ()) -> Changes:
+    """Return those in a half's `tree`.
+
+    Release 0.4.0 did not record a change's source. It counts as assigned unless one of `plateaus` gives it.
+    """
+    if "rate_changes" in tree:
+        return {name: [Change(*item) for item in items] for name, items in tree["rate_changes"].items()}
+
+    def is_assigned(previous_rate: float, rate: float) -> bool:
+        rates = (max(previous_rate * x.factor, min_rate) for x in plateaus for min_rate in x.min_lrs)
+        return not any(math.isclose(rate, reduced_rate) for reduced_rate in rates)
+
+    return {
+        name: [Change(item[0], item[1], 0.0, is_assigned(*item[2:4])) for item in items]
+        for name, items in tree.get("own_rate_changes", {}).items()
+    }
 
 
-def _append_change(changes: list[_Change], change: _Change, relative_error: float) -> None:
-    if changes and changes[-1].is_of_last_update:
-        if extended := _extend_change(changes[-1], change, relative_error):
-            changes[-1] = extended
-            return
-    elif changes and changes[-1].is_assigned_schedule:
-        changes.pop()
-    if len(changes) >= MAX_CHANGES_PER_RATE:
-        index = min(range(len(changes) - 1), key=lambda i: changes[i + 1].step - changes[i].step)
-        changes[index : index + 2] = [_merge_changes(*changes[index : index + 2])]
-    changes.append(change)
+def _extend_change(last: Change, change: Change) -> Change | None:
+    """Return `last` with one more repetition, if that is `change`."""
+    interval = change.first_step - last.steps[-1]
+    is_periodic = interval > 0 and (last.repetition_count == 1 or interval == last.step_interval)
+    is_equal = last.is_assigned == change.is_assigned and math.isclose(last.factor, change.factor)
+    if is_periodic and is_equal and not (last.offset or change.offset):
+        return last._replace(repetition_count=last.repetition_count + 1, step_interval=interval)
+    return None
 
 
-def _extend_change(last: _Change, change: _Change, relative_error: float) -> _Change | None:
-    """Return `last` with the next update's `change`, or None if that follows a warm-up or a decay."""
-    unit = min(last.decimal_unit, change.decimal_unit)
-    factors, differences = last.factors, last.differences
-    updates = [(change, last.rate)] + [(last, last.previous_rate)] * (last.update_count == 1)
-    for update, preceding_rate in updates:
-        error, previous = unit / 2 + abs(update.rate) * relative_error, update.previous_rate
-        factors = _narrow_interval(factors, update.factor, error / abs(previous) if previous else 0.0)
-        differences = _narrow_interval(differences, update.rate - preceding_rate, 2 * error)
-    update_count, has_one_factor = last.update_count + 1, factors[0] <= factors[1]
-    is_constant = math.isclose(change.rate, last.rate, rel_tol=relative_error)
-    is_rising = last.is_rising if is_constant else change.is_lower_bound and change.rate > last.rate
-    is_last_repeated = last.update_count > 1 and not last.is_assigned_schedule
-    if is_last_repeated and not (has_one_factor or (last.is_rising and is_rising)):
-        return None
-    # Rounded rates may fit both a factor and a difference, as 0.1, 0.09 and 0.08 do. They count as linear.
-    is_exact = math.isclose(last.rate, last.previous_rate * change.factor, rel_tol=2 * _FLOAT64_ERROR)
-    is_linear = differences[0] <= differences[1] and (last.is_assigned_schedule or not is_exact)
-    merged = _merge_changes(last, change)
-    is_exponential = has_one_factor and not is_linear and not factors[0] <= 1 <= factors[1]
-    if is_exponential and factors[0] > 0 and factors[1] < 1:
-        # The product includes the rounding of rates near 0, which the new horizon does not reach here.
-        merged = merged._replace(factor=(sum(factors) / 2) ** update_count, is_lower_bound=False)
-    return merged._replace(
-        decimal_unit=unit,
-        update_count=update_count,
-        factors=factors,
-        differences=differences,
-        is_rising=is_rising,
-        is_assigned_schedule=not (is_rising or is_exponential),
-    )
-
-
-def _narrow_interval(interval: _Interval, center: float, radius: float) -> _Interval:
-    return max(interval[0], center - radius), min(interval[1], center + radius)
-
-
-def _merge_changes(first: _Change, second: _Change) -> _Change:
-    return second._replace(
-        factor=min(first.factor * second.factor, sys.float_info.max),
-        is_lower_bound=first.is_lower_bound or second.is_lower_bound,
-    )
+def _merge_changes(first: Change, second: Change) -> Change:
+    factor, offset = 1.0, 0.0
+    for change in [first] * first.repetition_count + [second] * second.repetition_count:
+        factor = min(factor * change.factor, sys.float_info.max)
+        offset = offset * change.factor + change.offset
+    return Change(second.steps[-1], factor, offset, first.is_assigned or second.is_assigned)

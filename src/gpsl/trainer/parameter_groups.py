@@ -100,12 +100,3 @@ def add_unfrozen_parameters(
             )
         for index in indices[parameter][:1]:
             optimizer.param_groups[index]["params"].append(parameter)
-
-
-def describe_groups(optimizer: Optimizer | None) -> dict[str, Any]:
-    """Return a description that changes with each group's members and options, by `param_groups` path."""
-    return {
-        f"param_groups[{index}][{key!r}]": tuple(map(id, value)) if key == "params" else repr(value)
-        for index, group in enumerate(optimizer.param_groups if optimizer else ())
-        for key, value in group.items()
-    }

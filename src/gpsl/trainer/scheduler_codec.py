@@ -7,7 +7,7 @@ put at the same paths. So a step that adds, removes or replaces one is refused b
 import enum
 import types
 from collections import Counter, OrderedDict, defaultdict, deque
-from collections.abc import Mapping, Set
+from collections.abc import Set
 from pathlib import PurePath
 from typing import Any
 
@@ -48,9 +48,8 @@ class SchedulerCodec:
             if id(items[0]) not in self._shared_ids
         }
 
-    def save_state(self, replacements: Mapping[int, object]) -> Any:
-        """`replacements` has the values to save in place of others, by the id of those."""
-        state, objects = self._encode_state(replacements)
+    def save_state(self) -> Any:
+        state, objects = self._encode_state()
         for path in _list_changed_paths(self._built_objects, objects):
             # An `AttributeStore` checks a `LambdaLR`'s functions, whose count follows the groups.
             if "lr_lambdas" not in path and list_declared_names(self._task).isdisjoint(path):
@@ -71,23 +70,20 @@ class SchedulerCodec:
             else:
                 self._built_objects.pop(path, None)
 
-    def _encode_state(self, replacements: Mapping[int, object] | None = None) -> tuple[Any, _Objects]:
-        encoder = _Encoder(self._scheduler, self._shared_ids, replacements or {})
+    def _encode_state(self) -> tuple[Any, _Objects]:
+        encoder = _Encoder(self._scheduler, self._shared_ids)
         return encoder.encode_value(self._scheduler.state_dict(), ()), encoder.objects
 
 
 class _Encoder:
-    def __init__(
-        self, scheduler: LRScheduler, shared_ids: Set[int], replacements: Mapping[int, object]
-    ) -> None:
+    def __init__(self, scheduler: LRScheduler, shared_ids: Set[int]) -> None:
         self.objects: _Objects = {}
-        self._shared_ids, self._replacements = shared_ids, replacements
+        self._shared_ids = shared_ids
         self._visited: dict[int, tuple[_Path, object]] = {id(scheduler): ((), scheduler)}
 
     def encode_value(self, value: Any, path: _Path) -> Any:
         if type(value) in _SCALAR_TYPES:
             return value
-        value = self._replacements.get(id(value), value)
         if isinstance(value, enum.Enum) and value.name in type(value).__members__:
             self.objects[path] = (type(value), "member")
             return {_OBJECT_KEY: value.name}

@@ -49,7 +49,6 @@ class ServerTrainer:
         self, model: SplitModel, training: TrainingSettings, layout: Layout, device: torch.device
     ) -> None:
         self._server = server = model.server
-        self._client = model.client
         self._parameters = list(server.model.parameters())
         """Includes the frozen ones, which a step may unfreeze."""
         self._compute_loss = model.task.compute_loss
@@ -125,11 +124,7 @@ class ServerTrainer:
                 yield
             rows = transfers.read_activations(step)
             seed_torch(device, first_seed + step)
-            with (
-                transfers.overlap_pass(step),
-                self._server.remove_rate_factor(),
-                self._client.remove_rate_factor(),
-            ):
+            with transfers.overlap_pass(step), self._server.watch_rates("compute_loss or the server model"):
                 labels = batches.read_labels(step)
                 if measures_curvature and batches.needs_gradients and step == batches.step_count - 1:
                     losses[step], input_gradient = self._run_eager_pass(
@@ -207,7 +202,7 @@ class ServerTrainer:
                     parameter.grad = parameter.grad.clone()
             with server.wrap_optimizer_step():
                 step_optimizer(server.optimizer)
-        server.advance_scheduler(1, follows_update=True)
+        server.advance_scheduler(1)
 
 
 def _read_losses(losses: torch.Tensor, completed_steps: int) -> list[float]:

@@ -160,6 +160,7 @@ class TaskCheck:
                 with server.wrap_optimizer_step():
                     step_optimizer(server.optimizer)  # It may choose a kernel that rounds differently.
             server.advance_scheduler(1)
+            model.schedule_client_update(step, 1)
             losses[f"the loss of step {step + 1}"] = torch.tensor(loss.item())
             if step == STEPS_BEFORE_RESTORE - 1:
                 model.save_server_state(snapshot)
@@ -184,9 +185,10 @@ class TaskCheck:
                 step, step, *self._select_rows(step, row_count), lambda gradients: None
             )
             results[f"the loss of step {step + 1}"] = torch.tensor(loss)
-            if pipeline.pipeline_depth == 1:
+            model.schedule_client_update(step, 1)
+            if not model.is_pipelined:
                 self._step_client_half(model, step)
-        for step in range(STEPS_BEFORE_RESTORE, STEP_COUNT) if pipeline.pipeline_depth > 1 else ():
+        for step in range(STEPS_BEFORE_RESTORE, STEP_COUNT) if model.is_pipelined else ():
             self._step_client_half(model, step)
         return results | _copy_weights(model)
 
@@ -197,10 +199,10 @@ class TaskCheck:
         with model.isolate_client_update(step):
             for parameter in model.client.parameters:
                 parameter.grad = _CLIENT_GRADIENT_SCALE * torch.randn_like(parameter)
+        with model.isolate_client_update(step), model.client.apply_window_rates(1):
             model.client.clip_gradients()
             with model.client.wrap_optimizer_step():
                 optimizer.step()
-            model.client.advance_scheduler(1)
 
     def _select_rows(self, step: int, row_count: int) -> tuple[memoryview, memoryview]:
         """Return the activations and labels of `step`. Steps differ as far as the window has rows."""

@@ -102,12 +102,16 @@ class _KernelRecorder(TorchFunctionMode):
 
 def is_unmodified(optimizer: Optimizer) -> bool:
     """A subclass, a hook or a replaced `step` could change the tensors after `_can_fuse_group`."""
+    return type(optimizer) in (Adam, AdamW, SGD) and not has_modified_step(optimizer)
+
+
+def has_modified_step(optimizer: Optimizer) -> bool:
+    """Return whether `optimizer.step` has a hook, or is not the method of its class."""
     module = sys.modules[Optimizer.__module__]
     # A scheduler wraps `step`, only to warn about the order of the calls.
     wrapper = vars(optimizer).get("step")
-    return (
-        type(optimizer) in (Adam, AdamW, SGD)
-        and (wrapper is None or getattr(wrapper, "__wrapped__", None) is type(optimizer).step)
+    return not (
+        (wrapper is None or getattr(wrapper, "__wrapped__", None) is type(optimizer).step)
         and (wrapper is None or hasattr(wrapper, "_wrapped_by_lr_sched"))
         and not (optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks)
         and not (module._global_optimizer_pre_hooks or module._global_optimizer_post_hooks)
