@@ -116,6 +116,8 @@ class _RunReplay:
             case commands.RevokeClient():
                 self._expected_members.discard(command.client)
             case commands.RecordBuild():
+                if self._early_stopping and self.history.builds:
+                    self._early_stopping.record_build(command.build, self.history.builds[-1].build)
                 self.history.builds.append(command)
             case commands.RecordActivity():
                 commands.add_activities(self.history.activities, command.activities.items())

@@ -63,15 +63,36 @@ def show_metrics(
         print_lines(*_format_evaluation(evaluation, names))
 
 
-def fetch_evaluations(operator: "Operator", run_id: bytes) -> "list[RecordEvaluation]":
-    """Return a run's evaluations from the ledger, oldest first. The replicated state has only the last."""
+def fetch_evaluations(
+    operator: "Operator", run_id: bytes, is_single_code: bool = False
+) -> "list[RecordEvaluation]":
+    """Return a run's evaluations from the ledger, oldest first. The replicated state has only the last.
+
+    `is_single_code` omits those before the last change of the Task's code that an evaluation has followed.
+    """
     from gpsl.audit.history import extract_run
     from gpsl.audit.result import Findings
-    from gpsl.ledger.commands import RecordEvaluation
+    from gpsl.ledger.commands import RecordBuild, RecordEvaluation
     from gpsl.processes import run_event_loop
 
     log = extract_run(run_event_loop(operator.read_ledger()), run_id.hex(), Findings())
-    return [logged.command for logged in log.commands if isinstance(logged.command, RecordEvaluation)]
+    groups: list[list[RecordEvaluation]] = [[]]
+    build = None
+    for command in (logged.command for logged in log.commands):
+        if isinstance(command, RecordEvaluation):
+            groups[-1].append(command)
+        elif isinstance(command, RecordBuild) and is_single_code:
+            if build and not command.build.has_same_code(build):
+                groups.append([])
+            build = command.build
+    *earlier_groups, evaluations = list(filter(None, groups)) or groups[:1]
+    if earlier_groups:
+        step = earlier_groups[-1][-1].step
+        print_lines(
+            f"Skipped, because earlier Task code computed them: the results up to step {step:,}",
+            to_stderr=True,
+        )
+    return evaluations
 
 
 def _build_document(run_id: bytes, evaluation: "RecordEvaluation", names: list[str]) -> dict[str, object]:

@@ -4,7 +4,7 @@ from typing import Self
 
 import msgspec
 
-from gpsl.ledger.commands import RecordEvaluation
+from gpsl.ledger.commands import Build, RecordEvaluation
 from gpsl.ledger.metric_goal import MetricGoal
 from gpsl.ledger.ranking import Ranking
 from gpsl.settings import TrainingSettings
@@ -20,6 +20,10 @@ class EarlyStopping(msgspec.Struct):
     restart_step: int = 0
     """The step of the last continuation. Its evaluation may commit before or after the continuation."""
     ranking: Ranking | None = None
+    has_new_code: bool = False
+    """Whether the Task's code has changed since the last evaluation. The next one starts a new ranking."""
+    earlier_best_steps: list[int] = []
+    """The best step under each earlier code. Their checkpoints are kept."""
 
     @classmethod
     def from_settings(cls, training: TrainingSettings) -> Self | None:
@@ -33,6 +37,11 @@ class EarlyStopping(msgspec.Struct):
     def restart_count(self, step: int) -> None:
         self.unimproved_count, self.restart_step = 0, step
 
+    def record_build(self, build: Build, previous_build: Build | None) -> None:
+        """Other code may define the metric differently. Before format 6, its results were ranked together."""
+        if previous_build and build.former_task_digest is not None:
+            self.has_new_code |= not build.has_same_code(previous_build)
+
     def add_evaluation(self, evaluation: RecordEvaluation) -> str:
         """Return why `evaluation` cannot be used, or an empty string.
 
@@ -40,6 +49,10 @@ class EarlyStopping(msgspec.Struct):
         """
         if evaluation.is_partial:
             return ""
+        if self.has_new_code and self.best_step is not None:
+            self.earlier_best_steps.append(self.best_step)
+            self.best_evaluation, self.best_step, self.ranking, self.unimproved_count = None, None, None, 0
+        self.has_new_code = False
         goal = MetricGoal.parse(self.metric)
         has_score, best = goal.get_score(evaluation) is not None, self.best_evaluation
         if not has_score and goal.name not in evaluation.non_finite_metrics:
@@ -55,7 +68,8 @@ class EarlyStopping(msgspec.Struct):
 
     def may_be_best(self, step: int) -> bool:
         """An earlier best result counts until one on the same samples is better."""
-        return step in self.ranking.best_steps if self.ranking else step == self.best_step
+        best_steps = self.ranking.best_steps if self.ranking else [self.best_step]
+        return step in best_steps or step in self.earlier_best_steps
 
     def _rank_evaluation(self, evaluation: RecordEvaluation, goal: MetricGoal) -> bool:
         """Return whether `evaluation` is the new best one, by the rule of the format that stored it."""

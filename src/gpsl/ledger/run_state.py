@@ -372,6 +372,8 @@ class RunState(msgspec.Struct):
             case commands.PauseRun():
                 self._set_pause_step(command.step, command.error)
             case commands.RecordBuild():
+                if self.early_stopping:
+                    self.early_stopping.record_build(command.build, self.build)
                 self.build = command.build
             case commands.RecordActivity():
                 commands.add_activities(self.activities, command.activities.items())

@@ -35,6 +35,11 @@ class BuiltValues(NamedTuple):
     """They omit the `state_dict`s, which outlast a code change as in a PyTorch checkpoint."""
 
 
+def read_built_values(trees: dict[str, Any]) -> BuiltValues:
+    """They are empty in a state from before release 0.4.0."""
+    return BuiltValues(*trees.get("built_values", ("", b"")))
+
+
 def hash_built_values(model: SplitModel, values: _Values | None = None) -> BuiltValues:
     """Without `values`, `model` must be as its builders have left it."""
     items = (_list_values(model) if values is None else values).items()
@@ -46,9 +51,11 @@ def replace_built_values(
     model: SplitModel, trees: dict[str, Any], settings: RunSettings, plan: RunPlan
 ) -> None:
     """Change `trees` in place, before `model` restores them."""
-    change, saved = plan.rate_change, BuiltValues(*trees.get("built_values", ("", b"")))
+    change, saved = plan.rate_change, read_built_values(trees)
     has_other_code = not _get_code(model).has_digest(saved.code_digest)
     if not (change or has_other_code):
+        if saved.code_digest:  # It may be the `former_digest`.
+            trees["built_values"] = saved._replace(code_digest=_get_code(model).digest)
         return
 
     values, previous_values, repeated_values = (
