@@ -1,0 +1,67 @@
+"""Refuses a dataset method that changes a value which the Task's server side reads.
+
+A replica has its own instance of the Task and calls no dataset method, so it would train without the change.
+"""
+
+import contextlib
+from collections.abc import Iterator
+from importlib import import_module
+
+from gpsl.errors import TaskRuleError
+from gpsl.model.randomness import save_generators
+from gpsl.model.task import Task
+from gpsl.model.task_modules import TASK_MODULES
+from gpsl.model.value_snapshot import ValueSnapshot
+
+_DATASET_METHODS = ("load_dataset", "load_validation_dataset", "get_sample_ids")
+_SERVER_METHODS = [
+    name for name, value in vars(Task).items() if callable(value) and name not in _DATASET_METHODS
+]
+
+
+class ServerValueGuard:
+    def __init__(self, task: Task) -> None:
+        self._task = task
+        self._module_names = {
+            *(file.module_name for file in TASK_MODULES.get_code(task.training_settings.task).files),
+            *(cls.__module__ for cls in type(task).__mro__ if cls not in Task.__mro__),
+        }
+        self._prepared_methods: set[str] = set()
+        self._violation = ""
+        """A repeated call may assign the same value again, so the first violation stays in effect."""
+
+    @contextlib.contextmanager
+    def forbid_changes(self, method_name: str) -> Iterator[None]:
+        """Raise `TaskRuleError` if the block, which calls the dataset method `method_name`, changes one."""
+        self.check_violation()
+        if method_name not in self._prepared_methods:
+            self._prepared_methods.add(method_name)
+            self._fill_shared_caches(method_name)
+        earlier = self._take_snapshot()
+        try:
+            yield
+        finally:
+            if expressions := self._take_snapshot().list_changes(earlier):
+                self._violation = (
+                    f"{method_name} changed {', '.join(expressions)}, which the Task's builders, loss or "
+                    f"metrics read. The replicas never call {method_name}, so they would train without that "
+                    "change; set the value in __init__, for example from the [task] table"
+                )
+            self.check_violation()
+
+    def check_violation(self) -> None:
+        if self._violation:
+            raise TaskRuleError(self._violation)
+
+    def _take_snapshot(self) -> ValueSnapshot:
+        return ValueSnapshot(self._task, _SERVER_METHODS, self._module_names)
+
+    def _fill_shared_caches(self, method_name: str) -> None:
+        """Import the method's modules, and call the getters that both sides use, as a replica does too."""
+        restore_generators = save_generators()
+        getters = ValueSnapshot(self._task, [method_name], self._module_names, import_module).getters
+        for key, getter in self._take_snapshot().getters.items():
+            if key in getters:
+                with contextlib.suppress(Exception):  # The method reports it.
+                    getter()
+        restore_generators()

@@ -1,0 +1,107 @@
+"""Lists the expressions that a function's bytecode reads, such as `self.config["weights"]`."""
+
+import dis
+import functools
+import types
+from collections.abc import Iterator
+from typing import Literal, NamedTuple
+
+_LOCAL_LOADS = ("LOAD_FAST", "LOAD_DEREF", "STORE_FAST_LOAD_FAST")
+_ATTRIBUTE_LOADS = ("LOAD_ATTR", "LOAD_METHOD", "IMPORT_FROM")
+_CONSTANT_LOADS = ("LOAD_CONST", "LOAD_SMALL_INT")
+
+
+class Access(NamedTuple):
+    kind: Literal["attribute", "method", "item"]
+    key: str | int
+
+    def __str__(self) -> str:
+        return f"[{self.key!r}]" if self.kind == "item" else f".{self.key}"
+
+
+class AccessPath(NamedTuple):
+    scope: Literal["local", "global", "unknown"]
+    """A local variable may be a parameter or a free variable. The result of a call has the unknown scope."""
+    variable: str
+    accesses: tuple[Access, ...] = ()
+
+
+@functools.lru_cache(4096)
+def list_access_paths(code: types.CodeType) -> list[AccessPath]:
+    """Include those of nested functions, whose own variables have the unknown scope."""
+    paths = list(_iterate_access_paths(code))
+    for nested in code.co_consts:
+        for path in list_access_paths(nested) if isinstance(nested, types.CodeType) else ():
+            is_own = path.scope == "local" and path.variable not in nested.co_freevars
+            paths.append(path._replace(scope="unknown") if is_own else path)
+    return list(dict.fromkeys(paths))
+
+
+@functools.lru_cache(4096)
+def list_imported_modules(code: types.CodeType) -> list[str]:
+    """Return the names that may be modules in the import statements. A relative one has leading dots."""
+    instructions, names = _list_instructions(code), []
+    for index, instruction in enumerate(instructions):
+        if instruction.opname == "IMPORT_NAME":
+            name = "." * instructions[index - 2].argval + instruction.argval
+            members = instructions[index - 1].argval or ()
+            names += [name, *(f"{name.removesuffix('.')}.{member}" for member in members)]
+    for nested in code.co_consts:
+        names += list_imported_modules(nested) if isinstance(nested, types.CodeType) else ()
+    return names
+
+
+@functools.lru_cache(4096)
+def has_assignment(code: types.CodeType) -> bool:
+    """Return whether a function other than a constructor assigns an attribute, an item or a global."""
+    names = {instruction.opname for instruction in dis.get_instructions(code)}
+    return not (
+        code.co_name.startswith("__") or names.isdisjoint({"STORE_ATTR", "STORE_SUBSCR", "STORE_GLOBAL"})
+    )
+
+
+def _iterate_access_paths(code: types.CodeType) -> Iterator[AccessPath]:
+    instructions, index = _list_instructions(code), 0
+    while index < len(instructions):
+        instruction, path = instructions[index], AccessPath("unknown", "")
+        if instruction.opname in ("LOAD_GLOBAL", "LOAD_NAME"):
+            path = AccessPath("global", instruction.argval)
+        elif instruction.opname.startswith(_LOCAL_LOADS):
+            # From Python 3.13 on, one instruction may load two variables.
+            *others, last = (
+                instruction.argval if isinstance(instruction.argval, tuple) else [instruction.argval]
+            )
+            yield from (AccessPath("local", name) for name in others)
+            path = AccessPath("local", last)
+        index += 1
+        while access := _parse_access(instructions[index : index + 4]):
+            path = path._replace(accesses=(*path.accesses, access))
+            index += 2 if access.kind == "item" else 1
+        following = [instruction.opname for instruction in instructions[index : index + 2]]
+        if following[:1] != ["STORE_ATTR"] and following != ["LOAD_CONST", "STORE_SUBSCR"]:
+            yield path
+
+
+def _parse_access(instructions: list[dis.Instruction]) -> Access | None:
+    """`x.get("key")` counts as `x["key"]`."""
+    if len(instructions) < 2:
+        return None
+    first, second, *following = instructions
+    if first.opname in _ATTRIBUTE_LOADS:
+        is_constant_call = second.opname == "LOAD_CONST" and any(
+            "CALL" in other.opname for other in following
+        )
+        if first.argval == "get" and is_constant_call and isinstance(second.argval, str):
+            return Access("item", second.argval)
+        return Access(
+            "method" if first.opname == "LOAD_METHOD" or "NULL" in first.argrepr else "attribute",
+            first.argval,
+        )
+    is_subscript = second.opname == "BINARY_SUBSCR" or (second.opname, second.argrepr) == ("BINARY_OP", "[]")
+    if first.opname in _CONSTANT_LOADS and is_subscript and isinstance(first.argval, str | int):
+        return Access("item", first.argval)
+    return None
+
+
+def _list_instructions(code: types.CodeType) -> list[dis.Instruction]:
+    return [instruction for instruction in dis.get_instructions(code) if instruction.opname != "EXTENDED_ARG"]
