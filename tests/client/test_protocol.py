@@ -49,6 +49,9 @@ class Client:
     def open_worker(self, announcement):
         return self.worker
 
+    def get_task_files(self):
+        return {}
+
     def report_failure(self, error):
         self.failures.append(error)
 

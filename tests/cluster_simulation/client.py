@@ -149,6 +149,9 @@ class ClientProcess:
             self.schedule(self._random() * MAX_JOB_DELAY, self._run_job)
         heapq.heappush(self._jobs, (priority, next(self._job_numbers), job))
 
+    def get_task_files(self):
+        return {}
+
     def open_worker(self, announcement):
         self._client.check_writable()
         return HashWorker(self._client, announcement)

@@ -119,12 +119,13 @@ def test_other_protocol_version_is_refused_before_any_announcement(gateway, even
 @pytest.mark.parametrize(
     ("join", "cause"),
     [
+        (build_join(task_files={"labels.py": bytes(32)}), "labels.py is extra"),
         (build_join(fingerprint=b"x" * 32), "different client model"),
         (build_join(LINK_COUNT + 1), "commits that the leader does not have"),
         (build_join(LINK_COUNT, fork_index=2), "commits that the leader does not have"),
         (build_join(2, fork_index=0), "commits that the leader does not have"),
     ],
-    ids=["fingerprint", "longer_chain", "forked_chain", "shorter_forked_chain"],
+    ids=["task_code", "fingerprint", "longer_chain", "forked_chain", "shorter_forked_chain"],
 )
 def test_mismatched_join_is_refused_and_reported(gateway, events, join, cause):
     channel = connect_client(gateway, join)

@@ -149,7 +149,7 @@ class _SingleRunRunner(_LoggingRunner):
             return f"run {announcement.run_id.hex()} has started"
         if self._import_error:
             return "the import of the Task has failed" if time.monotonic() >= self._import_retry_at else ""
-        if announcement.task_digest != self._served_digest and TASK_MODULES.unload_changed_modules():
+        if announcement.task_digest != self._served_digest and TASK_MODULES.has_changed_files():
             return "the Task's files have changed"
         return ""
 

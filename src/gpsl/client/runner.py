@@ -32,11 +32,14 @@ from gpsl.client.worker import ClientWorker
 from gpsl.consensus.replica_set import ReplicaSet
 from gpsl.deployment.revocation_file import RevocationFile
 from gpsl.errors import ConfigurationError, GpslError
+from gpsl.model.loading import import_task_class
 from gpsl.model.task import ClientContext
+from gpsl.model.task_modules import TASK_MODULES
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol.masking import GradientMasker
 from gpsl.sampling.permutation import INDEX_DTYPE
 from gpsl.settings import ClusterSettings
+from gpsl.source_code import describe_code_difference
 from gpsl.transport.compression import CpuBudget, FrameCodec
 from gpsl.transport.connection import Connection
 from gpsl.transport.dialing import Connector
@@ -76,6 +79,7 @@ class ComputeResources:
 
     def get_engine(self, announcement: wire.Announcement) -> ClientEngine:
         if self._engine is None or self._engine[0] != announcement.task_key:
+            _check_task_code(announcement)
             engine = ClientEngine(announcement.settings, self._device, PassCache(self._has_own_host))
             self._engine = announcement.task_key, engine
         return self._engine[1]
@@ -272,6 +276,9 @@ class ClientRunner:
         self._worker = worker
         return cast(Worker, TaskScopeProxy(worker, self._directory))
 
+    def get_task_files(self) -> dict[str, bytes]:
+        return TASK_MODULES.get_code(self._config.task_name).file_digests
+
     def report_failure(self, error: Exception) -> None:
         if str(error) not in self._recent_failures:
             self._recent_failures.append(str(error))
@@ -379,6 +386,15 @@ class ClientRunner:
                 link.connection.abort()
             link.connection.send(wire.Heartbeat())
         self.protocol.handle_heartbeat_timer()
+
+
+def _check_task_code(announcement: wire.Announcement) -> None:
+    """The gateway checks each `Join`. Other code might fail before that, with an error that names no file."""
+    task_name = announcement.settings.training.task
+    import_task_class(task_name)
+    digests = TASK_MODULES.get_code(task_name).file_digests
+    if difference := describe_code_difference(digests, announcement.task_files):
+        raise ConfigurationError(difference)
 
 
 _jitter = random.Random()

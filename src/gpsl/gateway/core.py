@@ -27,6 +27,7 @@ from gpsl.protocol import gateway_messages as local
 from gpsl.protocol import operator_messages
 from gpsl.protocol.signed_revocations import RevocationSigner
 from gpsl.release import describe_mismatch
+from gpsl.source_code import describe_code_difference
 from gpsl.transport.arena import SharedMemory
 from gpsl.transport.key_agreement import MaskingKey
 from gpsl.transport.tls import Identity
@@ -301,6 +302,7 @@ class Gateway:
                     peer.client,
                     self._chain.link_count,
                     task_digest=leadership.task_digest,
+                    task_files=leadership.task_files,
                     previous_run_id=leadership.previous_run_id,
                 )
             )
@@ -314,7 +316,9 @@ class Gateway:
             return
         previous = self._sessions.get(client)
         masking_key = msgspec.structs.replace(join.masking_key, certificate=peer.certificate)
-        if join.fingerprint != leadership.fingerprint:
+        if difference := describe_code_difference(join.task_files, leadership.task_files):
+            self._refuse_peer(peer, difference)
+        elif join.fingerprint != leadership.fingerprint:
             self._refuse_peer(
                 peer, "the client's Task builds a different client model than the coordinator's"
             )

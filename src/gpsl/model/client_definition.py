@@ -1,4 +1,7 @@
-"""Hashes what decides a client half's function, besides the weights that the leader sends."""
+"""Hashes what decides a client half's function, besides the Task's code and the leader's weights.
+
+Equal code can build other layers from an environment variable, a data file or another version of a library.
+"""
 
 import hashlib
 import inspect
@@ -7,10 +10,8 @@ from collections.abc import Iterator
 import torch
 
 from gpsl.model.loading import compute_fingerprint
-from gpsl.model.model_part import list_model_parts
 from gpsl.model.object_kinds import is_user_module
 from gpsl.model.task import Task
-from gpsl.source_code import remove_comments
 
 _LAYER_ARGUMENTS = (
     *(
@@ -41,13 +42,11 @@ _LAYER_ARGUMENTS = (
 
 
 def compute_definition_digest(task: Task, client_model: torch.nn.Module) -> bytes:
-    """Extend the fingerprint by the layers' arguments, the user's `forward` methods and constant buffers."""
-    unsplit_models = [part.cut.model for part in list_model_parts(client_model).values()]
+    """Extend the fingerprint by the layers' arguments and constant buffers."""
     stored_names = client_model.state_dict().keys()
     definition = (
         compute_fingerprint(task.training_settings.task, client_model),
         [list(_iterate_arguments(module, task)) for module in client_model.modules()],
-        [_read_forward(module, task) for module in (*client_model.modules(), *unsplit_models)],
         [
             (name, _summarize_buffer(buffer))
             for name, buffer in client_model.named_buffers()
@@ -69,16 +68,6 @@ def _iterate_arguments(module: torch.nn.Module, task: Task) -> Iterator[tuple[st
         items = value if isinstance(value, tuple | list) else [value]
         if items and not name.startswith("_") and all(type(item) in types for item in items):
             yield name, value
-
-
-def _read_forward(module: torch.nn.Module, task: Task) -> list[bytes]:
-    forward = inspect.getattr_static(type(module), "forward")
-    if not (inspect.isfunction(forward) and is_user_module(forward.__module__ or "", type(task))):
-        return []
-    try:
-        return remove_comments(inspect.getsource(forward).encode()).split()
-    except OSError:
-        return []
 
 
 def _summarize_buffer(buffer: torch.Tensor) -> str:

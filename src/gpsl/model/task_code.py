@@ -79,7 +79,7 @@ def read_task_code(task_module_name: str, executed_files: list[SourceFile]) -> T
             visited_names.add(name)
             add_module(name.rpartition(".")[0])
             if (spec := _find_spec(name)) and is_task_file(name, spec.origin or "", task_module_name):
-                files.extend(filter(None, [read_source_file(name, spec)]))
+                files.extend(filter(None, [_read_source_file(name, spec)]))
 
     add_module(task_module_name)
     for file in files:
@@ -88,7 +88,7 @@ def read_task_code(task_module_name: str, executed_files: list[SourceFile]) -> T
     return TaskCode(sorted(set(files)), _compute_former_digest(task_module_name, executed_files))
 
 
-def read_source_file(module_name: str, spec: ModuleSpec) -> SourceFile | None:
+def _read_source_file(module_name: str, spec: ModuleSpec) -> SourceFile | None:
     """Return None if the file cannot be read. The loader of `spec` also reads from a zip archive."""
     loader: Any = spec.loader
     path = Path(spec.origin or "")

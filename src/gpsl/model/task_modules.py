@@ -13,7 +13,6 @@ from pathlib import Path
 from types import CodeType, ModuleType
 
 from gpsl.errors import TaskRuleError
-from gpsl.model.hidden_state import clear_source_cache
 from gpsl.model.task_code import SourceFile, TaskCode, is_task_file, read_task_code
 from gpsl.settings import split_task_name
 
@@ -64,18 +63,6 @@ class TaskModules:
         except OSError:
             return True
         return read_task_code(self._module_name, files).digest != self._codes[self._module_name].digest
-
-    def unload_changed_modules(self) -> bool:
-        if has_changed := self.has_changed_files():
-            self.unload_modules()
-        return has_changed
-
-    def unload_modules(self) -> None:
-        for file in self._executed_files:
-            sys.modules.pop(file.module_name, None)
-        self._module_name, self._files, self._executed_files = "", {}, []
-        importlib.invalidate_caches()
-        clear_source_cache()
 
     def _compile_module(self, loader: SourceFileLoader, module_name: str) -> CodeType | None:
         path = Path(loader.path).absolute()
