@@ -30,7 +30,7 @@ def test_corrected_unit_of_a_skewed_column_is_accepted(tmp_path, has_ids):
     [allocation] = build_allocations(worker.take_inventory(wire.InventoryRequest(1, 0, None, [])))
     worker = start_worker(tmp_path, load_dataset=lambda _: SkewedSamples(has_ids, 1))
     worker.check_allocation(allocation)
-    assert worker._epochs[0].allocation == allocation
+    assert worker._epochs.data_by_epoch[0].allocation == allocation
 
 
 @pytest.mark.parametrize("prefix", ["", "row-"])

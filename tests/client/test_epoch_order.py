@@ -9,13 +9,14 @@ import pytest
 import torch
 from torch.utils.data import ConcatDataset, Subset, TensorDataset
 
-from gpsl.client.row_mapping import copy_wrappers, record_order
-from gpsl.errors import DataError
+from gpsl.client.dataset_layers import copy_wrappers
+from gpsl.client.sample_list import SampleListChangedError
 from tests.client.test_sample_identity import (
     IMAGE_SIZE,
     NumberedSamples,
     SharedRows,
     open_epoch,
+    read_boundary_tail,
     request_rows,
 )
 from tests.client.test_worker import run_validation, start_worker
@@ -26,7 +27,7 @@ def build_rows(row_count):
 
 
 def read_epoch(worker, allocation):
-    loader = worker._open_allocation(allocation).loader
+    loader = worker._epochs.select_epoch(worker._epochs.open_allocation(allocation)).loader
     inputs, labels = loader.load_rows(np.arange(allocation.sample_count), "test")
     return list(zip(inputs[:, 0].tolist(), labels.tolist(), strict=True))
 
@@ -86,15 +87,13 @@ def test_shuffled_columns_keep_their_order_and_labels(tmp_path, build_dataset):
         return build_dataset(*columns)
 
     worker = start_worker(tmp_path, epochs=2, load_dataset=load_dataset)
-    first = open_epoch(worker, 0)
-    expected = read_epoch(worker, first)
-    open_epoch(worker, 1, first, [0])
-    assert read_epoch(worker, first) == expected
+    expected, activations = read_boundary_tail(worker, open_epoch(worker, 0))
+    assert activations == expected
 
 
 @pytest.mark.parametrize("label_container", [list, deque])
 @pytest.mark.parametrize("row_count", [10, 300])
-def test_shuffle_without_a_verified_mapping_is_refused(tmp_path, label_container, row_count):
+def test_shuffle_without_ids_is_refused_for_rows_outside_the_tail(tmp_path, label_container, row_count):
     rows, dataset = list(build_rows(300)), Table([], [])
 
     def load_dataset(client):
@@ -104,9 +103,10 @@ def test_shuffle_without_a_verified_mapping_is_refused(tmp_path, label_container
 
     worker = start_worker(tmp_path, epochs=2, load_dataset=load_dataset)
     first = open_epoch(worker, 0)
+    request_rows(worker, first, range(5))
     open_epoch(worker, 1)
-    with pytest.raises(DataError, match="reordered the data of an open epoch in place"):
-        request_rows(worker, first, range(5))
+    with pytest.raises(SampleListChangedError):
+        request_rows(worker, first, range(5, 10))
 
 
 @pytest.mark.parametrize("class_count", [1, 100])
@@ -129,23 +129,14 @@ def test_small_subset_copies_no_list_of_its_shared_base():
     dataset = Subset(Subset(Table(numbers, numbers), numbers), range(100))
     tracemalloc.start()
     try:
-        record_order(copy_wrappers(dataset))()
+        copy_wrappers(dataset)
         peak_bytes = tracemalloc.get_traced_memory()[1]
     finally:
         tracemalloc.stop()
     assert peak_bytes < len(numbers)
 
 
-@pytest.mark.parametrize(
-    "container",
-    [
-        list,
-        pytest.param(
-            deque,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no column confirms the ids"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("container", [list, deque])
 @pytest.mark.parametrize("has_new_transform", [False, True])
 @pytest.mark.parametrize("row_count", [500, 1000])
 def test_ids_undo_a_swap_that_no_probe_shows(tmp_path, container, has_new_transform, row_count):
@@ -174,10 +165,8 @@ def test_ids_that_the_task_stores_do_not_reorder_an_earlier_dataset(tmp_path):
         return NumberedSamples(numbers)
 
     worker = start_worker(tmp_path, epochs=2, load_dataset=load_dataset, get_sample_ids=lambda _: numbers)
-    first = open_epoch(worker, 0)
-    expected = read_epoch(worker, first)
-    open_epoch(worker, 1, first, [0])
-    assert read_epoch(worker, first) == expected
+    expected, activations = read_boundary_tail(worker, open_epoch(worker, 0))
+    assert activations == expected
 
 
 def test_each_call_of_get_sample_ids_is_reported_as_loading(tmp_path):
@@ -211,3 +200,19 @@ def test_stored_ids_that_move_no_probed_row_do_not_reorder_an_earlier_dataset(tm
     expected = request_rows(worker, first, range(1000)).activations
     open_epoch(worker, 1)
     assert request_rows(worker, first, range(1000)).activations == expected
+
+
+def test_opaque_shuffle_beside_a_new_transform_keeps_the_tail_and_refuses_other_rows(tmp_path):
+    rows = build_rows(100)
+    dataset = SharedRows(deque(rows))
+
+    def load_dataset(client):
+        random.shuffle(dataset.rows)
+        rows[:, 1:] += 0.5
+        return dataset
+
+    worker = start_worker(tmp_path, epochs=2, load_dataset=load_dataset)
+    expected, activations = read_boundary_tail(worker, first := open_epoch(worker, 0))
+    assert activations == expected
+    with pytest.raises(SampleListChangedError):
+        request_rows(worker, first, range(5))

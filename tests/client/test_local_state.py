@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 import torch
 
-from gpsl.client import worker as worker_module
+from gpsl.client import open_epochs
 from gpsl.client.records import read_client_names, read_sample_records, read_withdrawals
 from gpsl.client.sample_list import SAMPLE_LISTS_DIRECTORY_NAME, read_sample_ids
 from gpsl.client.validation_split import SPLITS_DIRECTORY_NAME
@@ -147,19 +147,19 @@ def test_unreadable_record_file_is_named_and_skipped(tmp_path, caplog):
 def test_missing_rows_are_reloaded_for_a_repeated_request_or_after_an_interval(
     tmp_path, monkeypatch, is_repeated
 ):
-    monkeypatch.setattr(worker_module, "MIN_RELOAD_INTERVAL_S", 3600)
+    monkeypatch.setattr(open_epochs, "MIN_RELOAD_INTERVAL_S", 3600)
     rows = write_clinic(tmp_path, 24, 1, seed=0)
     allocation = commit_allocation(start_worker(tmp_path))
     write_labels(tmp_path / "labels.csv", rows[12:])
     (worker := start_worker(tmp_path)).check_allocation(allocation)
-    data = worker._epochs[0]
+    data = worker._epochs.data_by_epoch[0]
     write_labels(tmp_path / "labels.csv", rows)
 
     def request_window(window):
         return finish_job(worker.run_forward(create_work(allocation, range(24), window)))
 
     assert all(request_window(window).burst_size for window in range(3))
-    assert worker._epochs[0] is data
+    assert worker._epochs.data_by_epoch[0] is data
     if not is_repeated:
         data.reload_at = 0
         assert request_window(3).burst_size

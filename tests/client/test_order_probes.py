@@ -1,4 +1,4 @@
-"""The check of an open epoch's order has a bounded cost, and probes the rows that matter."""
+"""An open epoch keeps its order at a bounded cost, even if its dataset is slow or has an outage."""
 
 import errno
 import random
@@ -8,26 +8,22 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 import torch
-from torch.utils.data import ConcatDataset
 
 from gpsl.client import content_probes, sample_search
-from gpsl.client.epoch_order import _list_probe_rows
 from gpsl.client.row_reader import RowReader
-from gpsl.client.sample_list import SampleList
-from gpsl.errors import DataError, TaskError
+from gpsl.client.sample_list import SampleList, SampleListChangedError
+from gpsl.errors import DataError, DatasetLoadError, TaskError
 from gpsl.protocol import client_messages as wire
 from gpsl.settings import ClusterSettings
 from tests.cli.image_task import ImageTask
-from tests.client.test_sample_identity import NumberedSamples, get_numbers, open_epoch, request_rows
+from tests.client.test_sample_identity import (
+    NumberedSamples,
+    get_numbers,
+    open_epoch,
+    read_boundary_tail,
+    request_rows,
+)
 from tests.client.test_worker import run_validation, start_worker
-
-
-def test_probe_count_does_not_grow_with_a_large_dataset():
-    assert 1000 < len(_list_probe_rows(Mock(row_count=16_000_000))) < 1100
-
-
-def test_probe_count_does_not_grow_with_the_number_of_parts():
-    assert len(_list_probe_rows(Mock(row_count=3000, dataset=ConcatDataset([[0]] * 3000)))) < 100
 
 
 class SlowSamples(NumberedSamples):
@@ -60,17 +56,17 @@ def test_checks_of_a_slow_dataset_end_before_the_departure_timeout(tmp_path, mon
         assert SlowSamples.elapsed_s - started_at < ClusterSettings().departure_timeout_s
 
 
-def test_rotation_of_a_large_dataset_is_refused(tmp_path):
+def test_rotation_of_a_large_dataset_keeps_the_tail(tmp_path):
     dataset = NumberedSamples([])
 
     def load_dataset(client):
-        dataset.numbers = deque(range(327_000))  # A search at a stride of 80 misses the probes' 320 n + 2.
+        dataset.numbers = deque(range(327_000))
         dataset.numbers.rotate(2 * client.epoch)
         return dataset
 
     worker = start_worker(tmp_path, epochs=2, load_dataset=load_dataset)
-    with pytest.raises(DataError, match="reordered the data of an open epoch"):
-        open_epoch(worker, 1, open_epoch(worker, 0), [0])
+    expected, activations = read_boundary_tail(worker, open_epoch(worker, 0))
+    assert activations == expected
 
 
 def test_swap_of_two_rows_keeps_the_samples_of_the_boundary_step(tmp_path):
@@ -99,8 +95,9 @@ class FailingSamples(NumberedSamples):
 
 @pytest.mark.parametrize("error_number", [errno.EIO, errno.ENOENT])
 @pytest.mark.parametrize("reverses_rows", [False, True])
-def test_check_that_an_outage_interrupts_is_repeated(tmp_path, error_number, reverses_rows):
-    dataset = FailingSamples(range(100))
+@pytest.mark.parametrize("has_ids", [False, True])
+def test_check_that_an_outage_interrupts_is_repeated(tmp_path, error_number, reverses_rows, has_ids):
+    dataset = FailingSamples(range(100), has_ids)
 
     def start_outage(client):
         dataset.error_number = error_number
@@ -112,10 +109,15 @@ def test_check_that_an_outage_interrupts_is_repeated(tmp_path, error_number, rev
     expected = get_numbers(request_rows(worker, allocation, range(100)))
     worker._engine.task.load_validation_dataset = start_outage
     run_validation(worker)
-    with pytest.raises(DataError):
+    with pytest.raises((DataError, DatasetLoadError)):
         request_rows(worker, allocation, range(100))
-    dataset.error_number = None
-    assert get_numbers(request_rows(worker, allocation, range(100))) == expected
+    dataset.error_number, worker._engine.task.load_validation_dataset = None, lambda _: None
+    dataset.numbers.sort(reverse=reverses_rows)
+    if reverses_rows and not has_ids:
+        with pytest.raises(SampleListChangedError):
+            request_rows(worker, allocation, range(100))
+    else:
+        assert get_numbers(request_rows(worker, allocation, range(100))) == expected
 
 
 def test_task_without_validation_loads_no_sample_for_an_evaluation(tmp_path, monkeypatch):
@@ -145,12 +147,12 @@ def test_shuffle_during_an_outage_is_undone_or_refused(tmp_path, container, has_
         with pytest.raises(TaskError, match="no sample of the dataset is readable"):
             open_epoch(worker, 1, first, [99])
     dataset.error_number = None
-    if container is deque and not has_ids:
-        with pytest.raises(DataError, match="reordered the data of an open epoch"):
-            open_epoch(worker, 1, first, [99])
-    else:
+    if has_ids:
         open_epoch(worker, 1, first, [99])
         assert get_numbers(request_rows(worker, first, range(100))) == expected
+    else:
+        with pytest.raises(SampleListChangedError):
+            open_epoch(worker, 1, first, [99])
 
 
 class SlowBinarySamples(SlowSamples):
@@ -164,7 +166,7 @@ class SlowBinarySamples(SlowSamples):
 
 
 @pytest.mark.parametrize(("has_ids", "moves_rows"), [(False, True), (True, True), (True, False)])
-def test_search_timeout_hides_no_reordering(tmp_path, monkeypatch, has_ids, moves_rows):
+def test_slow_dataset_keeps_its_tail(tmp_path, monkeypatch, has_ids, moves_rows):
     monkeypatch.setattr(sample_search, "time", Mock(monotonic=lambda: 100 * SlowSamples.elapsed_s))
     dataset = SlowBinarySamples(range(100_000))
 
@@ -179,14 +181,8 @@ def test_search_timeout_hides_no_reordering(tmp_path, monkeypatch, has_ids, move
         return dataset
 
     worker = start_worker(tmp_path, epochs=2, load_dataset=load_dataset)
-    first = open_epoch(worker, 0)
-    expected = request_rows(worker, first, range(10)).activations
-    if has_ids:
-        open_epoch(worker, 1, first, [0])
-        assert request_rows(worker, first, range(10)).activations == expected
-    else:
-        with pytest.raises(DataError, match="reordered the data of an open epoch"):
-            open_epoch(worker, 1, first, [0])
+    expected, activations = read_boundary_tail(worker, open_epoch(worker, 0))
+    assert activations == expected
 
 
 def test_estimate_of_chance_matches_ends_before_the_departure_timeout(tmp_path, monkeypatch):
@@ -210,15 +206,8 @@ def test_outage_during_the_label_probes_hides_no_outlier(tmp_path, monkeypatch):
     assert isinstance(request_rows(worker, allocation, [0]), wire.InputOutlier)
 
 
-@pytest.mark.parametrize(
-    "row_count",
-    [
-        200,
-        4100,
-        pytest.param(50_000, marks=pytest.mark.xfail(strict=True, raises=DataError, reason="needs an hour")),
-    ],
-)
-def test_search_timeout_does_not_refuse_new_inputs_and_labels(tmp_path, monkeypatch, row_count):
+@pytest.mark.parametrize("row_count", [200, 4100, 50_000])
+def test_slow_dataset_may_redraw_its_inputs_and_labels(tmp_path, monkeypatch, row_count):
     monkeypatch.setattr(sample_search, "time", Mock(monotonic=lambda: SlowSamples.elapsed_s))
     dataset = SlowBinarySamples(range(row_count))
 
@@ -228,13 +217,3 @@ def test_search_timeout_does_not_refuse_new_inputs_and_labels(tmp_path, monkeypa
 
     worker = start_worker(tmp_path, epochs=2, load_dataset=load_dataset)
     assert open_epoch(worker, 1, open_epoch(worker, 0), [0]).sample_count == row_count
-
-
-def test_extended_search_finds_a_reordering(tmp_path, monkeypatch):
-    monkeypatch.setattr(sample_search, "time", Mock(monotonic=lambda: SlowSamples.elapsed_s))
-    for shift in range(1, 20, 2):
-        reader = RowReader(dataset := SlowBinarySamples(range(4100)), start_worker(tmp_path)._engine)
-        former = sample_search.compute_fingerprints(reader, range(0, 4000, 201))
-        dataset.shift = shift
-        current = sample_search.compute_fingerprints(reader, list(former))
-        assert sample_search.has_moved_rows(former, current, reader, has_same_ids=False)

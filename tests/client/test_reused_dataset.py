@@ -1,5 +1,7 @@
 """Each sample gets its own epoch's transform, although `load_dataset` changes a reused object."""
 
+import os
+from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
@@ -107,16 +109,16 @@ def request_boundary_rows(worker, first, second, window=0):
     return finish_job(worker.run_forward(job))
 
 
-def test_boundary_step_calls_load_dataset_once_although_it_is_repeated(tmp_path):
+def test_boundary_step_calls_no_load_dataset_although_it_is_repeated(tmp_path):
     replies = []
-    for reused_object, expected_count in (("none", 0), ("dataset", 1)):
+    for reused_object in ("none", "dataset"):
         worker = start_epoch_worker(tmp_path / reused_object, reused_object, range(100), range(200, 210))
         first = open_epoch(worker, 0)
         second = open_epoch(worker, 1, first, range(96, 100), head_count=4)
         task = worker._engine.task
         task.load_dataset = Mock(wraps=task.load_dataset)
         replies += [request_boundary_rows(worker, first, second) for _ in range(2)]
-        assert task.load_dataset.call_count == expected_count
+        assert task.load_dataset.call_count == 0
     assert len({bytes(reply.activations) for reply in replies}) == 1
 
 
@@ -249,3 +251,61 @@ def test_shared_transform_that_rarely_stores_its_parameters_causes_no_further_ca
     epochs.clear()
     request_boundary_rows(worker, first, second)
     assert not epochs
+
+
+def test_global_epoch_that_changes_one_sample_keeps_its_epoch(tmp_path, monkeypatch):
+    class GlobalEpochSamples(NumberedSamples):
+        def __getitem__(self, index):
+            inputs, number = super().__getitem__(index)
+            return inputs + (number == 3) * int(os.environ["EPOCH"]), number
+
+    def load_dataset(client):
+        monkeypatch.setenv("EPOCH", str(client.epoch))
+        return GlobalEpochSamples(range(100))
+
+    worker = start_worker(tmp_path, 2, load_dataset=load_dataset)
+    first = open_epoch(worker, 0)
+    expected = request_rows(worker, first, range(100)).activations
+    open_epoch(worker, 1)
+    assert request_rows(worker, first, range(100)).activations == expected
+
+
+def test_file_that_changes_one_sample_keeps_its_epoch(tmp_path):
+    epoch_path = tmp_path / "epoch.txt"
+
+    class FileEpochSamples(NumberedSamples):
+        def __getitem__(self, index):
+            inputs, number = super().__getitem__(index)
+            return inputs + (number == 3) * int(epoch_path.read_text()), number
+
+    def load_dataset(client):
+        epoch_path.write_text(str(client.epoch))
+        return FileEpochSamples(range(100))
+
+    worker = start_worker(tmp_path, 2, load_dataset=load_dataset)
+    first = open_epoch(worker, 0)
+    expected = request_rows(worker, first, range(100)).activations
+    open_epoch(worker, 1)
+    assert request_rows(worker, first, range(100)).activations == expected
+
+
+def test_transform_that_simulated_clients_share_keeps_its_epoch(tmp_path):
+    transform = SimpleNamespace(epoch=0)
+
+    class TransformedSamples(NumberedSamples):
+        def __getitem__(self, index):
+            inputs, number = super().__getitem__(index)
+            return inputs + (number == 3) * self.transform.epoch, number
+
+    def load_dataset(client):
+        dataset = TransformedSamples(range(100))
+        dataset.transform, transform.epoch = transform, client.epoch
+        return dataset
+
+    worker = start_worker(tmp_path, 2, load_dataset=load_dataset)
+    other_source = DatasetSource(worker._engine, ClientContext("other"), 99)
+    first = open_epoch(worker, 0)
+    expected = request_rows(worker, first, range(100)).activations
+    other_source.load_training_dataset(1)
+    open_epoch(worker, 1, first, range(100))
+    assert request_rows(worker, first, range(100)).activations == expected

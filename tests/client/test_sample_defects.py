@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 
+import msgspec
 import numpy as np
 import pytest
 import torch
@@ -112,11 +113,13 @@ def test_label_magnitude_covers_very_sparse_labels(tmp_path, period):
     assert worker.take_inventory(wire.InventoryRequest(1, 0, None, [])).label_magnitude == 1000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fewer than 3 of the probed labels are nonzero")
-def test_label_magnitude_covers_two_nonzero_labels(tmp_path):
-    dataset = TensorDataset(torch.rand(60, IMAGE_SIZE**2), 1000.0 * (torch.arange(60) < 2))
+@pytest.mark.parametrize(("label", "is_refused"), [(1000.0, True), (10.0, False), (1000, False)])
+def test_each_label_is_compared_with_the_limit_if_too_few_are_nonzero(tmp_path, label, is_refused):
+    dataset = TensorDataset(torch.rand(60, IMAGE_SIZE**2), label * (torch.arange(60) < 2))
     worker = start_worker(tmp_path, load_dataset=lambda _: dataset)
-    assert worker.take_inventory(wire.InventoryRequest(1, 0, None, [])).label_magnitude == 1000
+    allocation = msgspec.structs.replace(open_epoch(worker, 0), max_label_magnitude=100.0)
+    replies = [request_rows(worker, allocation, [position]) for position in range(60)]
+    assert sum(isinstance(reply, wire.InputOutlier) for reply in replies) == 2 * is_refused
 
 
 class MergingLayer(torch.nn.Linear):
@@ -214,7 +217,6 @@ def test_augmentation_of_a_stored_sample_is_refused_only_in_place(tmp_path, monk
         SampleLoader(CutoutSamples(is_in_place=True), engine)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the first check has erased the sample")
 def test_in_place_augmentation_of_a_cached_dataset_is_refused_again(tmp_path):
     engine, dataset = start_worker(tmp_path)._engine, CutoutSamples(is_in_place=True)
     with contextlib.suppress(TaskError):
@@ -235,12 +237,10 @@ class RenormalizedSamples(TensorDataset):
         return inputs.fill_(1 + next(self.errors)), label
 
 
-@pytest.mark.parametrize(
-    "period",
-    [2, pytest.param(3, marks=pytest.mark.xfail(strict=True, raises=TaskError, reason="two passes differ"))],
-)
-def test_in_place_normalization_that_changes_only_the_rounding_is_accepted(tmp_path, period):
-    assert SampleLoader(RenormalizedSamples(period), start_worker(tmp_path)._engine).layout
+@pytest.mark.parametrize("period", [2, 3, 4])
+def test_in_place_normalization_is_refused_although_it_changes_only_the_rounding(tmp_path, period):
+    with pytest.raises(TaskError, match="clone a sample before"):
+        SampleLoader(RenormalizedSamples(period), start_worker(tmp_path)._engine)
 
 
 def test_in_place_erasure_is_refused_beside_a_large_column(tmp_path):

@@ -67,6 +67,15 @@ def request_rows(worker, allocation, positions, is_head=False):
     return finish_job(worker.run_forward(job))
 
 
+def read_boundary_tail(worker, allocation, tail_count=5):
+    """Serve all of an epoch, and open the next. Return the tail's activations before and after that."""
+    positions = range(allocation.sample_count)
+    request_rows(worker, allocation, positions[:-tail_count][:200])
+    expected = request_rows(worker, allocation, positions[-tail_count:])
+    open_epoch(worker, allocation.epoch + 1, allocation, positions[-tail_count:])
+    return expected.activations, request_rows(worker, allocation, positions[-tail_count:]).activations
+
+
 def get_numbers(reply):
     return np.frombuffer(reply.labels, np.int64).tolist()
 
@@ -264,27 +273,24 @@ class SharedRows:
 )
 def test_later_in_place_shuffles_keep_the_order_of_loaded_epochs(tmp_path, container, build_dataset):
     rows = container(np.arange(300, dtype=np.float32)[:, None].repeat(IMAGE_SIZE**2, 1))
-    validation_numbers, orders = list(range(500, 520)), {}
 
     def load_dataset(client):
         np.random.shuffle(rows)
-        orders.setdefault(client.epoch, [int(row[0]) for row in rows])
         return build_dataset(rows)
 
     worker = start_worker(
         tmp_path,
-        epochs=2,
+        epochs=3,
         load_dataset=load_dataset,
-        load_validation_dataset=lambda _: NumberedSamples(validation_numbers),
+        load_validation_dataset=lambda _: NumberedSamples(range(500, 520)),
     )
-    first = open_epoch(worker, 0)
-    second = open_epoch(worker, 1, first, [0])
-    validation_numbers.append(520)
-    assert run_validation(worker).total_rows == 21
-    for allocation in (first, second):
-        data = worker._open_allocation(allocation)
-        expected = [orders[allocation.epoch][row] for row in data.committed_list.get_rows(data.order[:100])]
-        assert get_numbers(request_rows(worker, allocation, range(100))) == expected
+    allocation = open_epoch(worker, 0)
+    for epoch in (1, 2):
+        numbers = get_numbers(request_rows(worker, allocation, range(150)))
+        assert run_validation(worker).total_rows == 20
+        numbers += get_numbers(request_rows(worker, allocation, range(150, 290)))
+        previous, allocation = allocation, open_epoch(worker, epoch, allocation, range(290, 300))
+        assert sorted(numbers + get_numbers(request_rows(worker, previous, range(290, 300)))) == [*range(300)]
 
 
 def shuffle_in_place(indices, client):

@@ -18,8 +18,7 @@ from tests.client.test_worker import run_validation, start_worker
 
 
 @pytest.mark.parametrize("epoch", [0, 1])
-@pytest.mark.parametrize("is_new_run", [False, True])
-def test_shared_vocabulary_keeps_the_ids_of_the_release_that_started_the_run(tmp_path, is_new_run, epoch):
+def test_shared_vocabulary_begins_with_the_training_data(tmp_path, epoch):
     vocabulary = {}
 
     def encode_tokens(tokens):
@@ -31,9 +30,9 @@ def test_shared_vocabulary_keeps_the_ids_of_the_release_that_started_the_run(tmp
         load_dataset=lambda _: encode_tokens("abcd"),
         load_validation_dataset=lambda _: encode_tokens("xy"),
     )
-    worker._engine.has_independent_seeds = is_new_run
+    worker._engine.has_independent_seeds = True
     open_epoch(worker, epoch)
-    assert "".join(vocabulary) == ("abcdxy" if is_new_run else "xyabcd")
+    assert "".join(vocabulary) == "abcdxy"
 
 
 class ExitingSamples(NumberedSamples):

@@ -4,8 +4,6 @@ The step's tail must stay out of its head. The head of a run's last step must st
 perhaps months later, so its fingerprints are stored. Format 1 is `_Head` in MessagePack.
 """
 
-import itertools
-from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Literal
 
@@ -25,7 +23,6 @@ from gpsl.client.sample_search import (
 from gpsl.client.state_file import StateFile
 from gpsl.errors import DataError
 from gpsl.ledger.commands import Allocation
-from gpsl.protocol.client_messages import FIRST_SPLIT_SUFFIX
 
 BORROWED_SAMPLES_DIRECTORY_NAME = "borrowed-samples"
 _LAST_PROBES = slice(-3, None)
@@ -70,28 +67,18 @@ class BorrowedSamples:
                     raise SamplesReorderedError
                 return [found_rows[row] for row in head if row in found_rows]  # The others were removed.
         if 2 * len(found_rows) < len(head):  # The ledger's probes tolerate a new normalization.
-            committed = allocation.content_probes.removesuffix(FIRST_SPLIT_SUFFIX)
             current = probe_content(loader, SampleList.from_dataset(former_count, None)).values
+            committed = allocation.content_probes[: len(current)]  # 0.4.0 may have appended a marker.
             if any(is_other_content(committed[part], current[part]) for part in (slice(None), _LAST_PROBES)):
                 raise SamplesReorderedError
         return [row for row in head if row < row_count]
 
 
-def find_tail_rows(
-    tail: list[int],
-    previous: RowReader,
-    current: RowReader,
-    head_candidates: Iterable[int],
-    load_in_previous_order: Callable[[], RowReader | None],
-) -> list[int]:
-    """Return the rows of `current` that the head must avoid, one for each row `tail` of `previous`.
+def complete_tail_rows(tail: list[int], found_rows: dict[int, int], row_count: int) -> list[int]:
+    """Return the rows that the head must avoid, one for each row `tail` of the previous epoch.
 
-    Only `head_candidates` are searched. The head cannot repeat a sample that is not among them, so such a
-    sample keeps its former row, which preserves the number of excluded rows.
+    `found_rows` maps those samples that are candidates for the head. The head cannot repeat any other, so
+    such a sample keeps its former row, which preserves the number of excluded rows.
     """
-    candidates, repeated_candidates = itertools.tee(head_candidates)
-    found_rows = find_samples(compute_fingerprints(previous, tail), current, candidates)
-    if not found_rows and (reader := load_in_previous_order()):  # A transform may depend on the epoch.
-        found_rows = find_samples(compute_fingerprints(reader, tail), current, repeated_candidates)
     rows = dict.fromkeys([*found_rows.values(), *(row for row in tail if row not in found_rows), *tail])
-    return [row for row in list(rows)[: len(tail)] if row < current.row_count]
+    return [row for row in list(rows)[: len(tail)] if row < row_count]

@@ -3,8 +3,8 @@
 import asyncio
 import contextlib
 import dataclasses
+import functools
 import time
-import weakref
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
@@ -13,7 +13,6 @@ from torch.utils.data import Dataset
 from gpsl.client.engine import ClientEngine
 from gpsl.client.row_reader import RowReader, convert_base_exception
 from gpsl.client.sample_search import compute_signature
-from gpsl.client.transform_state import collect_settings, has_changed_setting
 from gpsl.model.randomness import encode_generator_states, seed_generators
 from gpsl.model.task import ClientContext, Task
 
@@ -27,15 +26,16 @@ class DatasetSource:
     """Whether the validation set depends on the random state, which every epoch must then repeat."""
     on_load: Callable[[float], None] | None = None
     """Receives the duration in seconds of each call of a dataset method that returns."""
-    open_readers: weakref.WeakSet[RowReader] = dataclasses.field(default_factory=weakref.WeakSet)
-    """Those whose `has_new_setting` a call of a dataset method may set."""
     _is_validation_random: bool = False
     """Whether `load_validation_dataset` itself has drawn random numbers."""
     _deterministic_epoch: int | None = None
     """The epoch that was loaded last, if loading it drew no random numbers."""
-    _last_call: tuple[int, int] | None = None
-    """The arguments of `call_load_dataset`."""
-    _is_first_call: bool = True
+    _last_epoch: int | None = None
+    """That of this client's last `load_dataset` call, unless the call failed or had another epoch's seed."""
+    _validation_call_count: int = 0
+
+    def __post_init__(self) -> None:
+        self.engine.client_indices.add(self.client_index)
 
     @property
     def has_validation(self) -> bool:
@@ -43,12 +43,25 @@ class DatasetSource:
         return getattr(method, "__func__", method) is not Task.load_validation_dataset
 
     @property
-    def has_redrawn_split(self) -> bool:
-        """Whether the run is one of 0.3.0, which redrew a split that `load_dataset` stores in each epoch.
+    def has_shared_task(self) -> bool:
+        """Whether other simulated clients call the same instance of the Task."""
+        return len(self.engine.client_indices) > 1
 
-        Only the load of an epoch above 0 detects such a split.
-        """
-        return self.is_split_random and not (self._is_validation_random or self.engine.has_independent_seeds)
+    @property
+    def call_count(self) -> int:
+        """Counts this client's calls of either dataset method, and other clients' calls of `load_dataset`."""
+        return self.engine.load_count + self._validation_call_count
+
+    def adopt_state(self, previous: "DatasetSource") -> None:
+        """Continue after `previous`, which has loaded the open epochs on another instance of the Task."""
+        self.is_split_random, self._is_validation_random = (
+            previous.is_split_random,
+            previous._is_validation_random,
+        )
+        self.engine.modified_dataset_types |= previous.engine.modified_dataset_types
+        self._last_epoch = previous._last_epoch if previous.is_last_loaded(previous._last_epoch) else None
+        if not self.engine.load_count:
+            self.engine.last_loaded_epoch = previous.engine.last_loaded_epoch
 
     def load_training_dataset(self, epoch: int) -> Dataset[Any]:
         validation = self._try_load_validation_dataset() if epoch and not self.is_split_random else None
@@ -61,36 +74,37 @@ class DatasetSource:
             dataset, _ = self.call_load_dataset(epoch, 0)
         return dataset
 
-    def load_in_previous_order(self, epoch: int) -> Dataset[Any] | None:
-        """Load `epoch` from the previous epoch's random state. Return None if that makes no difference."""
-        if self.is_split_random or epoch == self._deterministic_epoch:
-            return None
-        dataset, is_random = self.call_load_dataset(epoch, epoch - 1)
-        return dataset if is_random else None
+    def has_random_order(self, epoch: int) -> bool:
+        """Return whether loading `epoch` from another epoch's random state may give another order."""
+        return not self.is_split_random and epoch != self._deterministic_epoch
 
-    def load_with_epoch_seed(self, epoch: int) -> Dataset[Any]:
-        """Load `epoch` as 0.3.0 did if `load_dataset` stores a random split. Keep the validation set."""
-        try:
-            return self.call_load_dataset(epoch, epoch)[0]
-        finally:
-            self.repeat_load(epoch)
+    def load_in_previous_order(self, epoch: int) -> Dataset[Any]:
+        """Load `epoch` from the previous epoch's random state."""
+        dataset, _ = self.call_load_dataset(epoch, epoch - 1)
+        self._last_epoch = None
+        return dataset
 
-    def is_last_loaded(self, epoch: int) -> bool:
-        return self.engine.last_loaded_epoch == epoch and self._last_call == (
-            epoch,
-            self._get_seed_epoch(epoch),
-        )
+    def is_last_loaded(self, epoch: int | None) -> bool:
+        return self.engine.last_loaded_epoch == self._last_epoch == epoch
 
-    def repeat_load(self, epoch: int) -> None:
-        """Repeat the calls that opened `epoch`, for their effect on objects that the Task reuses."""
-        self.call_load_dataset(epoch, self._get_seed_epoch(epoch))
+    def set_last_loaded(self, epoch: int) -> None:
+        self.engine.last_loaded_epoch = self._last_epoch = epoch
+
+    def bind_load(self, epoch: int) -> Callable[[], Dataset[Any]]:
+        """Return a function that repeats the calls that have just opened `epoch`."""
+        return functools.partial(self._repeat_load, epoch, self._get_seed_epoch(epoch))
+
+    def _repeat_load(self, epoch: int, seed_epoch: int) -> Dataset[Any]:
+        dataset, _ = self.call_load_dataset(epoch, seed_epoch)
         self._try_load_validation_dataset()
+        return dataset
 
     def restore_task_datasets(self) -> None:
         """Call `load_dataset` if the Task lacks what that stores for this client's validation."""
         if self.has_validation and self.client_index not in self.engine.loaded_clients:
+            epoch = self.engine.last_loaded_epoch or 0  # Any other would make training repeat its load.
             with contextlib.suppress(Exception):  # Training reports the error.
-                self.call_load_dataset(0, 0)
+                self.call_load_dataset(epoch, self._get_seed_epoch(epoch) if self._last_epoch == epoch else 0)
 
     def load_validation_dataset(self) -> Dataset[Any] | None:
         self.restore_task_datasets()
@@ -103,33 +117,22 @@ class DatasetSource:
 
     def call_load_dataset(self, epoch: int, seed_epoch: int) -> tuple[Dataset[Any], bool]:
         """Return the dataset, and whether loading it drew random numbers."""
-        self._repeat_former_call_order()
         task, initial_states = self.engine.task, self._seed_construction(seed_epoch)
         attributes = dict(vars(task))
-        self._last_call, self.engine.last_loaded_epoch = None, epoch
-        with (
-            self._detect_new_settings(),
-            self._report_duration(),
-            self.engine.forbid_weight_changes("load_dataset"),
-        ):
+        self._last_epoch, self.engine.last_loaded_epoch = None, epoch
+        self.engine.load_count += 1
+        with self._report_duration(), self.engine.forbid_weight_changes("load_dataset"):
             dataset = task.load_dataset(dataclasses.replace(self.context, epoch=epoch))
-        self._last_call = epoch, seed_epoch
+        self._last_epoch = epoch
         if any(attributes.get(name, value) is not value for name, value in vars(task).items()):
             self.engine.loaded_clients.clear()
         self.engine.loaded_clients.add(self.client_index)
         return dataset, self._encode_states() != initial_states
 
-    def _repeat_former_call_order(self) -> None:
-        """0.3.0 loaded the validation set first. A vocabulary that both calls extend depends on that."""
-        is_first_call, self._is_first_call = self._is_first_call, False
-        if is_first_call and self.has_validation and not self.engine.has_independent_seeds:
-            self._seed_construction(epoch=0)
-            with contextlib.suppress(Exception):
-                self._call_load_validation_dataset()
-
     def _call_load_validation_dataset(self) -> Dataset[Any] | None:
+        self._validation_call_count += 1
         try:
-            with self._detect_new_settings(), self._report_duration():
+            with self._report_duration():
                 return self.engine.task.load_validation_dataset(self.context)
         except (SystemExit, asyncio.CancelledError) as error:
             raise convert_base_exception(error) from error
@@ -144,16 +147,6 @@ class DatasetSource:
         yield
         if self.on_load:
             self.on_load(time.monotonic() - started_at)
-
-    @contextlib.contextmanager
-    def _detect_new_settings(self) -> Iterator[None]:
-        """The block must exclude the client's own reads of samples: a transform may store its parameters."""
-        settings = {reader: collect_settings(reader.dataset) for reader in self.open_readers}
-        try:
-            yield
-        finally:
-            for reader, former in settings.items():
-                reader.has_new_setting |= has_changed_setting(reader.dataset, former)
 
     def _get_seed_epoch(self, epoch: int) -> int:
         return 0 if self.is_split_random else epoch

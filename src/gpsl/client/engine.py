@@ -115,6 +115,11 @@ class ClientEngine:
             )
         self.last_loaded_epoch: int | None = None
         """That of the last `load_dataset` call on `task`, for any client."""
+        self.load_count = 0
+        self.client_indices: set[int] = set()
+        """The clients that use `task`. Only a simulation has several."""
+        self.modified_dataset_types: set[type] = set()
+        """Those whose loading has changed a stored sample, which `task` may have cached."""
         self.loaded_clients: set[int] = set()
         """The clients whose `load_dataset` has run on `task`, with no attribute overwritten since."""
         self.output_shape: tuple[int, ...] = ()

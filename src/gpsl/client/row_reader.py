@@ -6,13 +6,12 @@ import signal
 from collections.abc import Callable, Iterable, Iterator, Sized
 from typing import Any
 
-import numpy as np
 import torch
 from torch.utils._pytree import tree_map_only
 from torch.utils.data import Dataset, Subset, default_collate
 
 from gpsl.client.engine import ClientEngine
-from gpsl.errors import DataError, TaskError
+from gpsl.errors import TaskError
 from gpsl.model.loading import convert_task_errors, describe_exception
 from gpsl.model.private_generators import PrivateGenerators
 from gpsl.model.randomness import seed_generators
@@ -31,21 +30,6 @@ class RowReader:
         self.row_count = len(dataset)
         self.engine = engine
         self.dataset: Any = dataset
-        """`preserve_orders` may replace it with a view."""
-        self.is_shared = False
-        """Whether the dataset's samples may depend on which epoch `load_dataset` was last called for."""
-        self.has_new_setting = False
-        """Whether a dataset method of the Task has changed a value that the dataset's transforms can read."""
-        self.is_shuffled_in_place = False
-        self.initial_probes: dict[int, bytes] = {}
-        """The fingerprints of some rows right after the epoch's `load_dataset` call."""
-        self.build_id_view: Callable[[], object | None] = lambda: None
-        """Returns the dataset in its initial order of ids, or None if ids cannot restore that."""
-        self.hash_ids: Callable[[], int | None] = lambda: None
-        """Returns a hash of the dataset's present ids in their order, or None if it has none."""
-        self.order_error: str | None = None
-        self.pending_order_check: Callable[[], str | None] | None = None
-        """Returns the new `order_error`. It raises during an outage, and is then repeated."""
         self.on_load: Callable[[float], None] | None = None
         """Receives the duration in seconds of each sample load of a check or a search."""
         base_timeout_s = max(engine.departure_timeout_s, MIN_BASE_TIMEOUT_S)
@@ -53,15 +37,6 @@ class RowReader:
         self.search_timeout_s = SEARCH_TIMEOUT_FRACTION * base_timeout_s
         self._has_load_batch = hasattr(dataset, "load_batch")
         self._generators = PrivateGenerators(dataset)
-
-    def complete_order_check(self) -> None:
-        if self.pending_order_check:
-            self.order_error, self.pending_order_check = self.pending_order_check(), None
-
-    def check_order(self) -> None:
-        self.complete_order_check()
-        if self.order_error:
-            raise DataError(self.order_error)
 
     @property
     def can_prefetch(self) -> bool:
@@ -105,8 +80,6 @@ class RowReader:
         dataset = self.dataset
         if not self._has_load_batch:
             return default_collate([dataset[row] for row in rows.tolist()])
-        if not hasattr(dataset, "load_batch"):  # A `Subset` restores the order.
-            dataset, rows = dataset.dataset, np.array([dataset.indices[row] for row in rows], rows.dtype)
         return tree_map_only(torch.Tensor, torch.clone, dataset.load_batch(rows))  # It may reuse buffers.
 
 

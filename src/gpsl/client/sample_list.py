@@ -130,10 +130,9 @@ class SampleList:
         """Return the dataset row of each index, or `MISSING_ROW` for a sample that was removed."""
         return indices.astype(np.int64) if self._rows is None else self._rows[indices]
 
-    def map_rows(self, current_ids: Sequence[str]) -> list[int]:
-        """Return each dataset row's index in `current_ids`. Raise `KeyError` if its id is absent."""
-        current_rows = {str(sample_id): row for row, sample_id in enumerate(current_ids)}
-        return [current_rows[sample_id] for sample_id in self._row_by_id]
+    def has_order(self, sample_ids: Sequence[str] | None) -> bool:
+        """Return whether the dataset's rows had `sample_ids` when this list was built."""
+        return sample_ids is not None and list(map(str, sample_ids)) == list(self._row_by_id)
 
     def describe_sample(self, index: int) -> str:
         return f"dataset index {index}" if self.ids is None else f"sample {self.ids[index]!r}"

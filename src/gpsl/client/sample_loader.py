@@ -4,6 +4,7 @@ import bisect
 import contextlib
 import itertools
 import logging
+import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -12,6 +13,7 @@ import torch
 from torch.utils._pytree import tree_leaves
 from torch.utils.data import Dataset
 
+from gpsl.client.dataset_layers import iterate_base_datasets
 from gpsl.client.engine import ClientEngine
 from gpsl.client.inputs import check_finite, iterate_tensors
 from gpsl.client.row_reader import RowReader
@@ -27,8 +29,10 @@ logger = logging.getLogger(__name__)
 
 FURTHER_PAIR_COUNT = 4
 """Whether a model mixes two samples may depend on them, as on their lengths."""
-ROUNDING_TOLERANCE = 1e-5
-"""Relative to each value, and to the median nonzero magnitude of its tensor."""
+INITIAL_CHECK_BUDGET_S = 0.25
+CHECK_BUDGET_PER_ROW_S = 0.001
+CHECK_BUDGET_FRACTION = 0.05
+"""Of the loading time. The sum of these budgets limits the comparisons of `load_checked_rows`."""
 PROBE_ROW_COUNT = 32
 MIN_ROWS_FOR_OUTAGE = 4
 """If no probe of a dataset with this many rows is readable, the cause is taken to be the dataset."""
@@ -41,12 +45,25 @@ class SampleShapeError(Exception):
     """A sample cannot share a batch with the dataset's other samples."""
 
 
+class SampleModifiedError(TaskError, DataError):
+    def __init__(self) -> None:
+        super().__init__(
+            "the dataset returns different inputs from the same random state; clone a sample before an "
+            "in-place augmentation or normalization, build transforms and generators once, keep no other "
+            "state between samples, and restart the client"
+        )
+
+
 class SampleLoader(RowReader):
     def __init__(self, dataset: Dataset[Any], engine: ClientEngine) -> None:
         super().__init__(dataset, engine)
         self.layout: Layout | None = None
         self.chunk_size = engine.training.client_chunk_size or 1
         self._sample_shapes: list[torch.Size] | None = None
+        bases = iterate_base_datasets(dataset)
+        self._stores_samples = any(getattr(base, "stores_samples", True) for base in bases)
+        self._check_budget_s, self._check_duration_s, self._checked_row_count = INITIAL_CHECK_BUDGET_S, 0.0, 0
+        self.raise_if_modified()
         row, error = self._probe_rows()
         if error and not isinstance(error, FloatingPointError):
             if self.row_count >= MIN_ROWS_FOR_OUTAGE:
@@ -68,6 +85,28 @@ class SampleLoader(RowReader):
             input_bytes = inputs[0].nbytes if isinstance(inputs, torch.Tensor) else 0
             automatic_size = CHUNK_BYTES // max(input_bytes, self.layout.activation.row_bytes)
             self.chunk_size = engine.training.client_chunk_size or min(max(automatic_size, 1), MAX_CHUNK_ROWS)
+
+    def load_checked_rows(self, rows: Array, *keys: int | str) -> tuple[Any, torch.Tensor]:
+        """Like `load_rows`, but raise `SampleModifiedError` if loading changes a stored sample.
+
+        All rows of a fast dataset are compared. Of a slow one, as many are as the time budget permits.
+        """
+        if not self._stores_samples:
+            return self.load_rows(rows, *keys)
+        self.raise_if_modified()
+        self._check_budget_s += CHECK_BUDGET_PER_ROW_S * len(rows)
+        row_duration_s = self._check_duration_s / max(self._checked_row_count, 1) or CHECK_BUDGET_PER_ROW_S
+        row_count = max(int((self._check_budget_s - self._check_duration_s) / row_duration_s), 0)
+        with self._forbid_modification(rows[:row_count]) if row_count else contextlib.nullcontext():
+            started_at = time.monotonic()
+            batch = self.load_rows(rows, *keys)
+            self._check_budget_s += CHECK_BUDGET_FRACTION * (time.monotonic() - started_at)
+        return batch
+
+    def raise_if_modified(self) -> None:
+        """A refusal is final, because a cached sample that was erased in place would pass another check."""
+        if type(self.dataset) in self.engine.modified_dataset_types:
+            raise SampleModifiedError
 
     def check_labels(self, labels: torch.Tensor) -> torch.Tensor:
         if self.layout and (label_type := get_row_type(labels)) != self.layout.label:
@@ -173,16 +212,28 @@ class SampleLoader(RowReader):
 
     def _check_repeatability(self, rows: Array) -> None:
         """`rows` repeats one row. An in-place augmentation shows only after loads with other draws."""
-        with convert_task_errors("loading a batch"):
-            first = self._copy_rows(rows[:1])
-            is_repeatable = self._is_batch_repeatable(rows) and _are_close(first, self._copy_rows(rows[:1]))
-        if not is_repeatable:
-            raise TaskError(
-                "the dataset returns different inputs from the same random state, so a backward pass could "
-                "not repeat its forward pass; build its transforms and generators once, not for each sample, "
-                "copy a sample before an in-place augmentation or normalization, and keep no other state "
-                "between samples"
-            )
+        with convert_task_errors("loading a batch"), self._forbid_modification(rows[:1]):
+            if not self._is_batch_repeatable(rows):
+                self.engine.modified_dataset_types.add(type(self.dataset))
+
+    @contextlib.contextmanager
+    def _forbid_modification(self, rows: Array) -> Iterator[None]:
+        """Compare `rows` before and after the block. Two loads precede it, because two flips cancel out."""
+
+        def load_version() -> list[bytes] | None:
+            started_at, version = time.monotonic(), None
+            with contextlib.suppress(Exception):  # The block reports an unreadable sample.
+                version = self._encode_rows(rows)
+            self._check_duration_s += time.monotonic() - started_at
+            return version
+
+        self._checked_row_count += len(rows)
+        earlier_versions = load_version(), load_version()
+        yield
+        versions = filter(None, (*earlier_versions, load_version()))
+        if any(first != second for first, second in itertools.pairwise(versions)):
+            self.engine.modified_dataset_types.add(type(self.dataset))
+        self.raise_if_modified()
 
     def _is_batch_repeatable(self, rows: Array) -> bool:
         """Load many rows twice, because an augmentation may apply with a low probability."""
@@ -204,10 +255,6 @@ class SampleLoader(RowReader):
                 "the dataset's samples depend on the client model's trainable parameters, which would get no "
                 "gradient from that use; move that computation into the client model, or use a copy of them"
             )
-
-    def _copy_rows(self, rows: Array) -> list[torch.Tensor]:
-        leaves = tree_leaves(self.load_rows(rows, "probe"))
-        return [leaf.detach().to_dense().clone() for leaf in leaves if isinstance(leaf, torch.Tensor)]
 
     def _encode_rows(self, rows: Array, key: str = "probe") -> list[bytes]:
         return list(map(bytes, _encode_tensors(self.load_rows(rows, key))))
@@ -241,23 +288,6 @@ def _list_shapes(batch: Any) -> list[torch.Size]:
 def _find_non_finite_row(batch: Any, row_count: int) -> int | None:
     tensors = (tensor for tensor in iterate_tensors(batch) if tensor.shape[:1] == (row_count,))
     return min((row for t in tensors for row in (~t.isfinite()).nonzero()[:1, 0].tolist()), default=None)
-
-
-def _are_close(first: list[torch.Tensor], second: list[torch.Tensor]) -> bool:
-    """Repeating an in-place normalization changes only the last bits of a stored sample."""
-
-    def is_close(x: torch.Tensor, y: torch.Tensor) -> bool:
-        if (x.shape, x.dtype) != (y.shape, y.dtype):
-            return False
-        if encode_tensor(x) == encode_tensor(y):
-            return True
-        if not x.is_floating_point():
-            return False
-        magnitudes = x.double().nan_to_num(0, 0, 0).abs()
-        tolerance = ROUNDING_TOLERANCE * float(magnitudes[magnitudes > 0].median().nan_to_num())
-        return torch.allclose(x.double(), y.double(), ROUNDING_TOLERANCE, tolerance, equal_nan=True)
-
-    return len(first) == len(second) and all(map(is_close, first, second))
 
 
 def _encode_tensors(inputs: Any) -> list[memoryview]:

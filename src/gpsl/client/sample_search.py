@@ -21,12 +21,9 @@ from gpsl.model.tensors import encode_tensor
 
 MAX_SEARCHED_ROWS = 4096
 MIN_ROWS_BEFORE_TIMEOUT = 20
-MAX_SEARCH_EXTENSION = 20
-"""Twice `departure_timeout_s`. The client reports its progress meanwhile."""
 SIGNATURE_GROUP_ROWS = 6
 MAX_CONTROL_ROWS = 512
-MAX_COINCIDENCE_PROBABILITY = 1e-4
-_HASH_BYTES = 8
+HASH_BYTES = 8
 
 
 class Signature(msgspec.Struct, frozen=True, array_like=True):
@@ -43,17 +40,20 @@ def compute_signature(reader: RowReader) -> Signature:
 
 
 def compute_fingerprints(
-    reader: RowReader, rows: Sequence[int], timeout_s: float = math.inf
+    reader: RowReader, rows: Sequence[int], timeout_s: float = math.inf, reports_load: bool = True
 ) -> dict[int, bytes]:
-    """Return the fingerprint of each readable one of `rows` that is reached within `timeout_s`."""
-    return dict(_iterate_fingerprints(reader, rows, timeout_s))
+    """Return the fingerprint of each readable one of `rows` that is reached within `timeout_s`.
+
+    With `reports_load`, `reader.on_load` receives the durations.
+    """
+    return dict(_iterate_fingerprints(reader, rows, timeout_s, reports_load))
 
 
 def compute_input_digests(
     reader: RowReader, rows: Sequence[int], timeout_s: float = math.inf
 ) -> dict[int, bytes]:
     """Like `compute_fingerprints`, but without the labels, which a client may correct."""
-    return {row: value[:_HASH_BYTES] for row, value in _iterate_fingerprints(reader, rows, timeout_s)}
+    return {row: value[:HASH_BYTES] for row, value in _iterate_fingerprints(reader, rows, timeout_s)}
 
 
 def draw_rows(rows: range, max_count: int) -> list[int]:
@@ -92,47 +92,7 @@ def find_samples(
 def has_duplicate_inputs(reader: RowReader) -> bool:
     rows = draw_rows(range(reader.row_count), MAX_SEARCHED_ROWS)
     fingerprints = compute_fingerprints(reader, rows, reader.search_timeout_s).values()
-    return len({fingerprint[:_HASH_BYTES] for fingerprint in fingerprints}) < len(fingerprints)
-
-
-def has_same_labels(former: Mapping[int, bytes], current: Mapping[int, bytes]) -> bool:
-    """Return whether the rows kept their labels, and a shuffle would almost certainly have changed one."""
-    counts = Counter(fingerprint[_HASH_BYTES:] for fingerprint in current.values())
-    probability = math.prod((count / len(current)) ** count for count in counts.values())
-    return probability < MAX_COINCIDENCE_PROBABILITY and not _has_changed_label(former, current)
-
-
-def has_moved_rows(
-    former: Mapping[int, bytes], current: Mapping[int, bytes], reader: RowReader, has_same_ids: bool
-) -> bool:
-    """Distinguish a reordering from a new transform: a replaced sample is at another row of `reader`.
-
-    If the search times out, and a row has another row's former label, a second search must rule a reordering
-    out, unless `has_same_ids`. If that needs over `MAX_SEARCH_EXTENSION` times the rows, the row has moved.
-    """
-    replaced = {former[row] for row in current if former[row][:_HASH_BYTES] != current[row][:_HASH_BYTES]}
-    if not replaced or has_same_labels(former, current):
-        return False
-    if len(set(former.values())) < len(former) and not _has_changed_label(former, current):
-        return False  # Among equal rows, a match is no evidence.
-    rows = draw_rows(range(reader.row_count), MAX_SEARCHED_ROWS)
-    deadline = time.monotonic() + reader.search_timeout_s
-    searched_count = 0
-    for _, fingerprint in _iterate_fingerprints(reader, rows, reader.search_timeout_s):
-        if fingerprint in replaced:
-            return True
-        searched_count += 1
-    required_count = math.ceil(reader.row_count * (1 - MAX_COINCIDENCE_PROBABILITY ** (1 / len(replaced))))
-    if searched_count >= required_count or time.monotonic() <= deadline or has_same_ids:
-        return False
-    labels = {fingerprint[_HASH_BYTES:] for fingerprint in former.values()}
-    with_former_label = {row: value for row, value in current.items() if value[_HASH_BYTES:] in labels}
-    if not _has_changed_label(former, with_former_label):
-        return False
-    if required_count > MAX_SEARCH_EXTENSION * searched_count:
-        return True
-    rows = draw_rows(range(reader.row_count), required_count)
-    return any(fingerprint in replaced for _, fingerprint in _iterate_fingerprints(reader, rows, math.inf))
+    return len({fingerprint[:HASH_BYTES] for fingerprint in fingerprints}) < len(fingerprints)
 
 
 def estimate_match_probability(
@@ -166,18 +126,14 @@ def iterate_nearby_rows(
         yield from np.argsort(np.abs(neighbors - rows).min(axis=0), kind="stable")[:max_rows].tolist()
 
 
-def _has_changed_label(former: Mapping[int, bytes], current: Mapping[int, bytes]) -> bool:
-    return any(former[row][_HASH_BYTES:] != current[row][_HASH_BYTES:] for row in current)
-
-
 def _select_compared_bytes(fingerprints: Mapping[int, bytes]) -> slice:
     """Labels, which a client may correct, are compared only if the inputs do not distinguish the samples."""
-    input_count = len({fingerprint[:_HASH_BYTES] for fingerprint in fingerprints.values()})
-    return slice(_HASH_BYTES if input_count == len(fingerprints) > 1 else None)
+    input_count = len({fingerprint[:HASH_BYTES] for fingerprint in fingerprints.values()})
+    return slice(HASH_BYTES if input_count == len(fingerprints) > 1 else None)
 
 
 def _iterate_fingerprints(
-    reader: RowReader, rows: Sequence[int], timeout_s: float
+    reader: RowReader, rows: Sequence[int], timeout_s: float, reports_load: bool = True
 ) -> Iterator[tuple[int, bytes]]:
     deadline = time.monotonic() + timeout_s
     rows = [row for row in rows if row < reader.row_count]
@@ -191,7 +147,7 @@ def _iterate_fingerprints(
             except Exception as error:  # Training or validation reports the sample.
                 raise_if_host_error(error)
             else:
-                if reader.on_load:
+                if reports_load and reader.on_load:
                     reader.on_load(time.monotonic() - started_at)
                 yield row, fingerprint
 
@@ -200,4 +156,4 @@ def _hash_values(value: object) -> bytes:
     digest = hashlib.sha256(ascii([leaf for leaf in tree_leaves(value) if isinstance(leaf, str)]).encode())
     for tensor in iterate_tensors(value):
         digest.update(encode_tensor(tensor))
-    return digest.digest()[:_HASH_BYTES]
+    return digest.digest()[:HASH_BYTES]

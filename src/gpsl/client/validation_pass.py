@@ -2,7 +2,7 @@
 
 import contextlib
 import functools
-from collections.abc import Callable, Generator
+from collections.abc import Generator
 from typing import Any
 
 import numpy as np
@@ -20,14 +20,8 @@ from gpsl.sampling.draws import Array
 
 
 class ValidationPass:
-    def __init__(
-        self,
-        source: DatasetSource,
-        datasets: CheckedDatasets,
-        preserve_orders: Callable[[], contextlib.AbstractContextManager[None]],
-    ) -> None:
+    def __init__(self, source: DatasetSource, datasets: CheckedDatasets) -> None:
         self._source, self._engine, self._datasets = source, source.engine, datasets
-        self._preserve_orders = preserve_orders
 
     def check_dataset(self) -> None:
         """Raise if it does not load. A loaded one is kept, so a repeated offer repeats no slow load."""
@@ -64,7 +58,7 @@ class ValidationPass:
     def _validation_loader(self) -> SampleLoader | None:
         if not self._source.has_validation:
             return None
-        with self._preserve_orders(), convert_task_errors("load_validation_dataset"):
+        with convert_task_errors("load_validation_dataset"):
             dataset = self._datasets.load_validation_dataset()
             return None if dataset is None else SampleLoader(dataset, self._engine)
 
@@ -72,7 +66,8 @@ class ValidationPass:
 def _load_validation_rows(loader: SampleLoader, rows: Array) -> tuple[Any, torch.Tensor] | None:
     """Return the inputs and labels of the readable `rows`, or None if there are none."""
     with contextlib.suppress(Exception):
-        return check_finite(loader.load_rows(rows, "validation", int(rows[0])))
+        return check_finite(loader.load_checked_rows(rows, "validation", int(rows[0])))
+    loader.raise_if_modified()
     rows = np.delete(rows, list(loader.find_unreadable_rows(rows)))
     while len(rows) and (failure := loader.find_failed_augmentation(rows, "validation", int(rows[0]))):
         rows = np.delete(rows, failure[0])

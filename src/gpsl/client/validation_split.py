@@ -174,10 +174,7 @@ class CheckedDatasets:
     def _load_with_history(
         self, epoch: int, allocation: Allocation | None = None
     ) -> tuple[Dataset[Any], frozenset[str]]:
-        """Return the training dataset and, if no split is stored, the ids of the run's committed lists.
-
-        If 0.3.0 has redrawn the split, those ids and its split file mix several splits, and are discarded.
-        """
+        """Return the training dataset and, if no split is stored, the ids of the run's committed lists."""
         source, saved = self._source, self._file.read_value()
         source.is_split_random |= bool(saved and saved.is_random)
         if not source.has_validation or (saved and saved.format_version > 1):
@@ -185,17 +182,7 @@ class CheckedDatasets:
         lists = read_used_lists(self._run_directory)
         if allocation:
             lists.add((allocation.epoch, allocation.digest))
-        last_epoch = max((index for index, _ in lists), default=0)
-        if last_epoch and not (epoch or source.engine.has_independent_seeds):
-            source.load_training_dataset(last_epoch)  # This sets `has_redrawn_split`.
         training = source.load_training_dataset(epoch)
-        if last_epoch and source.has_redrawn_split:
-            if saved and allocation and allocation.sample_count != len(cast(Sized, training)):
-                if allocation.sample_count != len(cast(Sized, source.load_with_epoch_seed(allocation.epoch))):
-                    raise SplitChangedError
-                training = source.load_training_dataset(epoch)  # The length depends on the seed.
-            self._file.path.unlink(missing_ok=True)
-            return training, frozenset()
         digests = set() if saved else {digest for _, digest in lists}
         id_lists = (read_sample_ids(self._lists_directory, digest) or () for digest in digests)
         return training, frozenset(itertools.chain.from_iterable(id_lists))

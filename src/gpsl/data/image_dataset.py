@@ -68,6 +68,11 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
         )
         self.class_names = list(class_names)
 
+    @property
+    def stores_samples(self) -> bool:
+        """Each load decodes a new tensor, which a transform may change. A subclass may cache it."""
+        return type(self).__getitem__ is not ImageDataset.__getitem__
+
     def __len__(self) -> int:
         return len(self.sample_ids)
 

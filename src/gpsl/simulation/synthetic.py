@@ -59,6 +59,9 @@ def _build_data(encoded_config: bytes) -> tuple[Population, SampleGenerator]:
 class SyntheticDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
     """`sample_count` samples of one source, from `first_index` on, generated on demand."""
 
+    has_fixed_order = True
+    stores_samples = False
+
     def __init__(
         self, generator: SampleGenerator, source: int, sample_count: int, first_index: int = 0
     ) -> None:

@@ -1,6 +1,5 @@
 """The samples of all clients of a workload in one process, in the batches that a cluster would draw."""
 
-import contextlib
 import itertools
 import sys
 from collections.abc import Iterator, Sequence
@@ -11,10 +10,11 @@ import numpy as np
 import torch
 from torch.utils._pytree import tree_leaves, tree_map
 
+from gpsl.client.dataset_layers import copy_wrappers
 from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.engine import ClientEngine
-from gpsl.client.epoch_order import preserve_orders
 from gpsl.client.sample_loader import SampleLoader
+from gpsl.client.sample_search import compute_fingerprints, compute_signature
 from gpsl.errors import DataError
 from gpsl.ledger.layout import Layout
 from gpsl.model.loading import convert_task_errors
@@ -91,13 +91,19 @@ class PooledData:
                             yield client, loader.layout or self._engine.measure_layout(*batch), batch
 
     def _load_datasets(self, epoch: int) -> list[SampleLoader]:
-        loaders: list[SampleLoader] = []
-        with convert_task_errors("load_dataset"), preserve_generators(), contextlib.ExitStack() as stack:
+        fingerprints: dict[SampleLoader, dict[int, bytes]] = {}
+        with convert_task_errors("load_dataset"), preserve_generators():
             for source in self._sources:
-                loaders.append(SampleLoader(source.load_training_dataset(epoch), self._engine))
-                stack.enter_context(preserve_orders(dict.fromkeys(loaders[-1:], ())))
-        for loader in loaders:
-            loader.check_order()
+                loader = SampleLoader(source.load_training_dataset(epoch), self._engine)
+                loader.dataset = copy_wrappers(loader.dataset)
+                fingerprints[loader] = compute_signature(loader).fingerprints
+            for client, (loader, initial) in enumerate(fingerprints.items()):
+                if not compute_fingerprints(loader, list(initial)).items() <= initial.items():
+                    raise DataError(
+                        f"load_dataset for another client changed the samples of client {client}; "
+                        "return datasets that share no object which that method changes"
+                    )
+        loaders = list(fingerprints)
         self._epoch_row_counts[epoch] = sum(loader.row_count for loader in loaders)
         self._newest_loaders = {epoch: loaders}
         return loaders

@@ -1,0 +1,170 @@
+"""Keeps a dataset without ids from repeating a sample within an epoch, even across a restart.
+
+An index names a sample only while the data keeps its order. So the client logs the fingerprint of every row
+before it sends that row. If an input recurs under another index, the earlier index is loaded again. If that
+still has the input, the two samples are duplicates. Otherwise the sample has moved, and is not sent.
+N uses without a repetition omit none of N samples, so no pass over the whole dataset is needed.
+
+Format 1 is a sequence of `gpsl.storage.records` of equal size, whose payload is `_ENTRY`.
+"""
+
+import hashlib
+import logging
+import os
+import struct
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from gpsl.client.sample_list import SampleList, SampleListChangedError
+from gpsl.client.sample_loader import SampleLoader
+from gpsl.client.sample_search import HASH_BYTES, compute_fingerprints, draw_rows
+from gpsl.errors import DataError
+from gpsl.ledger.commands import Allocation
+from gpsl.storage.files import LocalFileSystem, create_directory
+from gpsl.storage.records import RECORD_HEADER, encode_record, iterate_records
+
+logger = logging.getLogger(__name__)
+
+USE_LOGS_DIRECTORY_NAME = "used-samples"
+USE_LOG_FORMAT_VERSION = 1
+COMPARED_SAMPLE_COUNT = 16
+_ENTRY = struct.Struct(f"<BI{2 * HASH_BYTES}s")
+"""The format version, an index in the sample list, and its fingerprint."""
+_RECORD_BYTES = RECORD_HEADER.size + _ENTRY.size
+
+
+class SamplesMovedError(SampleListChangedError):
+    def __init__(self) -> None:
+        super().__init__(
+            "samples that this epoch has used now have other indices, so they would be used twice; "
+            "restore the dataset's order, and give the samples ids that are not row numbers"
+        )
+
+
+def get_log_name(allocation: Allocation) -> str:
+    """A reopened epoch may have another order, so it gets another log. `accept-inputs` changes no name."""
+    fields = allocation.digest, allocation.content_probes, allocation.excluded, allocation.head_indices
+    return f"{allocation.epoch}-{hashlib.sha256(msgspec.msgpack.encode(fields)).hexdigest()[:16]}"
+
+
+def delete_old_logs(directory: Path, first_epoch: int) -> None:
+    """Delete the logs of the epochs before `first_epoch`."""
+    for path in directory.glob("*-*"):
+        if (epoch := path.name.partition("-")[0]).isdecimal() and int(epoch) < first_epoch:
+            path.unlink()
+
+
+class UseLog:
+    """The samples that a client has loaded for training under one allocation."""
+
+    def __init__(self, path: Path, is_synced: bool) -> None:
+        self.path, self._is_synced = path, is_synced
+        self._entries = _read_entries(path)
+        self._written_bytes = len(self._entries)
+        self._indices_by_input: dict[bytes, list[int]] = {}
+        """Those to load again when the input recurs. Each is loaded once, so duplicates take linear time."""
+        self._refused_indices: Sequence[int] = ()
+
+    @property
+    def is_empty(self) -> bool:
+        return not self._entries
+
+    def check_dataset(self, loader: SampleLoader, samples: SampleList) -> None:
+        """Raise `SamplesMovedError` if a newly loaded dataset cannot continue the epoch.
+
+        After a change of most inputs, such as a new normalization, no input would recur. The used samples
+        must then have kept their labels, and are logged again.
+        """
+        logged, self._indices_by_input = dict[int, bytes](), {}
+        for _, index, fingerprint in _ENTRY.iter_unpack(self._entries):
+            logged[index] = fingerprint
+            self._indices_by_input.setdefault(fingerprint[:HASH_BYTES], []).append(index)
+        indices = list(logged)
+        selection = [indices[offset] for offset in draw_rows(range(len(indices)), COMPARED_SAMPLE_COUNT)]
+        current = _compute_fingerprints(loader, samples, selection, reports_load=True)
+        if 2 * len(_list_changed_inputs(logged, current)) > len(current):
+            current = _compute_fingerprints(loader, samples, indices, reports_load=True)
+            changed = _list_changed_inputs(logged, current)
+            if any(logged[index][HASH_BYTES:] != current[index][HASH_BYTES:] for index in changed):
+                raise SamplesMovedError
+            self._add_fingerprints(loader, samples, current)
+        if self._refused_indices:
+            self.add_samples(loader, samples, self._refused_indices)
+            self._refused_indices = ()
+
+    def add_samples(self, loader: SampleLoader, samples: SampleList, indices: Sequence[int]) -> None:
+        """Log the readable ones of `indices`. Raise `SamplesMovedError` if one has had another index."""
+        try:
+            self._add_fingerprints(loader, samples, _compute_fingerprints(loader, samples, indices))
+        except SamplesMovedError:
+            self._refused_indices = indices
+            raise
+
+    def save_entries(self) -> None:
+        """Make the added samples durable. Call this before their rows leave the client."""
+        if self._written_bytes == len(self._entries):
+            return
+        if is_new_file := not self.path.exists():
+            self._written_bytes = 0
+            create_directory(self.path.parent.parent)
+            create_directory(self.path.parent)
+        starts = range(self._written_bytes, len(self._entries), _ENTRY.size)
+        with self.path.open("ab") as file:
+            if torn_bytes := file.tell() % _RECORD_BYTES:
+                file.truncate(file.tell() - torn_bytes)
+            file.writelines(encode_record(bytes(self._entries[i : i + _ENTRY.size])) for i in starts)
+            file.flush()
+            if self._is_synced:
+                os.fdatasync(file.fileno())
+                if is_new_file:
+                    LocalFileSystem(self.path.parent).sync("")
+        self._written_bytes = len(self._entries)
+
+    def _add_fingerprints(self, loader: SampleLoader, samples: SampleList, added: dict[int, bytes]) -> None:
+        inputs = {fingerprint[:HASH_BYTES] for fingerprint in added.values()}
+        earlier = {(index, digest) for digest in inputs for index in self._indices_by_input.get(digest, ())}
+        other_indices = sorted({index for index, _ in earlier}.difference(added))
+        current = added | _compute_fingerprints(loader, samples, other_indices)
+        if any(current.get(index, b"")[:HASH_BYTES] != digest for index, digest in earlier):
+            if loader.has_outage():
+                raise DataError("no sample of its dataset is readable")
+            raise SamplesMovedError
+        self._indices_by_input.update((digest, []) for digest in inputs)
+        for index, fingerprint in added.items():
+            self._indices_by_input[fingerprint[:HASH_BYTES]].append(index)
+            if (index, fingerprint[:HASH_BYTES]) not in earlier:
+                self._entries += _ENTRY.pack(USE_LOG_FORMAT_VERSION, index, fingerprint)
+
+
+def _read_entries(path: Path) -> bytearray:
+    """A damaged record loses only its own entry."""
+    content = memoryview(path.read_bytes() if path.exists() else b"")
+    records = (content[start : start + _RECORD_BYTES] for start in range(0, len(content), _RECORD_BYTES))
+    entries = bytearray()
+    for record in records:
+        entries += next(iterate_records(record), b"")
+    if damaged_count := len(content) // _RECORD_BYTES - len(entries) // _ENTRY.size:
+        logger.warning(
+            "%s has %d damaged records; a reordering may repeat their samples", path, damaged_count
+        )
+    return entries
+
+
+def _list_changed_inputs(logged: dict[int, bytes], current: dict[int, bytes]) -> list[int]:
+    return [index for index in current if logged[index][:HASH_BYTES] != current[index][:HASH_BYTES]]
+
+
+def _compute_fingerprints(
+    loader: SampleLoader, samples: SampleList, indices: Sequence[int], reports_load: bool = False
+) -> dict[int, bytes]:
+    """Return the fingerprints by index. An unreadable row is tried twice, in case its error is transient."""
+    if not indices:
+        return {}
+    rows = samples.get_rows(np.array(indices)).tolist()
+    by_row = compute_fingerprints(loader, rows, reports_load=reports_load)
+    if failed_rows := [row for row in rows if row not in by_row]:
+        by_row |= compute_fingerprints(loader, failed_rows, reports_load=reports_load)
+    return {index: by_row[row] for index, row in zip(indices, rows, strict=True) if row in by_row}
