@@ -102,6 +102,15 @@ class History:
     def step_count(self) -> int:
         return self.commits[-1].completed_steps if self.commits else 0
 
+    @property
+    def is_exact(self) -> bool:
+        """The audit's own result for `RunState.is_exact`."""
+        if not (self.schedule and self.initialization and self.commits):
+            return True
+        is_synchronous = self.schedule.max_staleness_steps == self.schedule.client_training_fraction == 1
+        has_deferral = self.deferrals.count_steps(self.step_count)[0] > 0
+        return not has_deferral and (is_synchronous or self.initialization.gradient_bytes == 0)
+
     @functools.cached_property
     def schedule(self) -> ScheduleReplay | None:
         windows = (commit.window for commit in self.commits)

@@ -61,6 +61,7 @@ def _create_header(result: AuditResult, history: History) -> Element:
             f"last commit {datetime.fromtimestamp(history.commits[-1].time, UTC):%Y-%m-%d %H:%M} UTC"
         )
     facts.append(f"task {history.settings.training.task}")
+    facts.append("exact training" if history.is_exact else "approximate training")
     if predecessor := history.predecessor:
         facts.append(f"before it, {predecessor.run}")
         if predecessor.learning_rate_factor != 1:

@@ -60,7 +60,7 @@ def run_export(
     except TaskError as error:
         raise TaskError(f"{error}; --prefixed exports without the Task") from error
     try:
-        export_weights(state, checkpoint.step, target, task)
+        export_weights(state, checkpoint.step, target, task, checkpoint.is_exact)
     except OSError as error:
         raise GpslError(f"cannot write --output {output}: {error.strerror}") from error
     print_lines(f"Wrote step {checkpoint.step:,} of run {run.run_id.hex()} to {output}")

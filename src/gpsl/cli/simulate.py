@@ -53,6 +53,7 @@ def _format_summary(summary: dict[str, Any]) -> str:
     rows = {
         "Steps": "{committed_steps:,} in {train_seconds:.1f} s"
         + f" ({format_rate(summary['steps_per_second'])})",
+        "Training": {True: "exact", False: "approximate", None: "not recorded"}[summary.get("is_exact")],
         "Staleness": "none" if summary["max_staleness_steps"] <= 1 else "up to {max_staleness_steps:,} steps",
         "Client layers": "trained in {client_training_fraction:.0%} of the steps",
         "Leader changes": "{leader_changes} (longest commit gap {max_commit_gap_seconds:.2f} s)",

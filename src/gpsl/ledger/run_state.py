@@ -35,6 +35,8 @@ class Checkpoint(msgspec.Struct, frozen=True):
     step: int
     weights_version: int
     state_digest: bytes
+    is_exact: bool = True
+    """`RunState.is_exact` at this step."""
 
 
 class RunState(msgspec.Struct):
@@ -63,6 +65,8 @@ class RunState(msgspec.Struct):
     """By client. One that is restored from a backup needs them all again."""
     step_count: int = 0
     window_count: int = 0
+    is_exact: bool = True
+    """Whether every committed step had no deferred client, and updated a trainable client half at once."""
     link_count: int = 0
     weights_digests: list[bytes] = []
     """The versions of the client-side weights, from that of the first planned window to the newest."""
@@ -172,7 +176,7 @@ class RunState(msgspec.Struct):
     @property
     def latest_checkpoint(self) -> Checkpoint:
         """The last committed state. The next commit releases it unless it is in `checkpoints`."""
-        return Checkpoint(self.step_count, self.window_count, self.state_digest)
+        return Checkpoint(self.step_count, self.window_count, self.state_digest, self.is_exact)
 
     @property
     def is_epoch_provisional(self) -> bool:
@@ -563,6 +567,7 @@ class RunState(msgspec.Struct):
 
         is_checkpoint = self._passes_checkpoint(self.step_count + command.step_count)
         released = [] if self.latest_checkpoint in self.checkpoints[-1:] else [self.state_digest]
+        self.is_exact &= self._is_window_exact(command.step_count)
         self.step_count += command.step_count
         self.window_count += 1
         self.mean_loss, self.rate_change = command.mean_loss, None
@@ -578,6 +583,13 @@ class RunState(msgspec.Struct):
             self.checkpoints.append(self.latest_checkpoint)
             released += self._expire_checkpoints()
         return Effects(tuple(released), self._extend_chain(command.attempt, payload))
+
+    def _is_window_exact(self, step_count: int) -> bool:
+        """Return whether the first planned window equals `step_count` steps of centralized training."""
+        assert self.initialization
+        plan = self.planned_windows[0]
+        is_synchronous = plan.trains_client and step_count == 1 and plan.weights_version == self.window_count
+        return not self.deferrals and (is_synchronous or self.initialization.gradient_bytes == 0)
 
     def _confirm_returns(self, selection: Selection) -> None:
         """A client that trains but never validates must not cost a timeout in each required evaluation."""

@@ -1,5 +1,6 @@
 """Writes a committed state as a safetensors file."""
 
+import json
 from pathlib import Path
 from typing import Any
 
@@ -39,8 +40,14 @@ def _replace_tensors(state: dict[str, Any], replacements: dict[str, torch.Tensor
     return {key: replacements.get(key, tensor).to(tensor.dtype) for key, tensor in tensors.items()}
 
 
-def export_weights(state: bytes | memoryview, step: int, path: Path, task: Task | None = None) -> None:
-    """Write the weights under the keys of `task.export_state_dict`, or under `client.` and `server.`."""
+def export_weights(
+    state: bytes | memoryview, step: int, path: Path, task: Task | None = None, is_exact: bool | None = None
+) -> None:
+    """Write the weights under the keys of `task.export_state_dict`, or under `client.` and `server.`.
+
+    The metadata has `step` and, if it is known, `is_exact`.
+    """
+    metadata = {"step": step} | ({} if is_exact is None else {"is_exact": is_exact})
     with convert_task_errors("export_state_dict"):
         tensors = _combine_halves(decode_state(state), task)
         content = safetensors.torch.save(
@@ -48,9 +55,19 @@ def export_weights(state: bytes | memoryview, step: int, path: Path, task: Task 
                 key: tensor.to_dense().clone(memory_format=torch.contiguous_format)
                 for key, tensor in tensors.items()
             },
-            metadata={"step": str(step)},
+            metadata={key: json.dumps(value) for key, value in metadata.items()},
         )
-    write_file_atomically(path, content)
+    write_file_atomically(path, _sort_metadata(content))
+
+
+def _sort_metadata(content: bytes) -> bytes:
+    """safetensors writes the metadata in a random order, so equal weights would give different files."""
+    header_size = int.from_bytes(content[:8], "little")
+    header = json.loads(content[8 : 8 + header_size])
+    header["__metadata__"] = dict(sorted(header["__metadata__"].items()))
+    encoded_header = json.dumps(header, ensure_ascii=False, separators=(",", ":")).encode().ljust(header_size)
+    assert len(encoded_header) == header_size
+    return b"".join([content[:8], encoded_header, memoryview(content)[8 + header_size :]])
 
 
 def _combine_halves(trees: dict[str, Any], task: Task | None) -> dict[str, torch.Tensor]:

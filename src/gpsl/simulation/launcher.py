@@ -56,6 +56,7 @@ class _Outcome:
     run: api.RunStatus
     entries: list[Entry]
     state: memoryview
+    is_exact: bool
     finished_at: float | None
     details: dict[str, Any]
 
@@ -94,10 +95,14 @@ def run_simulation(
             return dict(json.loads(directory.summary.read_text()))
         outcome = run_event_loop(_Launcher(workload, settings, directory, options, display, is_resumed).run())
         exporting_task = task if isinstance(models[0], ModelPart) else None
-        export_weights(outcome.state, outcome.run.committed_steps, directory.model, exporting_task)
+        export_weights(
+            outcome.state, outcome.run.committed_steps, directory.model, exporting_task, outcome.is_exact
+        )
         write_ledger(directory.ledger, outcome.entries)
         summary = (
-            summarize_ledger(outcome.entries, outcome.run, launched_at, outcome.finished_at) | outcome.details
+            summarize_ledger(outcome.entries, outcome.run, launched_at, outcome.finished_at)
+            | {"is_exact": outcome.is_exact}
+            | outcome.details
         )
         if isinstance(task, SyntheticTask):
             for model, state_dict in zip(models, read_state_dicts(outcome.state), strict=True):
@@ -208,7 +213,7 @@ class _Launcher:
             "client_hosts": cluster.host_count,
             "gateways": cluster.gateway_count,
         }
-        return _Outcome(run, await operator.read_ledger(), state, finished_at, details)
+        return _Outcome(run, await operator.read_ledger(), state, checkpoint.is_exact, finished_at, details)
 
     async def _wait_until_finished(
         self, cluster: LocalCluster, injector: FaultInjector, firing: asyncio.Task[None]
