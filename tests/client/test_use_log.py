@@ -1,0 +1,195 @@
+"""Without ids, an epoch uses each sample once or the client departs, whatever happens to the order."""
+
+import random
+
+import pytest
+import torch
+from torch.utils.data import ConcatDataset, Subset
+
+from gpsl import ClientContext
+from gpsl.client.dataset_source import DatasetSource
+from gpsl.client.sample_list import SampleListChangedError
+from gpsl.errors import TaskError
+from tests.client.test_sample_identity import (
+    Augmented,
+    NumberedSamples,
+    get_numbers,
+    open_epoch,
+    request_rows,
+)
+from tests.client.test_worker import run_validation, start_worker
+
+ROW_COUNT = 100
+
+
+def start_table_worker(directory, numbers, id_prefix=None, offset=0, noise=0):
+    def load_dataset(_):
+        dataset = Augmented(NumberedSamples(numbers, offset=offset), noise)
+        if id_prefix is not None:
+            dataset.sample_ids = [f"{id_prefix}{row + 1}" for row in range(len(numbers))]
+        return dataset
+
+    return start_worker(directory, 4, load_dataset=load_dataset, load_validation_dataset=lambda _: None)
+
+
+def use_half_of_an_epoch(directory):
+    """Return the allocation, and an order in which a used and an unused sample have exchanged rows."""
+    numbers = list(range(ROW_COUNT))
+    allocation = open_epoch(worker := start_table_worker(directory, numbers), 0)
+    used = set(get_numbers(request_rows(worker, allocation, range(50))))
+    first, second = (min(rows - {0}) for rows in (used, set(numbers) - used))
+    numbers[first], numbers[second] = second, first
+    return allocation, numbers
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_restarts_on_reordered_data_repeat_and_omit_no_sample(tmp_path, seed):
+    generator = random.Random(seed)
+    numbers = generator.choices(range(generator.choice([10, 10**4])), k=ROW_COUNT)
+    options = {"id_prefix": generator.choice([None, None, "", "row-"]), "noise": generator.randrange(2)}
+    worker, used, is_reordered = start_table_worker(tmp_path, list(numbers), **options), [], False
+    allocation = open_epoch(worker, 0)
+    try:
+        for start in range(0, ROW_COUNT, 25):
+            used += get_numbers(request_rows(worker, allocation, range(start, start + 25)))
+            for _ in range(seed % 3):
+                i, j = generator.sample(range(ROW_COUNT), 2)
+                numbers[i], numbers[j], is_reordered = numbers[j], numbers[i], True
+            worker = start_table_worker(tmp_path, list(numbers), offset=generator.randrange(2), **options)
+    except SampleListChangedError:
+        assert is_reordered and all(used.count(number) <= numbers.count(number) for number in used)
+    else:
+        assert sorted(used) == sorted(numbers)
+
+
+def test_departed_client_returns_only_with_the_former_order(tmp_path):
+    allocation, numbers = use_half_of_an_epoch(tmp_path)
+    worker = start_table_worker(tmp_path, numbers)
+    with pytest.raises(SampleListChangedError, match="would be used twice"):
+        request_rows(worker, allocation, range(50, 100))
+    with pytest.raises(SampleListChangedError, match="would be used twice"):
+        worker.check_allocation(allocation)
+    numbers.sort()
+    worker.check_allocation(allocation)
+    assert len(get_numbers(request_rows(worker, allocation, range(50, 100)))) == 50
+
+
+@pytest.mark.parametrize("suffix", [b"torn", bytes(100)])
+def test_log_continues_after_an_interrupted_write(tmp_path, suffix):
+    worker = start_table_worker(tmp_path, range(ROW_COUNT))
+    request_rows(worker, open_epoch(worker, 0), [99])
+    (path,) = tmp_path.glob("used-samples/*/*")
+    path.write_bytes(path.read_bytes() + suffix)
+    allocation, numbers = use_half_of_an_epoch(tmp_path)
+    with pytest.raises(SampleListChangedError):
+        request_rows(start_table_worker(tmp_path, numbers), allocation, range(50, 100))
+
+
+def test_only_the_logs_of_the_open_epochs_are_kept(tmp_path):
+    worker = start_table_worker(tmp_path, range(ROW_COUNT))
+    for epoch in range(4):
+        request_rows(worker, open_epoch(worker, epoch), [0])
+    assert sorted(path.name[0] for path in tmp_path.glob("used-samples/*/*")) == ["2", "3"]
+
+
+def test_corrected_input_and_label_are_no_reordering(tmp_path):
+    samples = [NumberedSamples(range(ROW_COUNT))[row] for row in range(ROW_COUNT)]
+    allocation = open_epoch(worker := start_worker(tmp_path, load_dataset=lambda _: samples), 0)
+    first, second, *_ = get_numbers(request_rows(worker, allocation, range(50)))
+    samples[first], samples[second] = (samples[first][0], -1), (samples[second][0] + 1, -2)
+    worker = start_worker(tmp_path, load_dataset=lambda _: samples)
+    assert get_numbers(request_rows(worker, allocation, range(ROW_COUNT)))[:2] == [-1, -2]
+
+
+@pytest.mark.parametrize(("id_format", "has_log"), [("{}", True), ("row-{:04}", True), ("{}.png", False)])
+def test_row_numbers_are_recognized_below_wrappers(tmp_path, id_format, has_log):
+    base = NumberedSamples(range(ROW_COUNT))
+    base.sample_ids = list(map(id_format.format, range(ROW_COUNT)))
+    worker = start_worker(tmp_path, load_dataset=lambda _: ConcatDataset([Subset(base, range(99, 0, -3))]))
+    request_rows(worker, open_epoch(worker, 0), [0])
+    assert (tmp_path / "used-samples").exists() == has_log
+
+
+def test_dataset_with_both_declarations_loads_each_row_once(tmp_path):
+    class DeclaredSamples(NumberedSamples):
+        has_fixed_order, stores_samples = True, False
+
+        def __getitem__(self, index):
+            loaded_rows.append(index)
+            return super().__getitem__(index)
+
+    loaded_rows = []
+    worker = start_worker(tmp_path, load_dataset=lambda _: DeclaredSamples(range(ROW_COUNT)))
+    allocation = open_epoch(worker, 0)
+    loaded_rows.clear()
+    request_rows(worker, allocation, range(ROW_COUNT))
+    assert sorted(loaded_rows) == list(range(ROW_COUNT))
+
+
+@pytest.mark.parametrize("seed", range(16))
+def test_cached_dataset_that_changes_in_place_uses_each_sample_once_with_its_transform(tmp_path, seed):
+    generator, epoch_path = random.Random(seed), tmp_path / "epoch.txt"
+    has_ids, is_simulated = seed % 2, seed // 2 % 2
+    swap_count, changed_numbers = generator.choice([0, 3, 200]), generator.sample(range(ROW_COUNT), 3)
+    order = dict(enumerate(range(ROW_COUNT)))
+
+    class CachedSamples(NumberedSamples):
+        def __getitem__(self, index):
+            inputs, number = super().__getitem__(order[index])
+            # Only ids can identify a sample that has moved while another client has changed its content.
+            is_changed = number in changed_numbers and (has_ids or not (is_simulated and swap_count))
+            return inputs, number + ROW_COUNT * (int(epoch_path.read_text()) + 1 if is_changed else 0)
+
+    def load_dataset(client):
+        epoch_path.write_text(str(client.epoch))
+        for _ in range(swap_count * (client.client_id != "other")):
+            i, j = generator.sample(range(ROW_COUNT), 2)
+            order[i], order[j] = order[j], order[i]
+        dataset.sample_ids = [f"{number}.png" for number in order.values()] if has_ids else None
+        return dataset
+
+    dataset = CachedSamples(range(ROW_COUNT))
+    worker = start_worker(tmp_path, 3, load_dataset=load_dataset, load_validation_dataset=lambda _: None)
+    other_source = DatasetSource(worker._engine, ClientContext("other"), 1) if is_simulated else None
+    allocation = open_epoch(worker, 0)
+    for epoch in range(2):
+        labels = get_numbers(request_rows(worker, allocation, range(60)))
+        if other_source:
+            other_source.load_training_dataset(epoch + 1)
+        previous, allocation = allocation, open_epoch(worker, epoch + 1, allocation, range(60, 100))
+        labels += get_numbers(request_rows(worker, previous, range(60, 100)))
+        assert sorted(label % ROW_COUNT for label in labels) == list(range(ROW_COUNT))
+        assert {label // ROW_COUNT for label in labels} <= {0, epoch + 1}
+
+
+IN_PLACE_CHANGES = [
+    lambda inputs: inputs.add_(torch.randn_like(inputs)),
+    lambda inputs: inputs.index_fill_(0, torch.randint(len(inputs), (4,)), 0),
+    lambda inputs: inputs.neg_(),
+    lambda inputs: torch.from_numpy(inputs.numpy().__imul__(0.5)) + 1,
+]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_in_place_change_of_any_row_is_refused_until_a_restart(tmp_path, monkeypatch, seed):
+    monkeypatch.setattr("gpsl.client.sample_loader.INITIAL_CHECK_BUDGET_S", 3600, raising=False)
+    changed_row, is_validation = random.Random(seed).randrange(12, ROW_COUNT), seed % 3 == 2
+    stored = torch.stack([NumberedSamples(range(ROW_COUNT))[row][0] for row in range(ROW_COUNT)])
+
+    class StoredSamples(NumberedSamples):
+        def __getitem__(self, index):
+            return IN_PLACE_CHANGES[seed % 4](stored[index]) if index == changed_row else stored[index], index
+
+    datasets = [StoredSamples(range(ROW_COUNT)), NumberedSamples(range(200, 220))]
+    for dataset in datasets if seed % 3 else ():
+        dataset.sample_ids = [f"{number}.png" for number in dataset.numbers]
+    worker = start_worker(
+        tmp_path,
+        load_dataset=lambda _: datasets[is_validation],
+        load_validation_dataset=lambda _: datasets[not is_validation],
+    )
+    for _ in range(3):
+        with pytest.raises(TaskError, match="in-place augmentation"):
+            request_rows(worker, open_epoch(worker, 0), range(len(datasets[is_validation])))
+            assert is_validation
+            run_validation(worker)
