@@ -80,11 +80,6 @@ def test_large_inputs_outside_the_probed_samples_keep_the_probes():
     assert build_allocations(inventory)[0].content_probes == b"p"
 
 
-def test_inputs_that_must_be_corrected_keep_their_first_split_suffix():
-    inventory = wire.Inventory(1, 9, bytes(32), (), None, (), b"p" + wire.FIRST_SPLIT_SUFFIX, 1000)
-    assert build_allocations(inventory)[0].content_probes == wire.FIRST_SPLIT_SUFFIX
-
-
 def test_reordered_list_of_equal_length_is_reopened_with_its_new_head_indices():
     (allocation,) = build_allocations(wire.Inventory(1, 9, bytes(32), (4, 7), None, is_reordered=True))
     assert _keep_head(allocation, Allocation(0, 9, bytes(32), head_count=2)).head_indices == (4, 7)

@@ -10,7 +10,7 @@ from gpsl.coordinator.sessions import Sessions
 from gpsl.ledger.commands import Allocation, OpenEpoch
 from gpsl.ledger.layout import Layout
 from gpsl.ledger.run_state import RunState
-from gpsl.protocol.client_messages import FIRST_SPLIT_SUFFIX, Inventory, InventoryRequest, SplitContext
+from gpsl.protocol.client_messages import Inventory, InventoryRequest, SplitContext
 from gpsl.sampling.draws import MAX_POOL_SAMPLES, draw_head_slots
 from gpsl.sampling.schedule import Selection
 
@@ -179,17 +179,17 @@ def build_allocation(
     # The client must correct such inputs, and the corrected ones would not match their probes.
     magnitude = inventory.input_magnitude if inventory.probe_magnitude is None else inventory.probe_magnitude
     is_outlier = input_limit and magnitude > input_limit
-    suffix = FIRST_SPLIT_SUFFIX if inventory.content_probes.endswith(FIRST_SPLIT_SUFFIX) else b""
     return Allocation(
         epoch,
         inventory.sample_count,
         inventory.digest,
         head_count,
         inventory.excluded,
-        suffix if is_outlier else inventory.content_probes,
+        b"" if is_outlier else inventory.content_probes,
         input_limit,
         label_limit,
         is_reordered=inventory.is_reordered,
+        probe_magnitude=magnitude,
     )
 
 

@@ -53,6 +53,8 @@ class Allocation(msgspec.Struct, frozen=True, array_like=True):
     """The head's samples, if it was drawn from another sample list before a `ReopenEpoch`."""
     is_reordered: bool = False
     """Whether samples without ids have other indices than in the client's previous allocation."""
+    probe_magnitude: float | None = None
+    """The largest input behind `content_probes`. None in the allocations of 0.4.0 and earlier."""
 
     def keeps_indices(self, previous: "Allocation") -> bool:
         return self.digest == previous.digest and not self.is_reordered

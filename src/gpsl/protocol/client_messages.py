@@ -33,9 +33,6 @@ MIN_PACED_CLIENTS = 32
 MIN_PACED_BYTES = 2**25
 """TCP alone shares a link among fewer clients, and fewer bytes pass 1 Gbit/s within an election timeout.
 Such transfers are spared the round trip that pacing adds to each upload."""
-FIRST_SPLIT_SUFFIX = b"\x80" * 9
-"""Follows the content probes, of which there are at most 8, if a later epoch of a run of 0.3.0 repeats the
-first epoch's random split. It reads as unreadable probes, which match any content."""
 
 Digest = Annotated[bytes, Meta(min_length=32, max_length=32)]
 Detail = Annotated[str, Meta(max_length=MAX_DETAIL_CHARACTERS)]
