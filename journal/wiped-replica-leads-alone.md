@@ -16,3 +16,8 @@ Installing the bundle that the change wrote removes that risk.
 **The bundle.** That remedy was easy to miss. A replica whose checkpoint has more voters than its bundle now writes them to the bundle when it
 starts, and refuses to start if it cannot (`test_bundle_of_a_former_single_replica_gains_the_added_voter`). No fix exists for a directory that is
 lost before that start: the bundle, the empty directory and the silence are exactly those of a new single replica, which must lead. It has an `xfail` test.
+
+**In 0.5.0.** The two starts do differ in one respect: no new cluster has a bundle from before 0.4.0. Such a bundle with a single replica now starts on a
+directory without a log only with `--new-ledger`. Both releases write bundle format 2, so `has_independent_seeds` in the bundle's settings distinguishes them.
+The consensus code cannot see that, so a test of `gpsl coordinator` in tests/deployment/test_roster.py replaces the `xfail` test. A backup from before the
+growth, with the bundle of that time, is a complete cluster and still starts.
