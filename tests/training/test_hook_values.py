@@ -44,6 +44,9 @@ class SharedValueTask(CountingTask):
     def read_dict(self, optimizer, *_):
         optimizer.param_groups[0]["lr"] = self.rates["client"]
 
+    def halve_rate(self, optimizer, *_):
+        optimizer.param_groups[0]["lr"] /= 2
+
     def count_call(self, *_):
         self.call_count += 1
 
@@ -134,6 +137,11 @@ def test_hook_matches_a_plain_loop():
         optimizer.step()
     states, _ = train_windows(SharedValueTask, random.Random(0), hook="set_rate")
     assert_weights_close(states[-1]["client"]["model"], model.state_dict(), 1e-6)
+
+
+def test_rate_that_a_hook_lowers_stays_lowered_in_later_windows():
+    states, _ = train_windows(SharedValueTask, hook="halve_rate")
+    assert states[-1]["client"]["optimizer"]["param_groups"][0]["lr"] == pytest.approx(0.02 / 2**WINDOW_COUNT)
 
 
 class FactorLoggingTask(SharedValueTask):

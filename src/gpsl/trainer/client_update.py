@@ -207,29 +207,28 @@ class ClientUpdater:
 
     def _step_with_scaled_rate(self, window: WindowPosition, gradients: Gradients) -> None:
         """Step the Task's optimizer at the rate of the window's last step, scaled by the window's length."""
-        rates = None
+        factor = 1.0
         # A stored run that has become exact has no `client_lr_power` that suits its planned windows.
         if not (window.is_exact or self._controller.state.exact_reason):
             scale = self._controller.get_update_scale(window.completed_steps + window.step_count / 2)
             factor = scale * window.step_count**self._pipeline.client_lr_power
-            rates = None if factor == 1 else [rate * factor for rate in self._half.read_rates()]
-        self._step_optimizer(gradients, rates)
+        self._step_optimizer(gradients, factor)
 
-    def _step_optimizer(self, gradients: Gradients, rates: list[float] | None) -> None:
-        """`rates` replace the parameter groups' own for this step."""
+    def _step_optimizer(self, gradients: Gradients, factor: float) -> None:
+        """`factor` multiplies the groups' rates for this step. A rate that a hook changes stays changed."""
         optimizer = self._half.optimizer
         assert optimizer
         self._half.assign_gradients(gradients)
         self._half.clip_gradients()
-        if rates is None:
+        if factor == 1:
             self._run_step(optimizer)
             return
-        own_rates = [group["lr"] for group in optimizer.param_groups]
-        for group, rate in zip(optimizer.param_groups, rates, strict=True):
-            group["lr"] = rate
+        rates = [(group, group["lr"], float(group["lr"]) * factor) for group in optimizer.param_groups]
+        for group, _, scaled_rate in rates:
+            group["lr"] = scaled_rate
         self._run_step(optimizer)
-        for group, rate in zip(optimizer.param_groups, own_rates, strict=True):
-            group["lr"] = rate
+        for group, own_rate, scaled_rate in rates:
+            group["lr"] = group["lr"] / factor if factor and group["lr"] != scaled_rate else own_rate
 
     def _run_step(self, optimizer: torch.optim.Optimizer) -> None:
         try:
