@@ -314,16 +314,7 @@ class ServerTensorViewTask(LateViewTask):
         return loss * self.server.scales.mean()
 
 
-@pytest.mark.parametrize(
-    "uses_stored_view",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is restored as a copy"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("uses_stored_view", [False, True])
 def test_view_in_the_task_keeps_the_tensor_of_the_server_model(uses_stored_view):
     assert_same_weights(ServerTensorViewTask, uses_stored_view=uses_stored_view)
 
@@ -338,16 +329,7 @@ class ServerViewTask(LateViewTask):
         return loss * owner.scales.mean()
 
 
-@pytest.mark.parametrize(
-    "kind",
-    [
-        "server model",
-        pytest.param(
-            "NumPy",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is restored as a copy"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("kind", ["server model", "NumPy"])
 def test_view_keeps_a_base_with_the_same_owner(kind):
     assert_same_weights(ServerViewTask, kind=kind)
 
@@ -377,6 +359,5 @@ def test_restored_view_does_not_merge_its_base_with_an_equal_initial_tensor():
     assert_same_weights(AccumulatorTask, assigns_data=False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an initial tensor is never listed as a view")
 def test_initial_tensor_keeps_the_data_that_a_step_has_assigned():
     assert_same_weights(AccumulatorTask, assigns_data=True)

@@ -9,7 +9,6 @@ import gpsl
 from gpsl.errors import TaskError
 from tests.training.tasks import CLASSES, CUT, FEATURES
 from tests.training.test_common_recipes import evaluate_batches
-from tests.training.test_known_issues import mark_known_issue
 from tests.training.test_late_changes import CountingTask, assert_same_weights, build_run
 from tests.training.test_trainer import TrainerFailedError
 
@@ -33,9 +32,7 @@ class ComputedNameTask(HashTask):
         return loss * state.digest()[0] / 256
 
 
-@pytest.mark.parametrize(
-    "task_class", [NamedHashTask, mark_known_issue(ComputedNameTask, "no query names it")]
-)
+@pytest.mark.parametrize("task_class", [NamedHashTask, ComputedNameTask])
 def test_changing_extension_object_is_refused_or_restored(task_class):
     try:
         assert_same_weights(task_class)

@@ -16,6 +16,14 @@ import torch
 from torch.utils._pytree import tree_leaves, tree_map_only
 
 from gpsl.errors import TaskError
+from gpsl.model.alias_table import (
+    Arrays,
+    HeldArray,
+    convert_views,
+    index_arrays,
+    list_arrays,
+    restore_aliases,
+)
 from gpsl.model.change_guard import MAX_COPIED_BYTES, ChangeGuard, Objects
 from gpsl.model.container_types import ContainerTypes, describe_types, encode_reference, restore_types
 from gpsl.model.hidden_state import DESCRIPTOR, Queries
@@ -25,7 +33,6 @@ from gpsl.model.object_kinds import MAX_SEARCHED_ITEMS, is_process_local
 from gpsl.model.state_codec import decode_tree, encode_tree
 from gpsl.model.task import Task
 from gpsl.model.tensor_memory import TensorMemory, separate_tensors
-from gpsl.model.tensor_views import View, index_tensors, list_views, restore_views
 
 _MISSING = object()
 _EMPTY_DICT = encode_tree({})
@@ -97,8 +104,11 @@ class AttributeStore:
             if content:
                 self._guard.add_constant(path, value, content)
         self._initial_checkpoint = _Checkpoint(namespaces, self._copies, device)
+        self._initial_arrays = {id(x.array): x.array for x in index_arrays(name, namespaces).values()}
         self._restored_keys: set[str] | None = None
         self._local_objects: Objects = {}
+        self.has_saved_arrays = False
+        """Whether the last result of `save_attributes` had a tensor or an array."""
 
     def list_values(self) -> dict[str, Any]:
         return {join_path(*path): value for path, value in flatten_namespaces(self.list_namespaces()).items()}
@@ -162,24 +172,18 @@ class AttributeStore:
             {p: v for p, v in objects.items() if not _format_prefix(p).startswith(prefixes)}
         )
         self._guard.check_hidden_states(objects, local_paths)
+        self.has_saved_arrays = any(list_arrays(values) for values, _, _ in saved.values())
         name = self.name
+        return {name: saved, f"{name}_objects": self._guard.assigned_objects, f"{name}_local": local_paths}
+
+    def index_arrays(self, tree_name: str) -> Arrays:
+        """Omit the constant containers, which may be long."""
+        constants = map(self._initial_values.get, self._uncopied_paths)
+        constant_ids = set(map(id, filter(_is_container, constants)))
+        arrays = index_arrays(f"{tree_name}.{self.name}", self.list_namespaces(), constant_ids)
         return {
-            name: saved,
-            f"{name}_objects": self._guard.assigned_objects,
-            f"{name}_local": local_paths,
-            f"{name}_views": self._list_views(saved),
+            path: x._replace(is_initial=id(x.array) in self._initial_arrays) for path, x in arrays.items()
         }
-
-    def _list_views(self, saved: dict[str, Any]) -> list[View]:
-        values = {(key, name): value for key, entry in saved.items() for name, value in entry[0].items()}
-        if not (tensors := index_tensors(values)):
-            return []
-        initial_values = {p: v for p, v in self._initial_values.items() if values.get(p, v) is v}
-        bases = self._index_tensors({p: v for p, v in initial_values.items() if torch.is_tensor(v)})
-        return list_views(bases | tensors, bases)
-
-    def _index_tensors(self, values: Objects) -> dict[tuple[str, str, int], torch.Tensor]:
-        return index_tensors(values | {("", "<model tensors>"): self._model_tensors})
 
     def remove_descriptors(self, tree: dict[str, Any]) -> None:
         """Before state format 4, `tree` has the file descriptors of another process's constructor."""
@@ -192,17 +196,26 @@ class AttributeStore:
     def load_attributes(self, tree: dict[str, Any]) -> None:
         if saved := tree.get(self.name):
             load_attributes(self.list_namespaces(), saved, self._device)
-        self.load_views(tree)
+        self.finish_loading(tree)
 
-    def load_views(self, tree: dict[str, Any]) -> None:
+    def finish_loading(self, tree: dict[str, Any]) -> None:
         """Call this when the attributes and the model's tensors have the values of `tree`."""
-        if views := tree.get(f"{self.name}_views"):
-            namespaces = self.list_namespaces()
-            for (key, name, _), *_ in views:  # `load_attributes` may have kept an equal initial tensor.
-                value = namespaces[key].values.get(name) if key in namespaces else None
-                if value is self._initial_values.get((key, name)) and type(value) is torch.Tensor:
-                    namespaces[key].values[name] = value.detach()
-            restore_views(views, self._index_tensors(flatten_namespaces(namespaces)))
+        if not (saved := tree.get(self.name)):
+            return
+        namespaces = self.list_namespaces()
+        for key in namespaces.keys() & saved.keys():
+            values, (saved_values, descriptions, _) = namespaces[key].values, saved[key]
+            for name in saved_values.keys() & descriptions.keys() & values.keys():
+                # `load_attributes` keeps an initial array that equals the one which a step has assigned.
+                is_kept = values[name] is self._initial_values.get((key, name)) and not descriptions[name][0]
+                if is_kept and type(value := values[name]) in (torch.Tensor, np.ndarray):
+                    values[name] = value.detach().clone() if torch.is_tensor(value) else value.copy()
+        if views := tree.get(f"{self.name}_views"):  # State format 4 has these instead of an alias table.
+            arrays = index_arrays("", namespaces)
+            arrays |= {
+                ("", "", "<model tensors>", i): HeldArray(x) for i, x in list_arrays(self._model_tensors)
+            }
+            restore_aliases(convert_views("", views, arrays), arrays)
 
     def begin_attempt(self, tree: dict[str, Any]) -> None:
         """Call this when a restore from `tree` is complete."""

@@ -11,7 +11,13 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from gpsl.errors import TaskError
-from gpsl.model.hidden_state import ARGUMENT, Queries, encode_hidden_state, has_hidden_state
+from gpsl.model.hidden_state import (
+    ARGUMENT,
+    Queries,
+    encode_hidden_state,
+    has_hidden_state,
+    is_extension_object,
+)
 from gpsl.model.model_part import join_path
 from gpsl.model.namespaces import AttributePath, is_searched_object
 from gpsl.model.object_kinds import is_additional_object, read_opaque_state
@@ -89,7 +95,8 @@ class ChangeGuard:
             members = self._queries.get(name, set())
             if not members and not self._queries.keys().isdisjoint(owner_names[-1:]):
                 members = {ARGUMENT}  # A library's wrapper passes it to its own code.
-            if not members:
+            is_named = bool(members)  # The code may read an extension's object under any other name too.
+            if not (is_named or is_extension_object(value)):
                 continue
             is_searched = path not in local_paths and is_searched_object(value, self._task)
             if not has_hidden_state(value, members, self._task, is_searched):
@@ -97,12 +104,13 @@ class ChangeGuard:
             previous, checksum, size = self._hidden_states.get(path, (None, 0, 0))
             if previous is value and self._save_count % (1 + size // CHECKED_BYTES_PER_SAVE):
                 continue
-            change = f"is a {type(value).__name__} from which the steps read, and its state"
+            kind = f"is a {type(value).__name__}{' from which the steps read' if is_named else ''}"
             if (content := encode_hidden_state(value, members, self._task)) is None:
-                self._refuse_change(path, f"{change} is not accessible")
+                if is_named:
+                    self._refuse_change(path, f"{kind}, and its state is not accessible")
                 continue
             if previous is value and checksum != zlib.crc32(content):
-                self._refuse_change(path, f"{change} has changed")
+                self._refuse_change(path, f"{kind}, and its state has changed")
             self._hidden_states[path] = value, zlib.crc32(content), len(content)
 
     def check_late_namespace(self, key: str, owner: object, values: dict[str, Any]) -> None:

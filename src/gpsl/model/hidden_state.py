@@ -1,7 +1,7 @@
 """Observes the objects whose state no restore reaches: those of extension modules, and those with a file.
 
-Such state is harmless while the training code only writes to the object, as to a log. So only the objects
-from which that code obtains a value are observed. Their pickles are compared, and are never loaded.
+Every extension's object is observed. One with a file is harmless while the training code only writes to it,
+as to a log, so it is observed only if that code obtains a value from it. Pickles are compared, never loaded.
 """
 
 import ast
@@ -70,7 +70,7 @@ def has_hidden_state(value: object, members: Set[str], task: object, is_searched
     if isinstance(value, Optimizer | LRScheduler) and not is_additional_object(value):
         return bool(_list_omitted_attributes(value, members))
     if is_searched:
-        return _is_extension_object(value)
+        return is_extension_object(value)
     return bool(_list_input_members(value, members)) or not is_process_local(value, task)
 
 
@@ -151,16 +151,11 @@ def _is_internal(value: object) -> bool:
     return type(value).__module__.partition(".")[0] in ("gpsl", "torch")
 
 
-def _is_extension_object(value: object) -> bool:
+def is_extension_object(value: object) -> bool:
     """Return whether `value` has more fields than its slots, its `__dict__` and its weak references."""
     kind: Any = type(value)
     pointer_count = len(list_slot_names(kind)) + (kind.__dictoffset__ > 0) + (kind.__weakrefoffset__ > 0)
     return bool(kind.__basicsize__ > object.__basicsize__ + pointer_count * struct.calcsize("P"))
-
-
-def clear_source_cache() -> None:
-    _parse_functions.cache_clear()
-    _find_descriptor_names.cache_clear()
 
 
 @functools.lru_cache(64)

@@ -1,9 +1,10 @@
 """Stores nested model, optimizer and scheduler state without pickle.
 
-Format 4 is MessagePack: the format version, then a map from names to trees. In a tree, a container is
+Format 5 is MessagePack: the format version, then a map from names to trees. In a tree, a container is
 `[kind, items]` and a tensor is `["tensor", dtype, shape, little-endian bytes]`. Format 1 lacks the kinds that
 keep a tensor's memory format, a sparse tensor's entries and a NumPy scalar's type. Format 2 lacks the trees
 of the Task's own state. Format 3 lacks the names of the optimizers' parameters and of the frozen ones.
+Format 4 has the views within each attribute store instead of one alias table.
 """
 
 from collections import Counter, deque
@@ -16,7 +17,7 @@ import torch
 from gpsl.errors import GpslError, TaskError
 from gpsl.model.tensors import decode_tensor, encode_tensor
 
-STATE_FORMAT_VERSION = 4
+STATE_FORMAT_VERSION = 5
 _FIXMAP, _FIXARRAY = 0x80, 0x90
 """MessagePack's headers for up to 15 items."""
 _SEQUENCE_TYPES = {"list": list, "tuple": tuple, "set": set}

@@ -11,6 +11,7 @@ from torch.utils._pytree import tree_flatten
 
 from gpsl.errors import TaskError
 from gpsl.ledger.layout import Layout
+from gpsl.model.alias_table import index_arrays, index_model_tensors, read_alias_table, restore_aliases
 from gpsl.model.attributes import AttributeStore, flatten_namespaces, save_namespaces, try_encode
 from gpsl.model.change_guard import MAX_COPIED_BYTES
 from gpsl.model.export import select_inference_weights
@@ -170,6 +171,10 @@ class EvaluationModel:
             variables.reset_attributes()
             variables.restore_local_objects(self._variables_tree)
         TaskState(task, variables, attributes).load_state(trees)
+        if aliases := read_alias_table(trees):  # A global variable's tensor keeps the trained Task's memory.
+            arrays = index_model_tensors("server", model)
+            arrays |= index_arrays("server.attributes", list_model_namespaces(model, task))
+            restore_aliases(aliases, arrays | attributes.index_arrays("server"))
         model.eval()
         self._generators, self._namespaces = PrivateGenerators((model, task)), self._list_namespaces()
         entries = [*tree.get("attributes", {}).values(), *tree.get("other_attributes", {}).values()]

@@ -14,6 +14,14 @@ from torch.utils._pytree import tree_leaves
 
 from gpsl.errors import DivergenceError, TaskError
 from gpsl.ledger.layout import Layout
+from gpsl.model.alias_table import (
+    Alias,
+    Arrays,
+    index_model_tensors,
+    list_aliases,
+    read_alias_table,
+    restore_aliases,
+)
 from gpsl.model.attributes import AttributeStore, try_encode
 from gpsl.model.hidden_state import Queries
 from gpsl.model.initial_weights import load_weights_file
@@ -330,7 +338,7 @@ class ModelHalf:
             return read_optimizer_average(self.optimizer, self.model, self.parameters)
         return (self._average.tensors or get_state_tensors(self.model)) if self._has_moving_average else {}
 
-    def save_state(self, snapshot: Snapshot) -> None:
+    def save_state(self, snapshot: Snapshot, get_aliases: Callable[[], list[list[Alias]] | None]) -> None:
         """Add this half to `snapshot`. Raise `TaskError` if a weight or an optimizer value is not finite."""
         self._parameter_hooks.check_hooks(self._task if self.name == "server" else None)
         window, optimizer_state = self._updated_window, dict[str, Any](state={})
@@ -361,7 +369,7 @@ class ModelHalf:
             **self.other_attributes.save_attributes(),
             **(window.scheduler_tree if window else self._save_scheduler()),
         }
-        snapshot.add_tree(self.name, tree)
+        snapshot.add_tree(self.name, tree | {"aliases": get_aliases()})
 
     def _save_scheduler(self) -> dict[str, Any]:
         return {
@@ -437,7 +445,7 @@ class ModelHalf:
 
     def load_weights(self, tree: dict[str, Any]) -> None:
         load_model_state(self.model, tree, self._task, self._device)
-        self.model_attributes.load_views(tree)
+        self.model_attributes.finish_loading(tree)
 
     def replan_rates(
         self, tree: dict[str, Any], completed_steps: int, rate_factor: float, previous_factor: float
@@ -498,6 +506,7 @@ class SplitModel:
             "client", models[0], task, task.build_client_optimizer, device, models, queries
         )
         self.server = ModelHalf("server", models[1], task, task.build_optimizer, device, models, queries)
+        self._has_client_code = False
         self.is_pipelined = False
         """Whether server-side steps may run before the previous window's client-side update."""
         self._client_values = ReadValues({})
@@ -582,7 +591,8 @@ class SplitModel:
         self.server.reset_optimizer(total_steps)
         for half in (self.client, self.server):
             half.watch_scheduler(store for _, store in self.stores)
-        self.is_pipelined = pipeline.pipeline_depth > 1 and self.client.has_independent_update
+        self._has_client_code = not self.client.has_independent_update
+        self.is_pipelined = pipeline.pipeline_depth > 1 and not self._has_client_code
         self._find_generators()
 
     def _find_generators(self) -> None:
@@ -606,8 +616,9 @@ class SplitModel:
             snapshot.add_tree("paired_client", tree)
 
     def save_server_state(self, snapshot: Snapshot) -> None:
-        self.server.save_state(snapshot)
-        snapshot.add_tree("task", self.task_state.save_state())
+        task_tree = self.task_state.save_state()
+        self.server.save_state(snapshot, self._list_server_aliases)
+        snapshot.add_tree("task", task_tree)
 
     def save_client_state(self, snapshot: Snapshot) -> None:
         if changes := self._client_values.list_changes():
@@ -615,8 +626,29 @@ class SplitModel:
                 f"the client model reads state that training has changed ({', '.join(changes)}), but the "
                 "clients receive only its state_dict; use that state only in the server model"
             )
-        self.client.save_state(snapshot)
+        self.client.save_state(snapshot, self._list_client_aliases)
         snapshot.add_tree("task_changes", [] if self.is_pipelined else self.task_state.save_client_changes())
+
+    def _list_client_aliases(self) -> list[list[Alias]] | None:
+        return list_aliases(self._index_arrays()) if self._has_client_code else None
+
+    def _list_server_aliases(self) -> list[list[Alias]]:
+        has_arrays = any(
+            store.has_saved_arrays for name, store in self._list_all_stores() if name != "client"
+        )
+        return list_aliases(self._index_arrays()) if has_arrays else []
+
+    def _list_all_stores(self) -> list[tuple[str, AttributeStore]]:
+        halves = self.client, self.server
+        return self.stores + [(x.name, x.scheduler_attributes) for x in halves if x.scheduler_attributes]
+
+    def _index_arrays(self) -> Arrays:
+        arrays = Arrays()
+        for half in (self.client, self.server):
+            arrays |= index_model_tensors(half.name, half.model, half.optimizer)
+        for name, store in self._list_all_stores():
+            arrays |= store.index_arrays(name)
+        return arrays
 
     def encode_state(self) -> memoryview:
         snapshot = Snapshot()
@@ -667,6 +699,8 @@ class SplitModel:
         with self.server.preserve_replanned_schedule(trees["server"]):
             self.task_state.load_state(trees)
         self.client.load_state(trees["client"], rate_factor)
+        if aliases := read_alias_table(trees):
+            restore_aliases(aliases, self._index_arrays())
         is_watched = rate_factor != 1 or self.list_plateau_schedulers()
         for half in (self.server, self.client):
             half.watch_rates = (
