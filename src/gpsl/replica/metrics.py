@@ -1,15 +1,56 @@
 """Prometheus metrics, derived from the replica's status."""
 
+import io
+import logging
+import socket
+import sys
+import threading
 from collections.abc import Iterator
 from datetime import datetime
+from socketserver import ThreadingMixIn
+from wsgiref.simple_server import WSGIRequestHandler, WSGIServer
 
 import msgspec
-from prometheus_client import CollectorRegistry, start_http_server
+from prometheus_client import CollectorRegistry, make_wsgi_app
 from prometheus_client.core import GaugeMetricFamily, InfoMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from gpsl.errors import ConfigurationError
 from gpsl.protocol.operator_messages import ReplicaStatus, SlowClient
+
+logger = logging.getLogger(__name__)
+
+REQUEST_TIMEOUT_S = 30.0
+
+
+class _RequestHandler(WSGIRequestHandler):
+    """The base class prints requests and tracebacks to stderr, where every line must be a log record."""
+
+    timeout = REQUEST_TIMEOUT_S
+
+    def handle(self) -> None:
+        self._errors = io.StringIO()
+        super().handle()
+        if text := self._errors.getvalue():
+            logger.warning("a metrics request failed: %s", text)
+
+    def get_stderr(self) -> io.StringIO:
+        return self._errors
+
+    def log_message(self, format: str, *args: object) -> None:
+        pass
+
+
+class _MetricsServer(ThreadingMixIn, WSGIServer):
+    daemon_threads = True
+
+    def __init__(self, host: str, port: int) -> None:
+        self.address_family = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0][0]
+        super().__init__((host, port), _RequestHandler)
+
+    def handle_error(self, request: object, client_address: object) -> None:
+        if not isinstance(sys.exception(), OSError):  # A reset or a timeout concerns only the peer.
+            logger.warning("a metrics request failed", exc_info=True)
 
 
 class StatusCollector(Collector):
@@ -23,9 +64,11 @@ class StatusCollector(Collector):
         registry = CollectorRegistry()
         registry.register(self)
         try:
-            start_http_server(port, host, registry)
+            server = _MetricsServer(host, port)
         except OSError as error:
             raise ConfigurationError(f"cannot serve metrics on {host}:{port}: {error.strerror}") from error
+        server.set_app(make_wsgi_app(registry))
+        threading.Thread(target=server.serve_forever, daemon=True).start()
 
     def collect(self) -> Iterator[Metric]:
         status = self.status
