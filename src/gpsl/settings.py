@@ -3,12 +3,14 @@
 import datetime
 import hashlib
 import math
+import re
 import tomllib
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
+import msgspec.inspect
 from msgspec import Meta
 
 from gpsl.errors import ConfigurationError, TaskError
@@ -263,7 +265,20 @@ def convert_toml(document: dict[str, Any], schema: type[T], overrides: Sequence[
     try:
         return msgspec.convert(document, schema)
     except msgspec.ValidationError as error:
-        raise ConfigurationError(f"{source}: {str(error).replace('`$.', '`')}") from error
+        raise ConfigurationError(f"{source}: {_describe_invalid_value(error, schema)}") from error
+
+
+def _describe_invalid_value(error: msgspec.ValidationError, schema: type) -> str:
+    """For a key with a fixed set of values, add those values to msgspec's message."""
+    text = str(error).replace("`$.", "`")
+    if match := re.fullmatch(r"Invalid enum value .* - at `(.*)`", text):
+        node: Any = msgspec.inspect.type_info(schema)
+        for key in re.findall(r"\w+", match[1]):
+            node = node.item_type if key.isdigit() else {f.encode_name: f.type for f in node.fields}[key]
+            if isinstance(node, msgspec.inspect.UnionType):
+                node = next(member for member in node.types if member != msgspec.inspect.NoneType())
+        text += f"; the valid values are {', '.join(map(repr, node.values))}"
+    return text
 
 
 def parse_overrides(overrides: Sequence[str]) -> dict[str, Any]:
@@ -284,7 +299,7 @@ def check_cluster_changes(document: dict[str, Any]) -> dict[str, SettingValue]:
     try:
         msgspec.convert(document, RunSettings)
     except msgspec.ValidationError as error:
-        raise ConfigurationError(str(error).replace("`$.", "`")) from error
+        raise ConfigurationError(_describe_invalid_value(error, RunSettings)) from error
     return values
 
 

@@ -58,7 +58,11 @@ def test_sample_counts_alone_define_a_population(tmp_path):
         (POPULATION + "[[stalls]]\nclients = 'random:11'", "more than the population's 10 clients"),
         (POPULATION + "[[faults]]\ntarget = 'dominant_class:14'", "outside 0 to 13"),
         (POPULATION + "[[faults]]\ntarget = 'leaders'", "replica targets: leader"),
-        (POPULATION + "[[faults]]\naction = 'reboot'", "reboot"),
+        (
+            POPULATION + "[[faults]]\naction = 'reboot'",
+            "'reboot'.*are 'depart', 'join', 'kill', 'partition', ",
+        ),
+        (POPULATION + "[training]\ngradient_dtype = 'int8'", "valid values are 'bfloat16', 'float32', "),
         (POPULATION + "[[faults]]\nat_step = 0", "at_step"),
         (POPULATION + "[[faults]]\naction = 'depart'", "needs a client selector"),
         (POPULATION + "[[faults]]\naction = 'join'\ntarget = [1]\nduration_s = 1", "no duration_s"),
