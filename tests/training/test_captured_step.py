@@ -319,3 +319,11 @@ def test_replay_that_differs_is_rejected(monkeypatch):
 def test_large_step_is_not_captured(monkeypatch):
     monkeypatch.setattr(operator_tape, "MAX_TAPE_BYTES", 8000)
     assert count_replayed_steps(monkeypatch, build_cnn) == 0
+
+
+def test_type_alias_in_a_deferred_annotation_does_not_prevent_replay(monkeypatch):
+    """The class `nn.Unflatten` of PyTorch 2.10 has these two members on Python 3.14."""
+    annotate = eval("lambda format: {'unflattened_size': NamedShape}", vars(nn.modules.flatten))
+    monkeypatch.setattr(nn.Unflatten, "NamedShape", tuple[tuple[str, int]], raising=False)
+    monkeypatch.setattr(nn.Unflatten, "__annotate_func__", annotate, raising=False)
+    assert count_replayed_steps(monkeypatch, build_cnn) >= 20

@@ -119,6 +119,8 @@ def test_library_model_is_split(library, architecture, name):
         (lambda model, x: random.random() * model.first(x), "first", "draws random numbers"),
         (lambda model, x: torch.rand(4) * model.first(x), "first", "skip connection"),
         (lambda model, x: model.first(x)[:, : x.shape[1]], "first", "skip connection"),
+        (lambda model, x: model.first(x).view(x.shape), "first", "skip connection"),
+        (lambda model, x: model.first(x).view(torch.Size([x.shape])), "first", "skip connection"),
         (lambda model, x: (2 if x.max() > 9 else 1) * model.first(x), "first", "depends on a condition"),
         (lambda model, x: (x if x.max() > 9 else 1) * model.first(x), "first", "depends on a condition"),
         (lambda model, x: model.first({2: x}[x.ndim]), "first", "cannot run without them"),

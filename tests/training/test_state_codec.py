@@ -1,6 +1,7 @@
 import datetime
 import math
 from collections import Counter, deque
+from unittest.mock import Mock
 
 import msgspec
 import numpy as np
@@ -89,3 +90,11 @@ def test_weights_codec_carries_buffers_of_every_size_and_type():
     source, target = build_model(3), build_model(0)
     WeightsCodec(target).load_weights(WeightsCodec(source).encode_weights())
     torch.testing.assert_close(target.state_dict(), source.state_dict(), rtol=0, atol=0)
+
+
+def test_float8_is_a_type_error_if_dlpack_lacks_it(monkeypatch):
+    """PyTorch 2.6 raises this error."""
+    error = RuntimeError("float8 types are not supported by dlpack")
+    monkeypatch.setattr(torch._C, "_to_dlpack", Mock(side_effect=error))
+    with pytest.raises(TypeError, match="float8_e4m3fn"):
+        encode_tensor(torch.ones(2).to(torch.float8_e4m3fn))

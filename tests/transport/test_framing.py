@@ -14,6 +14,7 @@ from gpsl.transport.framing import (
     FrameError,
     FrameSplitter,
     Message,
+    decode_message,
     encode_frames,
     take_frames,
 )
@@ -93,3 +94,8 @@ def test_short_messages_are_taken_together_with_the_next_one():
     remaining = iter(messages)
     expected = [encode_frames(*group) for group in (messages[:3], messages[3:4], messages[4:], [])]
     assert [take_frames(remaining, 100, DEFAULT_ENCODER) for _ in expected] == expected
+
+
+def test_trailing_fields_of_a_later_release_are_skipped():
+    content = msgspec.msgpack.encode(["Payload", b"a", {"key": [[1], []]}, *range(20)])
+    assert decode_message(msgspec.msgpack.Decoder(Payload), memoryview(content)) == Payload(b"a")

@@ -152,6 +152,7 @@ class SymbolicPass(TorchFunctionMode):
         self._unknown_ids = set(map(id, unknown_tensors))
         self._test_counts: Counter[object] = Counter()
         self._root_frame: FrameType | None = None
+        self._has_skip_connection = False
         self._write_checksum = 0
         """Of the operations that have changed an operand in place."""
         self._written_tensors: dict[int, torch.Tensor] = {}
@@ -161,6 +162,10 @@ class SymbolicPass(TorchFunctionMode):
         self.__enter__()  # type: ignore[no-untyped-call]
         try:
             return model(TensorPlaceholder())
+        except TypeError as error:
+            if self._has_skip_connection:  # PyTorch's argument parser may discard an error of `__index__`.
+                raise SkipConnectionError from error
+            raise
         finally:
             self.stop_intercepting()
             self._root_frame = None
@@ -228,6 +233,7 @@ class SymbolicPass(TorchFunctionMode):
 
     def record_operation(self, name: str, operands: list[Any], is_metadata: bool = False) -> None:
         if not self.is_before_cut and any(isinstance(x, Placeholder) and x.is_before_cut for x in operands):
+            self._has_skip_connection = True
             raise SkipConnectionError
 
     def assume_condition(self, placeholder: Placeholder) -> bool:

@@ -35,6 +35,8 @@ def encode_tensor(tensor: torch.Tensor) -> memoryview:
     """Return the bytes of `tensor` in row-major order. They may share its memory."""
     if tensor.dtype == torch.bfloat16:
         tensor = tensor.detach().view(torch.int16)
+    elif tensor.dtype.itemsize == 1 and tensor.dtype.is_floating_point:
+        raise TypeError(f"NumPy has no type for {tensor.dtype}")  # PyTorch's own error varies by version.
     if type(tensor) is torch.Tensor and tensor.is_cpu:  # `numpy` would make its own storage unresizable.
         capsule = torch._C._to_dlpack(tensor.detach().resolve_conj().resolve_neg())
         tensor = from_dlpack(capsule)

@@ -17,6 +17,7 @@ from gpsl.transport.framing import (
     MAX_FRAME_BYTES,
     FrameError,
     FrameSplitter,
+    decode_message,
     encode_frames,
     take_frames,
 )
@@ -190,10 +191,7 @@ class Connection(asyncio.Protocol):
     def _decode_payload(self, payload: memoryview) -> Any:
         codec = self._codec
         content = codec.decompress_payload(payload, self.splitter.max_frame_bytes) if codec else payload
-        try:
-            return self.decoder.decode(content)
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-            raise FrameError(f"malformed frame: {error}") from error
+        return decode_message(self.decoder, content)
 
 
 def report_partial_record(protocol: asyncio.Protocol) -> None:

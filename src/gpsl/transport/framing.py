@@ -9,12 +9,13 @@ import mmap
 import struct
 import sys
 from collections.abc import Iterator
-from typing import Protocol
+from typing import Any, Protocol
 
 import msgspec
 
 HEADER = struct.Struct("<I")
 MAX_FRAME_BYTES = 2**32 - 1
+MAX_NESTING_DEPTH = 500
 LARGE_FRAME_BYTES = 8 * 2**20
 """A larger frame is copied part by part on arrival, because joining it at the end would block heartbeats."""
 
@@ -45,6 +46,34 @@ def take_frames(messages: Iterator[msgspec.Struct], min_bytes: int, encoder: Enc
         encoder.encode_into(message, frames, start + HEADER.size)
         HEADER.pack_into(frames, start, len(frames) - start - HEADER.size)
     return frames
+
+
+def decode_message(decoder: msgspec.msgpack.Decoder[Any], content: bytes | memoryview) -> Any:
+    """A message may end with the fields of a later release, which `decoder` skips.
+
+    Only the interpreter's recursion limit bounds their depth, and in Python 3.14 that exceeds 100,000.
+    """
+    try:
+        message = decoder.decode(content)
+        # MessagePack's array header is 0x90 plus a length of up to 15, and larger for any other length.
+        if isinstance(message, Message) and content[0] > 0x91 + len(message.__struct_fields__):
+            _check_unknown_fields(content, len(message.__struct_fields__))
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise FrameError(f"malformed frame: {error}") from error
+    return message
+
+
+def _check_unknown_fields(content: bytes | memoryview, known_count: int) -> None:
+    fields = msgspec.msgpack.decode(content, type=list[msgspec.Raw])[1 + known_count :]
+    try:
+        values = list(map(msgspec.msgpack.decode, fields))
+    except TypeError as error:  # A map's key is unhashable.
+        raise FrameError(f"malformed frame: {error}") from error
+    for _ in range(MAX_NESTING_DEPTH):
+        if not (containers := [value for value in values if isinstance(value, list | tuple | dict)]):
+            return
+        values = [item for c in containers for item in ((*c, *c.values()) if isinstance(c, dict) else c)]
+    raise FrameError(f"malformed frame: a field is nested more than {MAX_NESTING_DEPTH} levels deep")
 
 
 class FrameSplitter:

@@ -51,6 +51,7 @@ _UNRECORDED_TENSOR_NAMES = frozenset(
 _CONSTRUCTION_NAMES = frozenset(
     {"__init__", "__new__", "__init_subclass__", "__class_getitem__", "__setstate__", "__getnewargs__"}
     | {"__repr__", "__setattr__", "__delattr__", "__eq__", "__hash__", "__post_init__", "__replace__"}
+    | {"__annotate__", "__annotate_func__"}  # From Python 3.14 on, a function computes the annotations.
 )
 _get_tensor_state = operator.attrgetter("requires_grad", "_backward_hooks", "_post_accumulate_grad_hooks")
 
