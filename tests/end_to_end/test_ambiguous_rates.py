@@ -3,7 +3,7 @@
 import pytest
 
 from gpsl.protocol import operator_messages as api
-from tests.end_to_end.cluster import SAMPLE_COUNTS
+from tests.end_to_end.cluster import SAMPLE_COUNTS, Cluster
 from tests.end_to_end.test_admitted_horizon import admit_clients
 from tests.end_to_end.test_continuation import EXACT, assert_equals_plain_training, list_rates
 from tests.training.tasks import ConfigurableTask, build_task
@@ -24,13 +24,19 @@ class LoweredRateTask(ConfigurableTask):
         return scheduler
 
 
-def test_entry_beside_an_assigned_rate_pauses_until_the_operator_chooses(cluster, monkeypatch):
+@pytest.fixture
+def cluster(tmp_path, monkeypatch):
     monkeypatch.setattr("tests.end_to_end.cluster.TASK_NAME", f"{__name__}:LoweredRateTask")
+    with Cluster(tmp_path, replica_count=1) as cluster:
+        yield cluster
+
+
+def test_entry_beside_an_assigned_rate_pauses_until_the_operator_chooses(cluster):
     config = {"optimizer": "adamw", "scheduler": "cosine", "sample_counts": SAMPLE_COUNTS}
     first_total_steps, total_steps = admit_clients(cluster, [0], config, epochs=2, **EXACT)
     cluster.call_leader(api.ResumeRun())
     run = cluster.wait_until(lambda status: status.run.error).run
-    assert run.step_count == 5 and "cluster.assigned_rates=repeat" in run.error
+    assert run.committed_steps == 5 and "cluster.assigned_rates=repeat" in run.error
     cluster.call_leader(api.ChangeSettings({"assigned_rates": "repeat"}))
     cluster.resume_run()
     result, task = cluster.finish_run(), build_task(config)

@@ -689,6 +689,7 @@ class SplitModel:
         previous_factor = previous_factor or rate_factor
         self.remove_descriptors(trees)
         if replanned_steps is not None:  # That comes first, because a builder may set an attribute.
+            seed_generators(self.device, self._seed, "new schedulers")
             trees = trees | {
                 half.name: half.replan_rates(trees[half.name], replanned_steps, rate_factor, previous_factor)
                 for half in (self.client, self.server)
