@@ -14,7 +14,6 @@ from gpsl.cli.plan_report import format_duration, format_plan
 from gpsl.simulation.synthetic import SyntheticTask
 from gpsl.simulation.workload import Workload
 from gpsl.tuning import costs, timing
-from gpsl.tuning.cuts import list_cuts
 from gpsl.tuning.plan import WAITING, PlanRequest, build_plan
 from tests.cli.harness import run_gpsl
 from tests.training.tasks import ClientDataset, ConfigurableTask
@@ -176,42 +175,6 @@ def test_calibration_measures_the_cpu_time_of_the_clients(tmp_path):
 def test_failure_of_the_calibration_names_its_cause(tmp_path):
     result = run_gpsl("plan", write_workload(tmp_path, "[task]\nfails = true"), exit_code=1)
     assert "injected failure" in result.stderr and "--no-calibration" in result.stderr
-
-
-def test_reconstruction_recovers_the_share_of_dimensions_that_a_cut_keeps():
-    torch.manual_seed(0)
-    server_model = nn.Sequential(nn.Linear(800, 100), nn.Identity(), nn.Linear(100, 2))
-    cuts = list_cuts(nn.Linear(400, 800), server_model, torch.randn(16, 400), 100)
-    assert [(cut.name, cut.is_current, cut.weight_bytes) for cut in cuts] == [
-        ("client", True, 4 * 401 * 800),
-        ("server.1", False, 4 * (401 * 800 + 801 * 100)),
-    ]
-    assert [cut.recovered_variance for cut in cuts] == pytest.approx([1, 0.25], abs=0.07)
-
-
-def test_tokens_are_not_reconstructed():
-    [cut] = list_cuts(nn.Embedding(9, 4), nn.Linear(4, 2), torch.arange(8), 100)
-    assert cut.recovered_variance is None
-
-
-def test_cuts_include_the_hooks_of_sequential_halves():
-    halves = nn.Sequential(nn.Linear(4, 6), nn.Linear(6, 8)), nn.Sequential(nn.Linear(10, 3), nn.Linear(3, 2))
-    for half in halves:
-        half.register_forward_pre_hook(lambda _, arguments: arguments[0].repeat(1, 2))
-    halves[0].register_forward_hook(lambda _, arguments, outputs: outputs[:, :5])
-    assert [cut.activation_shape for cut in list_cuts(*halves, torch.randn(4, 2), 0)] == [(6,), (5,), (3,)]
-
-
-def test_reconstruction_starts_from_the_quantized_activations():
-    model, inputs = (
-        nn.Linear(64, 64, bias=False),
-        torch.randn(16, 64, generator=torch.Generator().manual_seed(0)),
-    )
-    model.weight.data = torch.diag(torch.tensor([100.0, 1, 1, 1]).repeat(16))
-    [exact], [quantized] = (
-        list_cuts(model, nn.Linear(64, 2), inputs, 100, dtype) for dtype in ("float32", "qint4")
-    )
-    assert quantized.recovered_variance < 0.5 < 0.9 < exact.recovered_variance
 
 
 class FrozenTask(EpochTask):

@@ -1,6 +1,7 @@
 """`gpsl plan`."""
 
 import sys
+import tempfile
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -44,7 +45,19 @@ def run_plan(
     device: DeviceOption = "cpu",
     leader_mbit_s: LeaderBandwidthOption = DEFAULT_LEADER_MBIT_S,
     step_ms: StepTimeOption = None,
-    iterations: Annotated[int, typer.Option(min=0, help="Of each reconstruction. 0 skips them.")] = 100,
+    iterations: Annotated[
+        int, typer.Option(min=0, help="Of each reconstruction. More can recover more, and 0 skips them.")
+    ] = 100,
+    picture_directory: Annotated[
+        Path,
+        typer.Option(
+            "--picture-dir",
+            exists=True,
+            file_okay=False,
+            help="Gets a new PNG file with original images and their reconstructions.",
+        ),
+    ] = Path(),
+    skips_picture: Annotated[bool, typer.Option("--no-picture", help="Do not write that file.")] = False,
     skips_calibration: Annotated[
         bool,
         typer.Option(
@@ -55,6 +68,8 @@ def run_plan(
 ) -> None:
     """Predict a run's time, bottleneck, traffic and memory, and what each cut reveals."""
     workload, names, directories = load_inputs(path, clients, population, overrides, data_dir)
+
+    from msgspec.structs import asdict
 
     from gpsl.cli.plan_report import format_plan
     from gpsl.tuning.plan import PlanRequest, build_plan
@@ -67,16 +82,34 @@ def run_plan(
     request = PlanRequest(workload, directories, device, leader_mbit_s, step_s, names, iterations, calibrates)
     with WorkerPool() as pool:
         plan = pool.submit_call(build_plan, request).result()
+    picture_path = (
+        write_picture(picture_directory, plan.picture) if plan.picture and not skips_picture else None
+    )
     if as_json:
-        print_json(plan)
+        print_json(asdict(plan) | {"picture": picture_path and str(picture_path)})
         return
-    print_lines(*format_plan(plan, workload))
+    print_lines(*format_plan(plan, workload, picture_path))
     if device == "cpu" and step_ms is None and plan.costs.step_s > SLOW_STEP_S:
         print_lines(
             "",
             f"note: training.trainer_threads is {plan.trainer_threads}; raise it if the replicas have more "
             "cores, or use --device cuda",
         )
+
+
+def write_picture(directory: Path, content: bytes) -> Path | None:
+    """Create a file with a new name that only its owner can read. A failure must not discard the plan."""
+    try:
+        descriptor, path = tempfile.mkstemp(".png", "gpsl-reconstruction-", directory.absolute())
+        with open(descriptor, "wb") as file:
+            file.write(content)
+    except OSError as error:
+        message = (
+            f"warning: cannot write the picture to {directory}: {error.strerror}; pass --picture-dir DIR"
+        )
+        print_lines(message, to_stderr=True)
+        return None
+    return Path(path)
 
 
 def load_inputs(

@@ -1,6 +1,8 @@
 """The tables that `gpsl plan` prints."""
 
 import math
+import textwrap
+from pathlib import Path
 
 from rich.filesize import decimal as format_bytes
 
@@ -9,6 +11,9 @@ from gpsl.simulation.workload import Workload
 from gpsl.tuning.exposure import Exposure
 from gpsl.tuning.link_upgrades import UPGRADE_FACTOR
 from gpsl.tuning.plan import Plan
+from gpsl.tuning.privacy_statement import MIN_CONCLUSIVE_SHARE, format_share
+
+PARAGRAPH_WIDTH = 100
 
 Table = list[list[str]]
 
@@ -20,7 +25,7 @@ def format_duration(seconds: float) -> str:
     return f"{seconds:.1f} s"
 
 
-def format_plan(plan: Plan, workload: Workload) -> list[str]:
+def format_plan(plan: Plan, workload: Workload, picture_path: Path | None = None) -> list[str]:
     bounds = [[name, format_duration(seconds)] for name, seconds in plan.lower_bounds_s.items()]
     tables = (
         _build_summary(plan, workload),
@@ -30,7 +35,12 @@ def format_plan(plan: Plan, workload: Workload) -> list[str]:
         _build_cut_table(plan),
         *([_build_exposure_table(plan.exposure)] if plan.exposure else []),
     )
-    return [line for table in tables for line in ("", *format_table(table))][1:]
+    paragraphs = [f"Privacy: {plan.privacy_statement[0]}", *plan.privacy_statement[1:]]
+    blocks = [*map(format_table, tables), *(textwrap.wrap(text, PARAGRAPH_WIDTH) for text in paragraphs)]
+    if picture_path:
+        caption = "It shows a client's original images above their reconstructions. Protect it like its data."
+        blocks.append([f"Picture: {picture_path}", caption])
+    return [line for block in blocks for line in ("", *block)][1:]
 
 
 def _build_summary(plan: Plan, workload: Workload) -> Table:
@@ -117,18 +127,27 @@ def _build_exposure_table(exposure: Exposure) -> Table:
         ["The leader gets, in this run", "Equations for each input value"],
         ["from activations", f"{exposure.activation_equations:.3g}"],
         ["from gradient sums", f"{exposure.gradient_equations:.3g}"],
-        ["1 in all can determine every input", f"reached in epoch {epochs:,}" if epochs else "never reached"],
+        ["1 in all can determine every input", f"reached in epoch {epochs:,}" if epochs else "not reached"],
+        ["far fewer can suffice for a close copy", "from the first step"],
     ]
 
 
+def _format_recoverable_range(lower_bound: float | None) -> str:
+    if lower_bound is None:
+        return "up to 100% (not tested)"
+    if lower_bound < MIN_CONCLUSIVE_SHARE:
+        return f"up to 100% (inconclusive test: {format_share(lower_bound)})"
+    return " to ".join(dict.fromkeys((format_share(lower_bound), "100%")))
+
+
 def _build_cut_table(plan: Plan) -> Table:
-    return [["Cut after", "Activations", "Values", "Client weights", "Input reconstructed"]] + [
+    return [["Cut after", "Activations", "Values", "Client weights", "Input recoverable"]] + [
         [
             cut.name + (" (current)" if cut.is_current else ""),
             " x ".join(map(str, cut.activation_shape)),
             f"{math.prod(cut.activation_shape):,}",
             format_bytes(cut.weight_bytes),
-            "-" if cut.recovered_variance is None else f"{cut.recovered_variance:.0%}",
+            _format_recoverable_range(cut.recoverable_at_least),
         ]
         for cut in plan.cuts
     ]

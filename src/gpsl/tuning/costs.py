@@ -70,12 +70,13 @@ class _Batch(NamedTuple):
 
 
 def open_dataset(request: CostRequest, epoch: int = 0) -> tuple[ClientEngine, SampleLoader]:
-    """Load the dataset of the first client that has samples."""
+    """Load the dataset of the largest client that has readable samples."""
     workload = request.workload
     engine = ClientEngine(build_run_settings(workload), select_device(request.device))
     sample_counts = build_population(workload.population, workload.training.seed).sample_counts
     directories = list(map(Path, request.data_directories))
-    for index, context in enumerate(list_client_contexts(sample_counts, directories)):
+    contexts = list_client_contexts(sample_counts, directories)
+    for index, context in sorted(enumerate(contexts), key=lambda item: -(item[1].sample_count or 0)):
         with convert_task_errors("load_dataset"):
             loader = SampleLoader(DatasetSource(engine, context, index).load_training_dataset(epoch), engine)
         if loader.layout:

@@ -1,24 +1,19 @@
-"""The possible cuts of a model: their tensor sizes, and how much of an input their activations reveal.
-
-The reconstruction is what a coordinator can do without any data: it knows the client-side weights, and
-searches for an input that gives the activations. A stronger method may recover more.
-"""
+"""The possible cuts of a model: their tensor sizes, and how much of an input their activations reveal."""
 
 import copy
 import functools
-import math
 from collections import OrderedDict
-from collections.abc import Callable
 from typing import Any
 
 import msgspec
 import torch
+from msgspec.structs import replace
 from torch import nn
 
-from gpsl.ledger.layout import QUANTIZED_BITS, ElementType, RowType
-from gpsl.model.tensors import decode_rows, encode_rows, get_state_tensors
-
-TARGET_COUNT = 2
+from gpsl.client.row_selection import select_rows
+from gpsl.ledger.layout import QUANTIZED_BITS, ElementType
+from gpsl.model.tensors import get_state_tensors
+from gpsl.tuning.reconstruction import Reconstruction, Recovery, reconstruct_inputs
 
 
 class Cut(msgspec.Struct, frozen=True):
@@ -27,8 +22,11 @@ class Cut(msgspec.Struct, frozen=True):
     is_current: bool
     activation_shape: tuple[int, ...]
     weight_bytes: int
-    recovered_variance: float | None
-    """From 0 (no better than the mean input) to 1 (exact). None if it was not measured."""
+    recoverable_at_least: float | None
+    """A lower bound for the most recoverable tensor of the inputs. None if it was not tested."""
+    recoveries: list[Recovery]
+    recoverable_at_most: float = 1.0
+    """No test can lower this. It keeps a reader of the JSON from taking the lower bound for an estimate."""
 
 
 @torch.no_grad()
@@ -36,10 +34,14 @@ def list_cuts(
     client_model: nn.Module,
     server_model: nn.Module,
     inputs: Any,
+    sample_count: int,
     iteration_count: int,
     activation_dtype: ElementType = "float32",
-) -> list[Cut]:
-    """Return the current cut, and those in a Sequential half that precede a layer with a weight matrix."""
+) -> tuple[list[Cut], list[Reconstruction]]:
+    """Return the cuts, and the reconstructions of the batch `inputs` at the current one.
+
+    The other cuts are those in a Sequential half that precede a layer with a weight matrix.
+    """
     client_layers = _list_layers("client", client_model)
     names, layers = zip(*client_layers, *_list_layers("server", server_model), strict=True)
     client_model.eval()
@@ -50,7 +52,7 @@ def list_cuts(
             return _run_first_layers(client_model, layer_count, batch)
         return _run_first_layers(server_model, layer_count - len(client_layers), client_model(batch))
 
-    cuts = []
+    cuts, current_results = [], []
     for count in range(1, len(layers)):
         is_current = count == len(client_layers)
         if not (is_current or any(parameter.ndim > 1 for parameter in layers[count].parameters())):
@@ -58,61 +60,21 @@ def list_cuts(
         prefix = functools.partial(run_prefix, count)
         tensors = get_state_tensors(nn.Sequential(*layers[:count]))
         weight_bytes = sum(tensor.nbytes for tensor in tensors.values())
-        outputs = prefix(inputs.clone() if isinstance(inputs, torch.Tensor) else inputs)
+        outputs = prefix(select_rows(inputs, sample_count, [0, sample_count - 1]))
         if isinstance(outputs, torch.Tensor) and (is_current or weight_bytes):
-            variance = measure_recovered_variance(prefix, inputs, iteration_count, activation_dtype)
-            cuts.append(Cut(names[count - 1], is_current, tuple(outputs.shape[1:]), weight_bytes, variance))
-    if activation_dtype in QUANTIZED_BITS:  # Each cut loses other information.
-        return cuts
-    for index in reversed(range(len(cuts) - 1)):  # A later cut's activations follow from an earlier one's.
-        if (variance := cuts[index + 1].recovered_variance) and variance > (
-            cuts[index].recovered_variance or 0
-        ):
-            cuts[index] = msgspec.structs.replace(cuts[index], recovered_variance=variance)
-    return cuts
-
-
-@torch.enable_grad()
-def measure_recovered_variance(
-    model: Callable[[torch.Tensor], torch.Tensor],
-    inputs: Any,
-    iteration_count: int,
-    activation_dtype: ElementType = "float32",
-) -> float | None:
-    """Reconstruct the first of `inputs` by L-BFGS, starting from the mean of the others.
-
-    Return the squared correlation between the true and the found differences from that mean.
-    """
-    is_continuous = isinstance(inputs, torch.Tensor) and inputs.is_floating_point()
-    if not (iteration_count and is_continuous and len(inputs) > TARGET_COUNT):
-        return None
-    targets, mean = inputs[:TARGET_COUNT], inputs[TARGET_COUNT:].mean(0)
-    estimates = mean.expand_as(targets).clone().requires_grad_()
-    activations, initial_outputs = model(targets.clone()).detach(), model(estimates.clone())
-    row_type = RowType(activation_dtype, tuple(activations.shape[1:]))
-    activations = decode_rows(encode_rows(activations, activation_dtype), row_type).to(activations)
-    initial_error = (initial_outputs.detach() - activations).square().sum()
-    if not (initial_outputs.requires_grad and initial_error > 0):
-        return None
-    optimizer = torch.optim.LBFGS(
-        [estimates],
-        max_iter=iteration_count,
-        tolerance_grad=0,
-        history_size=20,
-        line_search_fn="strong_wolfe",
-    )
-
-    def compute_loss() -> torch.Tensor:
-        optimizer.zero_grad()
-        loss: torch.Tensor = (model(estimates.clone()) - activations).square().sum() / initial_error
-        loss.backward()
-        return loss
-
-    optimizer.step(compute_loss)
-    correlation = torch.cosine_similarity(
-        (estimates.detach() - mean).flatten(), (targets - mean).flatten(), 0
-    )
-    return max(0.0, correlation.item()) ** 2 if math.isfinite(correlation) else None
+            results = reconstruct_inputs(prefix, inputs, sample_count, iteration_count, activation_dtype)
+            recoveries, shape = [result.recovery for result in results], tuple(outputs.shape[1:])
+            share = recoveries[0].recoverable_at_least if recoveries else None
+            cuts.append(Cut(names[count - 1], is_current, shape, weight_bytes, share, recoveries))
+            if is_current:
+                current_results = results
+    if activation_dtype not in QUANTIZED_BITS:  # A later cut's activations then follow from an earlier one's.
+        for index in reversed(range(len(cuts) - 1)):
+            share = cuts[index + 1].recoverable_at_least
+            if share and share > (cuts[index].recoverable_at_least or 0):
+                recoveries = cuts[index + 1].recoveries
+                cuts[index] = replace(cuts[index], recoverable_at_least=share, recoveries=recoveries)
+    return cuts, current_results
 
 
 def _run_first_layers(model: nn.Module, layer_count: int, inputs: Any) -> Any:

@@ -15,6 +15,7 @@ from gpsl.client.inputs import iterate_tensors
 from gpsl.client.sample_loader import SampleLoader
 from gpsl.model.loading import build_client_model, build_server_model, convert_task_errors
 from gpsl.model.tensors import WeightsCodec
+from gpsl.processes import count_usable_cores
 from gpsl.schedule.forecast import forecast_windows
 from gpsl.schedule.limits import choose_pipeline_settings
 from gpsl.schedule.memory import TensorSizes, estimate_in_flight_bytes
@@ -30,13 +31,18 @@ from gpsl.tuning.calibration import measure_machine
 from gpsl.tuning.costs import CostRequest, Measurement, measure_costs, open_dataset
 from gpsl.tuning.cuts import Cut, list_cuts
 from gpsl.tuning.exposure import Exposure, count_equations
+from gpsl.tuning.input_kinds import is_channels_last
 from gpsl.tuning.link_upgrades import ClientLoad, LinkUpgrade, list_client_loads, list_link_upgrades
+from gpsl.tuning.picture import draw_comparison
+from gpsl.tuning.privacy_statement import build_privacy_statement
 from gpsl.tuning.readable_rows import load_readable_rows, select_probe_rows
 from gpsl.tuning.timing import Costs, SharedMachine, estimate_timing
 
-RECONSTRUCTION_SAMPLE_COUNT = 16
+PROBE_SAMPLE_COUNT = 16
+RECONSTRUCTION_VALUES = 2**21
+RECONSTRUCTION_SAMPLE_LIMITS = 48, 1024
+MAX_RECONSTRUCTION_THREADS = 4
 VARIATION_PASS_COUNT = 8
-MAX_COLOR_CHANNELS = 4
 CHANNEL_RANK_TOLERANCE = 1e-4
 MAX_CALIBRATION_WINDOW_BYTES = 2**31
 MAX_CALIBRATION_WINDOW_S = 4.0
@@ -78,6 +84,9 @@ class Plan(Forecast, frozen=True):
     cuts: list[Cut]
     exposure: Exposure | None
     """None if the inputs have no tensor."""
+    privacy_statement: list[str]
+    picture: bytes | None
+    """A PNG file of held-out images and their reconstructions at the current cut. None without images."""
 
 
 class _Schedule(NamedTuple):
@@ -108,6 +117,7 @@ def build_plan(request: PlanRequest) -> Plan:
     bounds_s = timing.busy_s | {WAITING: estimate_timing(workload, windows, Costs()).train_s}
     clients = list_client_loads(workload, request.client_names, timing)
     exact_windows = [WindowPlan(1, 0, trains_client)] * length.total_steps
+    cuts, privacy_statement, picture = _measure_cuts(loader, request.reconstruction_iterations)
     return Plan(
         **msgspec.structs.asdict(build_forecast(schedule, windows, timing.train_s)),
         best_case=build_forecast(*best_schedule) if best_schedule else None,
@@ -132,8 +142,10 @@ def build_plan(request: PlanRequest) -> Plan:
         costs=costs,
         trainer_threads=measurement.thread_count,
         clients=clients,
-        cuts=_measure_cuts(engine, loader, request.reconstruction_iterations),
+        cuts=cuts,
         exposure=_measure_exposure(request, windows, loader, sizes.client_gradient_bytes // 4),
+        privacy_statement=privacy_statement,
+        picture=picture,
     )
 
 
@@ -212,8 +224,7 @@ def count_input_values(sample: torch.Tensor) -> int:
     """`sample` is a batch of one. A channel that is an affine function of the others does not count."""
     if sample.ndim < 4 or not sample.numel():
         return sample.numel()
-    is_channels_last = 1 < sample.shape[-1] <= MAX_COLOR_CHANNELS < sample.shape[1]
-    channels = sample.movedim(-1 if is_channels_last else 1, 0).flatten(1).double()
+    channels = sample.movedim(-1 if is_channels_last(sample) else 1, 0).flatten(1).double()
     if channels.shape[1] <= len(channels):  # The pixel count would limit the rank.
         return sample.numel()
     channels = torch.nn.functional.normalize(channels - channels.mean(1, keepdim=True))
@@ -226,7 +237,7 @@ def _measure_exposure(
     request: PlanRequest, windows: list[WindowPlan], loader: SampleLoader, parameter_count: int
 ) -> Exposure | None:
     assert loader.layout
-    rows = select_probe_rows(loader, RECONSTRUCTION_SAMPLE_COUNT)
+    rows = select_probe_rows(loader, PROBE_SAMPLE_COUNT)
     value_count = statistics.median_low(  # One blank or annotated image has another channel rank.
         sum(map(count_input_values, iterate_tensors(loader.load_rows(row, "probe")[0])))
         for row in rows.reshape(-1, 1)
@@ -245,7 +256,7 @@ def _measure_exposure(
 
 def _has_varying_activations(request: PlanRequest, loader: SampleLoader) -> bool:
     """Return whether the dataset, its next epoch or the client model changes a row at constant weights."""
-    engine, rows = loader.engine, select_probe_rows(loader, RECONSTRUCTION_SAMPLE_COUNT)
+    engine, rows = loader.engine, select_probe_rows(loader, PROBE_SAMPLE_COUNT)
     model = build_client_model(engine.task, engine.training.seed, engine.device)
     weights = memoryview(WeightsCodec(model).encode_weights())
 
@@ -261,14 +272,22 @@ def _has_varying_activations(request: PlanRequest, loader: SampleLoader) -> bool
     )
 
 
-def _measure_cuts(engine: ClientEngine, loader: SampleLoader, iteration_count: int) -> list[Cut]:
-    cpu, seed = torch.device("cpu"), engine.training.seed
-    rows = select_probe_rows(loader, RECONSTRUCTION_SAMPLE_COUNT)
-    with convert_task_errors("reconstructing an input"):
-        return list_cuts(
-            build_client_model(engine.task, seed, cpu),
-            build_server_model(engine.task, seed, cpu),
-            loader.load_rows(rows, "probe")[0],
-            iteration_count,
-            engine.training.activation_dtype,
-        )
+def _measure_cuts(loader: SampleLoader, iteration_count: int) -> tuple[list[Cut], list[str], bytes | None]:
+    """Return the `cuts`, the `privacy_statement` and the `picture` of a `Plan`."""
+    task, training, cpu = loader.engine.task, loader.engine.training, torch.device("cpu")
+    thread_count, (min_count, max_count) = torch.get_num_threads(), RECONSTRUCTION_SAMPLE_LIMITS
+    with convert_task_errors("reconstructing the inputs, which --iterations 0 skips"):
+        sample = loader.load_rows(select_probe_rows(loader, 1), "probe")[0]
+        count = RECONSTRUCTION_VALUES // max(1, sum(tensor.numel() for tensor in iterate_tensors(sample)))
+        rows = select_probe_rows(loader, min(max(count, min_count), max_count) if iteration_count else 2)
+        inputs = loader.load_rows(rows, "probe")[0]
+        halves = build_client_model(task, training.seed, cpu), build_server_model(task, training.seed, cpu)
+        if count < max_count / 4:  # On smaller samples, threads cost more than they save.
+            torch.set_num_threads(min(count_usable_cores(), MAX_RECONSTRUCTION_THREADS))
+        try:
+            cuts, results = list_cuts(*halves, inputs, len(rows), iteration_count, training.activation_dtype)
+        finally:
+            torch.set_num_threads(thread_count)
+    recoveries = next((cut.recoveries for cut in cuts if cut.is_current), [])
+    pictures = (draw_comparison(r.originals, r.estimates) for r in results if r.recovery.kind == "image")
+    return cuts, build_privacy_statement(recoveries, len(rows), iteration_count), next(pictures, None)
