@@ -13,6 +13,7 @@ from torch import nn
 from gpsl.cli.plan_report import format_duration, format_plan
 from gpsl.simulation.synthetic import SyntheticTask
 from gpsl.simulation.workload import Workload
+from gpsl.trainer.engine import TrainingEngine
 from gpsl.tuning import costs, timing
 from gpsl.tuning.plan import WAITING, PlanRequest, build_plan
 from tests.cli.harness import run_gpsl
@@ -133,7 +134,34 @@ def test_noise_of_a_replaced_step_is_no_cost_of_the_window(monkeypatch):
     request = build_request(f"{__name__}:ClockedTask", step_s=0.01)
     measured = costs.measure_costs(request, *costs.open_dataset(request)).costs
     assert measured.step_s == 0.01
-    assert measured.window_s + measured.stale_update_s < 0.001
+    assert measured.window_s + measured.stale_update_s + measured.snapshot_s < 0.001
+
+
+class FrozenSyntheticTask(SyntheticTask):
+    def build_client_model(self):
+        return super().build_client_model().requires_grad_(False)
+
+
+@pytest.mark.usefixtures("short_measurements")
+def test_long_windows_of_frozen_client_layers_are_exact_training():
+    request = build_request(f"{__name__}:FrozenSyntheticTask", is_automatic=False)
+    plan = build_plan(request)
+    assert plan.schedule.startswith("256 x") and plan.exact_train_s == plan.train_s
+    assert any("(this schedule is exact)" in line for line in format_plan(plan, request.workload))
+
+
+@pytest.mark.usefixtures("short_measurements")
+def test_snapshot_of_the_server_half_is_measured_separately(monkeypatch):
+    save_server_state = TrainingEngine.save_server_state
+    monkeypatch.setattr(time, "perf_counter", advance_clock)
+    monkeypatch.setattr(
+        TrainingEngine,
+        "save_server_state",
+        lambda *arguments: (advance_clock(5), save_server_state(*arguments)),
+    )
+    measured = costs.measure_task(build_request(f"{__name__}:LowRateTask")).costs
+    assert (measured.snapshot_s, measured.window_s) == pytest.approx((5, 0), abs=0.001)
+    assert measured.state_bytes / 2 < measured.state_prefix_bytes < measured.state_bytes
 
 
 def write_workload(directory, task_table, sample_count=640):

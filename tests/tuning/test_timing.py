@@ -1,3 +1,4 @@
+import random
 from unittest import mock
 
 import msgspec
@@ -8,7 +9,7 @@ from gpsl.settings import ClusterSettings, PipelineSettings, WindowSchedule
 from gpsl.simulation.population import build_population
 from gpsl.simulation.stalls import build_link_profiles
 from gpsl.simulation.workload import Workload
-from gpsl.tuning import timing
+from gpsl.tuning import outages, timing
 from gpsl.tuning.timing import Costs, LinearCost, SharedMachine, estimate_timing
 
 
@@ -106,6 +107,56 @@ def test_outage_costs_the_timeout_that_applies_to_it(cluster, window_count, expe
     assert link.get_resume_time(0) > 1000
     actual_s = estimate_timing(workload, [WindowPlan(100, 0)] * window_count, Costs()).train_s
     assert actual_s == pytest.approx(expected_s or link.get_resume_time(0))
+
+
+def build_outage_workload(client_count, stall, seed=1, **cluster):
+    workload = build_workload(
+        [5000] * 40, stalls=[{"clients": f"random:{client_count}", **stall}], round_trip_ms=50
+    )
+    training = msgspec.structs.replace(workload.training, batch_size=256, seed=seed)
+    return msgspec.structs.replace(workload, training=training, cluster=ClusterSettings(**cluster))
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_training_waits_until_the_absent_clients_fit_the_drop_guard(seed):
+    absent_count, allowed_count = random.Random(seed).choices(range(1, 9), k=2)
+    stall = {"fraction": 0.999999, "median_ms": 1e9, "max_ms": 1e9}
+    workload = build_outage_workload(absent_count, stall, seed, max_drop_fraction=(allowed_count + 0.5) / 40)
+    actual = estimate_timing(workload, [WindowPlan(10, 0, trains_client=False)], Costs())
+    if absent_count > allowed_count:
+        assert actual.train_s >= actual.drop_guard_s > 10_000
+    else:
+        assert (actual.train_s, actual.drop_guard_s) == (pytest.approx(300.05), 0)
+
+
+@pytest.mark.parametrize("plan", [WindowPlan(1, 0), WindowPlan(2, 2), WindowPlan(1, 3, trains_client=False)])
+def test_scaled_series_waits_for_the_drop_guard_like_the_full_one(monkeypatch, plan):
+    stall = {"fraction": 0.5, "median_ms": 60_000, "sigma": 0.01, "max_ms": 70_000}
+    arguments = build_outage_workload(20, stall, departure_timeout_s=10), [plan] * 200, Costs()
+    expected = estimate_timing(*arguments)
+    assert expected.train_s > 200 * 50 / (plan.delay_windows + 1)
+    monkeypatch.setattr(timing, "MAX_SIMULATED_WINDOWS", 20)
+    monkeypatch.setattr(outages, "MAX_SIMULATED_OUTAGES", 400)
+    actual = estimate_timing(*arguments)
+    assert (actual.train_s, actual.drop_guard_s) == pytest.approx(
+        (expected.train_s, expected.drop_guard_s), rel=0.15
+    )
+
+
+@pytest.mark.parametrize(
+    ("trains_client", "backward_s", "expected_s"),
+    [(True, 10, 10 + 1), (True, 1, 2 + 3 + 1), (False, 10, 2 + 4)],
+)
+def test_server_state_is_copied_and_written_during_the_backward_phase(trains_client, backward_s, expected_s):
+    costs = Costs(
+        client_backward_s=backward_s / 10,
+        snapshot_s=2,
+        disk_s_per_byte=1,
+        state_bytes=4,
+        state_prefix_bytes=3,
+    )
+    actual = estimate_timing(build_workload(), [WindowPlan(1, 0, trains_client)] * 5, costs)
+    assert (actual.train_s, actual.busy_s["the replicas' disks"]) == pytest.approx((5 * expected_s, 5 * 4))
 
 
 def test_deferral_during_the_backward_phase_repeats_that_phase(monkeypatch):

@@ -50,6 +50,10 @@ def _build_summary(plan: Plan, workload: Workload) -> Table:
     rows = [["Run:", f"{plan.total_steps:,} steps in {duration} on separate machines"]]
     if plan.simulation_s is not None:
         rows.append(["gpsl simulate:", f"{format_duration(plan.simulation_s)} on this machine"])
+    if plan.drop_guard_s:
+        cause = f"absent clients exceed max_drop_fraction = {workload.cluster.max_drop_fraction}"
+        text = f"{cause} for {format_duration(plan.drop_guard_s)}; training waits for them"
+        rows.append(["Drop guard:", text])
     rows += [["Epoch:", format_duration(plan.epoch_s)], ["Schedule:", plan.schedule]]
     if best := plan.best_case:
         text = f"{format_duration(best.train_s)}, if the trial passes: {best.schedule}"
@@ -69,10 +73,11 @@ def _build_summary(plan: Plan, workload: Workload) -> Table:
         f"{100 * stall.fraction:g}% of the time (median {stall.median_ms / 1000:g} s)"
         for stall in workload.stalls
     ]
-    window_ms = 1000 * (costs.window_s + costs.stale_update_s)
+    window_ms = 1000 * (costs.window_s + costs.stale_update_s + costs.snapshot_s)
+    exact_note = " (this schedule is exact)" if plan.has_exact_schedule else ""
     return [
         *rows,
-        ["Exact training:", format_duration(plan.exact_train_s)],
+        ["Exact training:", format_duration(plan.exact_train_s) + exact_note],
         ["Bottleneck:", next(iter(plan.lower_bounds_s))],
         ["Links:", f"{uplinks} Mbit/s up, round trips of {_format_range(round_trips_ms)} ms"],
         ["Stalls and outages:", ", ".join(stalls) or "none"],

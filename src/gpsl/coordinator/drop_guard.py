@@ -70,6 +70,13 @@ def check_admission(run: RunState, client: int, sample_count: int) -> GuardedLos
     return _check_current_epoch(run, (), {}, {client: sample_count})
 
 
+def exceeds_drop_fraction(
+    fraction: float, affected_count: int, client_count: int, lost_count: int, pool_size: int
+) -> bool:
+    """Return whether a loss of `lost_count` samples that affects `affected_count` clients is too large."""
+    return affected_count > max(1, fraction * client_count) or lost_count > fraction * pool_size
+
+
 def _find_absent_clients(run: RunState) -> set[int]:
     return {client for client, departure in run.departures.items() if departure.reason in GUARDED_REASONS}
 
@@ -140,7 +147,7 @@ def _check_loss(
     limit = f"which exceeds max_drop_fraction = {fraction}"
     if unknown_count := len(absent_clients - holdings.keys()):
         reason = f"no sample count is known for {unknown_count} of the clients that do not answer"
-    elif affected_count > max(1, fraction * len(holdings)) or lost_count > fraction * pool_size:
+    elif exceeds_drop_fraction(fraction, affected_count, len(holdings), lost_count, pool_size):
         causes = {
             "of absent clients": absent_count,
             "missed by returned clients": missed_count,

@@ -19,7 +19,9 @@ from gpsl.transport.arena import Arena
 class WindowCosts(NamedTuple):
     step_s: float
     window_s: float
-    """The main thread's time outside the steps, without the work that a replica does elsewhere."""
+    """The main thread's time beside the steps and `snapshot_s`, without what a replica does elsewhere."""
+    snapshot_s: float
+    """Its time to copy the server half's state during the backward phase."""
 
 
 class LocalTrainer:
@@ -36,9 +38,10 @@ class LocalTrainer:
         self._arena = Arena.create()
         self._replies: list[messages.TrainerReply | DeferredReply] = []
         self._trainer = Trainer(
-            device, self._replies.append, self._arena, lambda _: self.initialized.state.content
+            device, self._receive_reply, self._arena, lambda _: self.initialized.state.content
         )
-        self._busy_s = 0.0
+        self._busy_s = self._trained_at = self._idle_at = 0.0
+        self.state_prefix_bytes = 0
         self.activation_gradients = b""
         """Those of the first window."""
         self._gradient_sum: tuple[memoryview, GradientFormat] | None = None
@@ -72,12 +75,24 @@ class LocalTrainer:
             rows.reshape(-1, len(content))[:] = np.frombuffer(content, np.uint8)
         self._busy_s = 0.0
         self._send_request(messages.TrainWindow(0, self._window, self._completed_steps, span, self._window))
+        snapshot_s = self._idle_at - self._trained_at
+        training_s = self._busy_s
         finished = self._send_request(messages.ApplyGradient(0, self._window, [0], gradient_format))
         self.state_bytes = len(finished.state.content)
         self._window += 1
         self._completed_steps += step_count
         self.activation_gradients = self.activation_gradients or buffer.activation_gradients.tobytes()
-        return WindowCosts(finished.step_s, self._busy_s - step_count * finished.step_s)
+        steps_s = step_count * finished.step_s
+        snapshot_s = min(snapshot_s, training_s - steps_s)  # The last step ends after its report.
+        return WindowCosts(finished.step_s, self._busy_s - steps_s - snapshot_s, snapshot_s)
+
+    def _receive_reply(self, reply: messages.TrainerReply | DeferredReply) -> None:
+        if isinstance(reply, messages.StatePrefix):
+            self.state_prefix_bytes = reply.byte_count
+            return
+        if isinstance(reply, messages.WindowTrained):
+            self._trained_at = time.perf_counter()
+        self._replies.append(reply)
 
     def _send_request(self, request: messages.TrainerRequest) -> Any:
         self._replies.clear()
@@ -85,9 +100,9 @@ class LocalTrainer:
         self._trainer.handle_request(request)
         while self._trainer.has_work:
             self._trainer.run_next_step()
-        self._busy_s += time.perf_counter() - started_at
-        replies = [reply for reply in self._replies if not isinstance(reply, messages.StatePrefix)]
-        reply = replies[-1] if replies else None
+        self._idle_at = time.perf_counter()
+        self._busy_s += self._idle_at - started_at
+        reply = self._replies[-1] if self._replies else None
         if isinstance(reply, messages.TrainerFailed):
             raise TaskError(reply.detail)
         return reply() if callable(reply) else reply

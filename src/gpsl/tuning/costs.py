@@ -104,6 +104,7 @@ def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoad
     trainer.begin_run(pipeline, TOTAL_STEPS)
     trainer.train_window(*batch, 1)  # The first step also allocates the optimizer's state.
     exact = _measure_windows(trainer, batch, 1)
+    exact_state_bytes = trainer.state_bytes
     step_limit = min(
         MAX_WINDOW_STEPS, MAX_WINDOW_BYTES // len(batch.activations), MEASUREMENT_S / exact.step_s
     )
@@ -126,7 +127,9 @@ def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoad
         step_s=stale.step_s if request.step_s is None else request.step_s,
         window_s=exact.window_s,
         stale_update_s=max(0.0, stale.window_s - exact.window_s),
-        commit_s=COMMIT_S + trainer.state_bytes / STATE_BYTES_PER_S,
+        snapshot_s=exact.snapshot_s,
+        commit_s=COMMIT_S,
+        disk_s_per_byte=1 / STATE_BYTES_PER_S,
         request_s=REQUEST_S,
         leader_s_per_byte=8e-6 / request.leader_mbit_s,
         client_forward_s=forward_s,
@@ -135,7 +138,9 @@ def measure_costs(request: CostRequest, engine: ClientEngine, loader: SampleLoad
         activation_gradient_bytes=count_row_bytes(trainer.activation_gradients),
         weight_bytes=count_bytes(trainer.initialized.weights.content),
         weight_gradient_bytes=trainer.gradient_format.encoded_bytes,
-        state_bytes=trainer.state_bytes,
+        state_bytes=exact_state_bytes,
+        stale_state_bytes=trainer.state_bytes - exact_state_bytes,
+        state_prefix_bytes=trainer.state_prefix_bytes,
     )
     thread_count = pipeline.get_trainer_threads(settings.training)
     return Measurement(costs, sizes, stale.step_s, trainer.prepared.has_validation, thread_count)

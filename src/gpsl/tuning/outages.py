@@ -5,7 +5,6 @@ After a deferral or a departure, other clients serve the slots. The model gives 
 
 import bisect
 import heapq
-import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -15,8 +14,11 @@ from gpsl.sampling.deferral import MAX_DEFERRAL_FRACTION, MAX_TOTAL_FRACTION
 from gpsl.sampling.schedule import MAX_RETURN_FRACTION
 from gpsl.schedule.windows import WindowPlan
 from gpsl.simulation.population import build_population
-from gpsl.simulation.stalls import LinkProfile, build_link_profiles
+from gpsl.simulation.stalls import build_link_profiles
 from gpsl.simulation.workload import Workload
+from gpsl.tuning.blocked_periods import BlockedPeriods, find_stall
+
+MAX_SIMULATED_OUTAGES = 50_000
 
 
 class _Stall(NamedTuple):
@@ -30,6 +32,7 @@ class _Stall(NamedTuple):
 class Outages:
     def __init__(self, workload: Workload) -> None:
         self._workload, self._length = workload, workload.length
+        self.blocked_periods = BlockedPeriods(workload)
         self._stalls: dict[int, _Stall] = {}
         self._expired_stalls: set[_Stall] = set()
         self._removal_times_s: list[float] = []
@@ -52,65 +55,75 @@ class Outages:
         timeout_s = _get_timeout_s(
             self._workload, share, self._end_row - stall.first_row, self._scaled_end_row
         )
-        end_s = min(resume_s, max(time_s, stall.awaited_s + timeout_s))
+        end_s = max(time_s, self.find_removal_time(stall.awaited_s, timeout_s, resume_s))
         if end_s < resume_s and stall not in self._expired_stalls:
             self._expired_stalls.add(stall)
             bisect.insort(self._removal_times_s, end_s)
         return end_s
+
+    def find_removal_time(self, awaited_s: float, timeout_s: float, resume_s: float) -> float:
+        """Return when a client is deferred or departs, or else `resume_s`, the end of its stall."""
+        while awaited_s + timeout_s < resume_s:
+            period_end_s = self.blocked_periods.find_period_end(awaited_s + timeout_s, resume_s)
+            if period_end_s is None:
+                return awaited_s + timeout_s
+            awaited_s = period_end_s  # The leader then restarts the timers.
+        return resume_s
 
     def count_removals(self, time_s: float) -> int:
         """Return the number of deferrals and departures up to and including `time_s`."""
         return bisect.bisect(self._removal_times_s, time_s)
 
 
-def estimate_outage_wait_s(workload: Workload, windows: Sequence[WindowPlan], train_s: float) -> float:
-    """Return what the stalls of `workload` add to a run that takes `train_s` without them.
+def estimate_outages(
+    workload: Workload, windows: Sequence[WindowPlan], train_s: float
+) -> tuple[float, float]:
+    """Return what the stalls of `workload` add to a run of `train_s`, and the time of the blocked periods.
 
-    Only the stalls are events, and all windows count as equally long, so the whole trace is affordable.
+    Only the stalls are events, and all forward and backward phases count as equally long, so the whole trace
+    is affordable. After `MAX_SIMULATED_OUTAGES`, both results are extrapolated.
     """
     if not train_s:
-        return 0.0
+        return 0.0, 0.0
     population = build_population(workload.population, workload.training.seed)
-    shares = population.sample_counts / workload.population.pool_size
+    shares, outages = population.sample_counts / workload.population.pool_size, Outages(workload)
     links, rng = build_link_profiles(workload, population), np.random.default_rng(workload.training.seed)
-    window_s, length = train_s / len(windows), workload.length
-    window_rows = sum(plan.step_count for plan in windows) * length.batch_size / len(windows)
-    stalls = sorted((*_find_stall(links[client], 0.0), client) for client in np.flatnonzero(shares).tolist())
-    requests: list[tuple[int, float, int]] = []  # The window that needs a stalled client, its resume time.
-    window, waited_s = 0, 0.0
-    while True:
-        next_window = min(requests[0][0], len(windows)) if requests else len(windows)
-        time_s = next_window * window_s + waited_s
-        if stalls[0][0] < time_s and window < len(windows):
+    phase_count = 2 * len(windows)
+    phase_s = train_s / phase_count
+    window_rows = sum(plan.step_count for plan in windows) * workload.length.batch_size / len(windows)
+    stalls = sorted((*find_stall(links[client], 0.0), client) for client in np.flatnonzero(shares).tolist())
+    requests: list[tuple[int, float, int]] = []  # The phase that needs a stalled client, its resume time.
+    phase, waited_s, outage_count = 0, 0.0, 0
+    while phase < phase_count and (outage_count < MAX_SIMULATED_OUTAGES or not phase):
+        next_phase = min(requests[0][0], phase_count) if requests else phase_count
+        end_s = time_s = next_phase * phase_s + waited_s
+        if stalls[0][0] < time_s:
             start_s, resume_s, client = stalls[0]
-            heapq.heapreplace(stalls, (*_find_stall(links[client], resume_s), client))
-            first_window = min(max(window, int((start_s - waited_s) / window_s)), len(windows) - 1)
-            window_count = int(rng.geometric(1 - (1 - shares[client]) ** window_rows))
-            delay_windows = windows[first_window].delay_windows
-            heapq.heappush(requests, (first_window + window_count + delay_windows, resume_s, client))
+            heapq.heapreplace(stalls, (*find_stall(links[client], resume_s), client))
+            outage_count += 1
+            first_phase = min(max(phase, int((start_s - waited_s) / phase_s)), phase_count - 1)
+            plan, probability = windows[first_phase // 2], 1 - (1 - shares[client]) ** window_rows
+            depth = plan.delay_windows + 1
+            # During a forward phase, the next request is for the gradients of a window that is in flight.
+            is_forward = plan.trains_client and first_phase // depth % 2 == 0
+            skipped_phases = max(0, 2 * (int(rng.geometric(probability)) - 1) - is_forward)
+            delay_phases = depth if plan.trains_client else 2 * depth
+            heapq.heappush(requests, (first_phase + skipped_phases + delay_phases, resume_s, client))
             continue
-        if (window := next_window) == len(windows):
-            return waited_s
-        row_count, end_s = (windows[window].delay_windows + 1) * window_rows, time_s
-        while requests and requests[0][0] == window:  # The timeouts of one window run concurrently.
+        phase = next_phase
+        while requests and requests[0][0] == phase < phase_count:  # One phase's timeouts run concurrently.
             _, resume_s, client = heapq.heappop(requests)
-            timeout_s = _get_timeout_s(workload, shares[client], row_count, window * window_rows)
-            end_s = max(end_s, min(resume_s, time_s + timeout_s))
+            row_count = (windows[phase // 2].delay_windows + 1) * window_rows
+            timeout_s = _get_timeout_s(workload, shares[client], row_count, phase // 2 * window_rows)
+            end_s = max(end_s, outages.find_removal_time(time_s, timeout_s, resume_s))
         waited_s += end_s - time_s
-
-
-def _find_stall(link: LinkProfile, time_s: float) -> tuple[float, float]:
-    """Return the start and end of the stall that contains or follows `time_s`, or infinity for both."""
-    if link.get_resume_time(time_s) == time_s:
-        time_s = link.get_running_period()[1]
-    return time_s, link.get_resume_time(time_s) if math.isfinite(time_s) else math.inf
+    blocked_s = outages.blocked_periods.compute_total_s(phase * phase_s + waited_s)
+    return waited_s * phase_count / phase, blocked_s * phase_count / phase
 
 
 def _get_timeout_s(workload: Workload, share: float, row_count: float, end_row: float) -> float:
     """Return the wait before the `row_count` rows up to `end_row` may lack a client with `share`."""
     cluster, pool_size = workload.cluster, workload.length.pool_size
-    if share > cluster.max_drop_fraction:
-        return math.inf
     remaining_rows = -end_row % pool_size
     max_fraction = min(MAX_TOTAL_FRACTION, MAX_RETURN_FRACTION / share)
     if row_count > min(MAX_DEFERRAL_FRACTION * pool_size, max_fraction * remaining_rows):

@@ -72,7 +72,11 @@ class Plan(Forecast, frozen=True):
     """The same two with `training.automatic_schedule`. None unless the run has the default schedule."""
     total_steps: int
     epoch_s: float
+    has_exact_schedule: bool
+    """Client layers without trainable parameters are never stale, so each of their schedules is exact."""
     exact_train_s: float
+    drop_guard_s: float
+    """The part of `train_s` in which the absent clients exceed `max_drop_fraction`."""
     machine: SharedMachine | None
     lower_bounds_s: dict[str, float]
     """The run's time if nothing else cost any, in descending order. The first is the bottleneck."""
@@ -116,7 +120,10 @@ def build_plan(request: PlanRequest) -> Plan:
     timing = estimate_timing(workload, windows, costs)
     bounds_s = timing.busy_s | {WAITING: estimate_timing(workload, windows, Costs()).train_s}
     clients = list_client_loads(workload, request.client_names, timing)
-    exact_windows = [WindowPlan(1, 0, trains_client)] * length.total_steps
+    exact_windows = [WindowPlan(1, 0)] * length.total_steps
+    is_exact = not trains_client or all(
+        window[:3] == exact_windows[0][:3] for window in windows + best_windows
+    )
     cuts, privacy_statement, picture = _measure_cuts(loader, request.reconstruction_iterations)
     return Plan(
         **msgspec.structs.asdict(build_forecast(schedule, windows, timing.train_s)),
@@ -125,7 +132,9 @@ def build_plan(request: PlanRequest) -> Plan:
         automatic_best_case=build_forecast(*automatic_best) if automatic_best else None,
         total_steps=length.total_steps,
         epoch_s=timing.train_s * length.pool_size / (length.total_steps * length.batch_size),
-        exact_train_s=estimate_timing(workload, exact_windows, costs).train_s,
+        has_exact_schedule=is_exact,
+        exact_train_s=(timing if is_exact else estimate_timing(workload, exact_windows, costs)).train_s,
+        drop_guard_s=timing.drop_guard_s,
         machine=machine,
         lower_bounds_s=dict(sorted(bounds_s.items(), key=lambda item: -item[1])),
         link_upgrades=list_link_upgrades(workload, windows, costs, clients),

@@ -41,6 +41,8 @@ RIDGE_PENALTIES = (1e-5, 1e-2, 1.0)
 NETWORK_STEPS_PER_ITERATION = 12
 MAX_FULL_SEARCH_VALUES = 2**17
 """Larger held-out images get one search, with a quarter of the iterations."""
+ASPECT_BONUS = 0.05
+"""If no linear fit is clearly better, the network gets the layout with the aspect ratio of the input."""
 COMPLETE_SHARE = 0.99
 """From this result on, no further method is tried."""
 
@@ -206,9 +208,14 @@ class _Experiment:
             estimates = decoders.decode_feature_maps(maps, images, query_maps, step_count)
             return convert_from_maps(estimates, examples)
 
+        def score_fit(fit: tuple[Tensor, tuple[Tensor, ...]]) -> float:
+            estimates, (maps, _) = fit
+            has_input_aspect = round(maps.shape[2] * images.shape[3] / images.shape[2]) == maps.shape[3]
+            return self._score_estimates(estimates) + ASPECT_BONUS * has_input_aspect
+
         views = (_list_map_views(rows, shapes, *images.shape[2:]) for rows in (activations, queries))
         if fits := [(decode_maps(*pair), pair) for pair in zip(*views, strict=True)]:
-            estimates, (maps, query_maps) = max(fits, key=lambda fit: self._score_estimates(fit[0]))
+            estimates, (maps, query_maps) = max(fits, key=score_fit)
             yield estimates
             yield decode_maps(maps, query_maps, step_count)
 

@@ -5,6 +5,7 @@ A window's participants are drawn from a multinomial. Each resource serves its w
 """
 
 import dataclasses
+import functools
 import heapq
 import itertools
 from collections.abc import Callable, Iterable
@@ -12,12 +13,12 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
 
 from gpsl.schedule.windows import WindowPlan
 from gpsl.simulation.workload import Workload
+from gpsl.tuning.blocked_periods import disable_stalls
 from gpsl.tuning.client_timing import Clients, Floats, Indices, Resource
-from gpsl.tuning.outages import estimate_outage_wait_s
+from gpsl.tuning.outages import estimate_outages
 
 MAX_SIMULATED_WINDOWS = 2000
 MIN_SERIES_ROUNDS = 16
@@ -33,11 +34,14 @@ class Costs:
     step_s: float = 0.0
     """The trainer's time for one step."""
     window_s: float = 0.0
-    """The trainer's further time for one window: the snapshot and an exact client-side update."""
+    """The trainer's further time for one window: an exact client-side update, and its snapshot."""
     stale_update_s: float = 0.0
     """What the client-side update of a window with staleness adds to that."""
+    snapshot_s: float = 0.0
+    """The trainer's time to copy the server half's state, after it has reported the activation gradients."""
     commit_s: float = 0.0
-    """The time to make one window's state durable."""
+    """The time to make one window's state durable, without the part that `disk_s_per_byte` gives."""
+    disk_s_per_byte: float = 0.0
     request_s: float = 0.0
     """The leader's time for one request to a client, and again for the reply."""
     leader_s_per_byte: float = 0.0
@@ -50,6 +54,10 @@ class Costs:
     weight_bytes: int = 0
     weight_gradient_bytes: int = 0
     state_bytes: int = 0
+    stale_state_bytes: int = 0
+    """What the client-side update of a window with staleness adds to that."""
+    state_prefix_bytes: int = 0
+    """The server half's part of `state_bytes`, which can be replicated during the backward phase."""
 
     def get_client_s(self, is_backward: bool) -> float:
         return self.client_backward_s if is_backward else self.client_forward_s
@@ -88,6 +96,8 @@ class Timing:
     upload_bytes: Floats
     download_bytes: Floats
     """Like `upload_bytes`, by client."""
+    drop_guard_s: float
+    """The part of `train_s` in which too many clients are absent for any to depart."""
 
 
 def estimate_timing(
@@ -107,23 +117,22 @@ def estimate_timing(
         simulated_windows += [(plan, window_count / simulated_count)] * simulated_count
     is_shortened = len(simulated_windows) < len(windows)
     is_outage = [is_shortened and table.median_ms >= MIN_OUTAGE_MS for table in workload.stalls]
-    simulated = _disable_stalls(workload, is_outage)
+    simulated = disable_stalls(workload, is_outage)
     if machine:
         timing = _SharedMachineSimulation(simulated, simulated_windows, costs, machine).run_windows()
     else:
         timing = _Simulation(simulated, simulated_windows, costs).run_windows()
     if not any(is_outage):
         return timing
-    outage_workload = _disable_stalls(workload, [not value for value in is_outage])
-    wait_s = estimate_outage_wait_s(outage_workload, windows, timing.train_s)
-    return dataclasses.replace(timing, train_s=timing.train_s + wait_s)
+    outage_workload = disable_stalls(workload, [not value for value in is_outage])
+    wait_s, blocked_s = estimate_outages(outage_workload, windows, timing.train_s)
+    return dataclasses.replace(
+        timing, train_s=timing.train_s + wait_s, drop_guard_s=timing.drop_guard_s + blocked_s
+    )
 
 
-def _disable_stalls(workload: Workload, is_disabled: list[bool]) -> Workload:
-    """Each table keeps its index, which seeds its traces."""
-    pairs = zip(workload.stalls, is_disabled, strict=True)
-    stalls = tuple(replace(table, fraction=0) if flag else table for table, flag in pairs)
-    return replace(workload, stalls=stalls)
+def _has_staleness(plan: WindowPlan) -> bool:
+    return plan.trains_client and (plan.step_count > 1 or plan.delay_windows > 0)
 
 
 class _Simulation:
@@ -161,12 +170,19 @@ class _Simulation:
             "one client's downlink": clients.downlinks,
             "one client's computation": clients.processors,
         }
+        train_s = float(np.diff(self._commit_times_s) @ [weight for _, weight in self._windows])
+        simulated_s = float(self._commit_times_s[-1])
+        blocked_s = clients.outages.blocked_periods.compute_total_s(simulated_s)
         return Timing(
-            float(np.diff(self._commit_times_s) @ [weight for _, weight in self._windows]),
+            train_s,
             {name: float(resource.busy_s.max()) for name, resource in resources.items()},
             clients.upload_bytes,
             clients.download_bytes,
+            blocked_s and blocked_s * train_s / simulated_s,
         )
+
+    def _schedule_phase(self, time_s: float, window: int, start_phase: Callable[[float, int], None]) -> None:
+        heapq.heappush(self._events, (time_s, window, start_phase))
 
     def _request_windows(self, time_s: float) -> None:
         costs = self._costs
@@ -186,17 +202,19 @@ class _Simulation:
                 time_s, window, weight_bytes, quotas * costs.activation_bytes, is_backward=False
             )
             self._last_activations_s = max(self._last_activations_s, replied_s)
-            heapq.heappush(self._events, (self._last_activations_s, window, self._train_window))
+            self._schedule_phase(self._last_activations_s, window, self._train_window)
 
     def _train_window(self, time_s: float, window: int) -> None:
         plan, weight = self._windows[window]
         work_s = plan.step_count * self._costs.step_s + self._costs.window_s
-        if plan.trains_client and (plan.step_count > 1 or plan.delay_windows):
+        if _has_staleness(plan):
             work_s += self._costs.stale_update_s
         trained_s = self._trainer.serve_work(time_s, work_s, weight)
-        heapq.heappush(self._events, (trained_s, window, self._request_gradients))
+        copied_s = self._trainer.serve_work(trained_s, self._costs.snapshot_s, weight)
+        self._schedule_phase(trained_s, window, functools.partial(self._request_gradients, copied_s))
 
-    def _request_gradients(self, time_s: float, window: int) -> None:
+    def _request_gradients(self, copied_s: float, time_s: float, window: int) -> None:
+        """The snapshot of the server half ends at `copied_s`."""
         costs, (clients, quotas) = self._costs, self._participants[window]
         if self._windows[window][0].trains_client:
             self._trained_at_s[window] = time_s
@@ -208,24 +226,39 @@ class _Simulation:
                 is_backward=True,
             )
             time_s = self._clients.answer_key_request(time_s, clients[quotas.argmax()])
-        self._last_gradients_s = max(self._last_gradients_s, time_s)
-        heapq.heappush(self._events, (self._last_gradients_s, window, self._sum_gradients))
+        self._last_gradients_s = max(self._last_gradients_s, time_s, copied_s)
+        replicate_prefix = functools.partial(self._replicate_prefix, self._last_gradients_s)
+        self._schedule_phase(copied_s, window, replicate_prefix)
 
-    def _sum_gradients(self, time_s: float, window: int) -> None:
+    def _replicate_prefix(self, gradients_s: float, time_s: float, window: int) -> None:
+        """Only the oldest window that waits for gradients, which arrive at `gradients_s`, sends a prefix."""
+        costs = self._costs
+        state_bytes = costs.state_bytes + costs.stale_state_bytes * _has_staleness(self._windows[window][0])
+        byte_count = costs.state_prefix_bytes * (window == min(self._trained_at_s, default=None))
+        if byte_count:
+            self._write_state(time_s, window, byte_count, 0.0)
+        sum_gradients = functools.partial(self._sum_gradients, state_bytes - byte_count)
+        self._schedule_phase(gradients_s, window, sum_gradients)
+
+    def _sum_gradients(self, unwritten_bytes: int, time_s: float, window: int) -> None:
         """A window that has lost a client during its backward phase trains again."""
         count_removals = self._clients.outages.count_removals
         if count_removals(time_s) > count_removals(self._trained_at_s.pop(window, time_s)):
             self._train_window(time_s, window)
         else:
             del self._participants[window]
-            self._replicate_state(time_s, window)
+            self._replicate_state(time_s, window, unwritten_bytes)
 
-    def _replicate_state(self, time_s: float, window: int) -> None:
+    def _replicate_state(self, time_s: float, window: int, byte_count: int) -> None:
+        durable_s = self._write_state(time_s, window, byte_count, self._costs.commit_s)
+        self._schedule_phase(durable_s, window, self._commit_window)
+
+    def _write_state(self, time_s: float, window: int, byte_count: int, fixed_s: float) -> float:
+        """Return when these bytes and all earlier ones are on the replicas' disks."""
         costs, weight = self._costs, self._windows[window][1]
-        transfer_s = self._follower_count * costs.state_bytes * costs.leader_s_per_byte
-        sent_s = self._egress.serve_work(time_s, transfer_s, weight)
-        durable_s = max(sent_s, self._disk.serve_work(time_s, costs.commit_s, weight))
-        heapq.heappush(self._events, (durable_s, window, self._commit_window))
+        transfer_s = self._follower_count * byte_count * costs.leader_s_per_byte
+        written_s = self._disk.serve_work(time_s, fixed_s + byte_count * costs.disk_s_per_byte, weight)
+        return float(max(self._egress.serve_work(time_s, transfer_s, weight), written_s))
 
     def _commit_window(self, time_s: float, window: int) -> None:
         self._commit_times_s.append(time_s)
@@ -263,7 +296,7 @@ class _SharedMachineSimulation(_Simulation):
         costs: Costs,
         machine: SharedMachine,
     ) -> None:
-        super().__init__(workload, windows, costs)
+        super().__init__(workload, windows, dataclasses.replace(costs, leader_s_per_byte=0.0))
         self._machine = machine
         self._cores, self._hosts, self._gateways = (Resource() for _ in range(3))
 
@@ -277,13 +310,12 @@ class _SharedMachineSimulation(_Simulation):
         sample_count = self._windows[window][0].step_count * self._batch_size
         self._use_cores(time_s, window, self._machine.trainer.get_total_s(1, sample_count))
 
-    def _replicate_state(self, time_s: float, window: int) -> None:
-        plan, weight = self._windows[window]
+    def _replicate_state(self, time_s: float, window: int, byte_count: int) -> None:
+        plan = self._windows[window][0]
         machine, sample_count = self._machine, plan.step_count * self._batch_size
         self._use_cores(time_s, window, machine.replication.get_total_s(1, sample_count))
         ready_s = time_s + machine.latency.get_total_s(1, sample_count) * plan.trains_client
-        durable_s = self._disk.serve_work(ready_s, self._costs.commit_s, weight)
-        heapq.heappush(self._events, (durable_s, window, self._commit_window))
+        super()._replicate_state(ready_s, window, byte_count)
 
     def _exchange_messages(
         self, time_s: float, window: int, request_bytes: Indices, reply_bytes: Indices, is_backward: bool
