@@ -16,7 +16,7 @@ from gpsl.ledger.state import ClusterState
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import gateway_messages as local
 from gpsl.protocol import operator_messages as api
-from gpsl.protocol.trainer_messages import TrainerHeartbeat
+from gpsl.protocol.trainer_messages import EndEvaluation, TrainerHeartbeat
 from gpsl.storage.files import StorageError
 from gpsl.trainer.process import HEARTBEAT_INTERVAL_S
 from gpsl.transport.shared_buffer import build_blob
@@ -194,7 +194,8 @@ class ReplicaApplication:
             self._simulation.faults.handle_proposal(message.payload)
 
     def send_to_trainer(self, request):
-        self.trainer_requests.send(self.trainer.handle_request, request)
+        if not isinstance(request, EndEvaluation):  # It has no reply, and `HashTrainer` has no file.
+            self.trainer_requests.send(self.trainer.handle_request, request)
 
     def send_to_gateway(self, gateway, command):
         receiver = self.gateways[gateway]

@@ -179,3 +179,11 @@ def test_mode_of_a_gpu_refuses_a_nondeterministic_kernel(monkeypatch):
 def test_evaluation_names_a_metric_that_is_nan():
     result = evaluate_first_batch(train_first_step({"metric": "precision"}))
     assert (list(result.metrics), result.non_finite_metrics) == (["loss"], ["precision"])
+
+
+def test_trainer_releases_the_rows_of_an_unfinished_evaluation():
+    run = train_first_step({})
+    run.send_request(messages.BeginEvaluation(1, run.layout, DIGEST))
+    store = run.trainer._evaluator._rows.store
+    assert run.send_request(messages.EndEvaluation()) == [] and store._file.closed
+    assert evaluate_first_batch(run).sample_count == len(run.batches[0][1])

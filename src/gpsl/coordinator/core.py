@@ -96,6 +96,7 @@ class Coordinator:
         """For each request that waits in the `RunLeader`, a function that handles it again."""
         self._awaiting_step: dict[_Requester, int] = {}
         self._is_roster_stale = True
+        self._was_evaluating = False
         self._certificates = certificates or CertificateTracker()
         self._read_retry_time: float | None = None
         self._handover_deadline: float | None = None
@@ -223,6 +224,10 @@ class Coordinator:
             self._call_run_leader(RunLeader.process_changes)
         pipeline = self._run_leader and self._run_leader.pipeline
         self.spans.end_other_attempts(pipeline.training_pass if pipeline else None)
+        is_evaluating = bool(self._run_leader and self._run_leader.evaluation)
+        if self._was_evaluating and not is_evaluating:
+            self._environment.send_to_trainer(trainer.EndEvaluation())
+        self._was_evaluating = is_evaluating
 
     def get_status(self) -> api.ReplicaStatus:
         state, role = self.state, self.consensus_status

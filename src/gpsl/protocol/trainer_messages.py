@@ -113,6 +113,10 @@ class FinishEvaluation(Message):
     missing_clients: list[int]
 
 
+class EndEvaluation(Message):
+    """No evaluation is running, so the trainer releases the rows of an unfinished one. It has no reply."""
+
+
 class TrainerStarted(Message):
     build: Build
 
@@ -246,7 +250,16 @@ class EvaluationFailed(Message):
 
 EvaluationRequest = BeginEvaluation | EvaluateRows | FinishEvaluation
 EvaluationReply = EvaluationBegun | RowsEvaluated | EvaluationFinished | EvaluationFailed
-TrainerRequest = Prepare | Initialize | Restore | EndAttempt | TrainWindow | ApplyGradient | EvaluationRequest
+TrainerRequest = (
+    Prepare
+    | Initialize
+    | Restore
+    | EndAttempt
+    | TrainWindow
+    | ApplyGradient
+    | EvaluationRequest
+    | EndEvaluation
+)
 TrainerReply = (
     Prepared
     | Initialized

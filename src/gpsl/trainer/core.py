@@ -105,6 +105,9 @@ class Trainer:
                         self._finish_window(request)
                         if self._step_error:
                             self._handle_step_error(self._step_error)
+                case messages.EndEvaluation():
+                    if hasattr(self, "_evaluator"):  # This process may have replaced the one that evaluated.
+                        self._evaluator.discard_rows()
                 case _:
                     self._send(self._evaluator.handle_request(request, self._read_blob))
         except BlobError as error:
