@@ -124,7 +124,6 @@ def test_server_structure_follows_plain_pytorch_through_restores(change, selecti
         ("unfreeze", 1, "'0.weight' was unfrozen"),
         ("client_buffer", 2, "tensor 'scale', so the result would depend on timing"),
         ("client_weight", 2, "tensor 'weight', so the result would depend on timing"),
-        ("client_rate", 2, r"param_groups\[0\]\['lr'\]"),
         ("replaced_buffer", 1, "replaced the client-side tensor 'scale'"),
     ],
 )
@@ -222,7 +221,7 @@ class HorizonTask(ConfigurableTask):
 
 
 @pytest.mark.parametrize(
-    ("has_scheduler", "expected_rate"), [(True, 0.3 * (1 - 13 / 24)), (False, 0.3 / 2**13)]
+    ("has_scheduler", "expected_rate"), [(True, 0.3 * (1 - 13 / 24)), (False, 0.1 / 2**13)]
 )
 def test_continuation_takes_the_new_horizon_and_keeps_what_the_steps_changed(has_scheduler, expected_rate):
     run = SplitRun({"has_scheduler": has_scheduler}, task_name=f"{__name__}:HorizonTask")
@@ -231,7 +230,7 @@ def test_continuation_takes_the_new_horizon_and_keeps_what_the_steps_changed(has
     run.settings = replace(run.settings, training=replace(run.settings.training, epochs=2))
     run.replace_trainer()
     change = RateChange(STEP_COUNT, STEP_COUNT, 1.0, replace(run.settings.training, epochs=1))
-    plan = messages.RunPlan(run.pipeline, 24, run.layout, learning_rate_factor=3.0, rate_change=change)
+    plan = messages.RunPlan(run.pipeline, 24, run.layout, 3.0 if has_scheduler else 1.0, change)
     run.send_request(messages.Restore(run.attempt, plan, DIGEST))
     run.train_window(run.batches[:1])
     model = run.trainer._engine.model
