@@ -1,6 +1,8 @@
 """The samples that a rehearsal trains and validates on, and the step at which it ends."""
 
 import itertools
+import os
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -103,3 +105,29 @@ def test_early_stopping_ends_a_rehearsal_and_changes_no_step(metric, expected_st
     )
     assert len(actual.windows) == expected_steps
     assert actual.metrics == rehearse_run(build_epoch_workload(config, max_steps=expected_steps)).metrics
+
+
+class RelativeDataset(NumberedDataset):
+    def __getitem__(self, row):
+        return torch.ones(4), torch.tensor(float(Path.cwd().name))
+
+
+class RelativeTask(EpochTask):
+    def load_dataset(self, client):
+        os.chdir(client.data_dir)
+        return RelativeDataset({}, 0)
+
+    def load_validation_dataset(self, client):
+        return RelativeDataset({}, 0)
+
+
+def test_each_client_keeps_its_working_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    for directory in (directories := [tmp_path / "0", tmp_path / "1"]):
+        directory.mkdir()
+    training = {"task": f"{__name__}:RelativeTask", "batch_size": 2 * SAMPLE_COUNT}
+    population = {"sample_counts": [SAMPLE_COUNT] * 2}
+    workload = msgspec.convert({"training": training, "population": population}, Workload)
+    data = PooledData(workload, directories, ClientEngine(build_run_settings(workload), CPU))
+    assert next(data.iterate_training_batches())[1].sum() == SAMPLE_COUNT
+    assert [batch[1].mean() for _, _, batch in data.iterate_validation_batches()] == [0, 1]

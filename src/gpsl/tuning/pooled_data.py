@@ -1,6 +1,7 @@
 """The samples of all clients of a workload in one process, in the batches that a cluster would draw."""
 
 import itertools
+import os
 import sys
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -25,6 +26,7 @@ from gpsl.sampling.draws import Array
 from gpsl.simulation.population import build_population
 from gpsl.simulation.workload import Workload
 from gpsl.tuning.readable_rows import Batch, load_readable_rows
+from gpsl.working_directory import WorkingDirectory
 
 MAX_BLOCK_BYTES = 2**26
 """Consecutive batches load together, because a batch has only a few samples of each client."""
@@ -52,6 +54,8 @@ class PooledData:
         """The population's. Rehearsal data may have other clients and fewer samples."""
         contexts = list_client_contexts(self.sample_counts, data_directories)
         self._sources = [DatasetSource(engine, context, client) for client, context in enumerate(contexts)]
+        self._directories = [WorkingDirectory(os.getcwd()) for _ in contexts]
+        """`load_dataset` may change to its client's data directory."""
         self._epoch_row_counts: dict[int, int] = {}
         self._newest_loaders: dict[int, list[SampleLoader]] = {}
         self._begin_epoch(0)
@@ -82,7 +86,9 @@ class PooledData:
         """Yield each batch with the index of its client, and the layout that the client would report."""
         with convert_task_errors("load_validation_dataset"):
             for client, source in enumerate(self._sources):
-                if (dataset := source.load_validation_dataset()) is not None:
+                with self._directories[client]:
+                    if (dataset := source.load_validation_dataset()) is None:
+                        continue
                     loader = SampleLoader(dataset, self._engine)
                     for start in range(0, loader.row_count, loader.chunk_size):
                         rows = np.arange(start, min(start + loader.chunk_size, loader.row_count))
@@ -93,12 +99,15 @@ class PooledData:
     def _load_datasets(self, epoch: int) -> list[SampleLoader]:
         fingerprints: dict[SampleLoader, dict[int, bytes]] = {}
         with convert_task_errors("load_dataset"), preserve_generators():
-            for source in self._sources:
-                loader = SampleLoader(source.load_training_dataset(epoch), self._engine)
-                loader.dataset = copy_wrappers(loader.dataset)
-                fingerprints[loader] = compute_signature(loader).fingerprints
+            for source, directory in zip(self._sources, self._directories, strict=True):
+                with directory:
+                    loader = SampleLoader(source.load_training_dataset(epoch), self._engine)
+                    loader.dataset = copy_wrappers(loader.dataset)
+                    fingerprints[loader] = compute_signature(loader).fingerprints
             for client, (loader, initial) in enumerate(fingerprints.items()):
-                if not compute_fingerprints(loader, list(initial)).items() <= initial.items():
+                with self._directories[client]:
+                    current = compute_fingerprints(loader, list(initial))
+                if not current.items() <= initial.items():
                     raise DataError(
                         f"load_dataset for another client changed the samples of client {client}; "
                         "return datasets that share no object which that method changes"
@@ -151,7 +160,10 @@ class PooledData:
         parts, loaded_rows = [], []
         for rows in np.split(order, np.flatnonzero(np.diff(clients[order])) + 1):
             client = int(clients[rows[0]])
-            readable, batch = load_readable_rows(self._loaders[client], indices[rows], block_index, client)
+            with self._directories[client]:
+                readable, batch = load_readable_rows(
+                    self._loaders[client], indices[rows], block_index, client
+                )
             if batch:
                 parts.append(batch)
                 loaded_rows.append(rows[readable])
