@@ -8,7 +8,7 @@ from unittest.mock import MagicMock, Mock
 import msgspec
 import pytest
 
-from gpsl.client import content_probes, runner, sample_search
+from gpsl.client import content_probes, runner, sample_keys, sample_search
 from gpsl.client.load_reporter import LoadReporter
 from gpsl.coordinator.timeouts import MAX_LOAD_TIMEOUTS
 from gpsl.protocol import client_messages as wire
@@ -84,7 +84,7 @@ def test_search_for_boundary_samples_is_reported_and_not_repeated(
     def load_dataset(client):
         return SlowSamples(random.Random(len(allocations)).sample(range(row_count), row_count))
 
-    for module in (content_probes, sample_search):
+    for module in (content_probes, sample_keys, sample_search):
         monkeypatch.setattr(module, "time", Mock(monotonic=lambda: SlowSamples.elapsed_s))
     allocations, durations = [], []
     worker = start_worker(tmp_path, 2, load_dataset=load_dataset)

@@ -3,16 +3,14 @@
 import shutil
 import subprocess
 import sys
-from pathlib import Path
 
-import numpy as np
 import pytest
 import torch
 
 from gpsl.client import open_epochs
 from gpsl.client.records import read_client_names, read_sample_records, read_withdrawals
 from gpsl.client.sample_list import SAMPLE_LISTS_DIRECTORY_NAME, read_sample_ids
-from gpsl.client.validation_split import SPLITS_DIRECTORY_NAME
+from gpsl.client.split_store import SPLIT_HISTORIES_DIRECTORY_NAME
 from gpsl.errors import DataError
 from gpsl.ledger.chain import LINK_BYTES, ChainFile
 from gpsl.ledger.commands import Withdrawal
@@ -22,9 +20,8 @@ from tests.client.test_sample_identity import (
     get_numbers,
     open_epoch,
     request_rows,
-    start_split_worker,
 )
-from tests.client.test_worker import commit_allocation, create_work, finish_job, run_validation, start_worker
+from tests.client.test_worker import commit_allocation, create_work, finish_job, start_worker
 
 RUN_NAME = bytes(16).hex()
 
@@ -84,29 +81,10 @@ def test_replaced_host_finds_its_borrowed_samples_in_grown_data(tmp_path, salt, 
 def test_damaged_split_is_named_and_kept(tmp_path):
     worker = start_worker(tmp_path, syncs_records=True, load_dataset=lambda _: NumberedSamples(range(10)))
     open_epoch(worker, 0)
-    (path := tmp_path / SPLITS_DIRECTORY_NAME / RUN_NAME).write_bytes(b"damaged")
-    with pytest.raises(DataError, match=f"cannot read {SPLITS_DIRECTORY_NAME}/{RUN_NAME}"):
+    (path := tmp_path / SPLIT_HISTORIES_DIRECTORY_NAME / RUN_NAME).write_bytes(b"damaged")
+    with pytest.raises(DataError, match=f"cannot read {SPLIT_HISTORIES_DIRECTORY_NAME}/{RUN_NAME}"):
         open_epoch(worker, 1)
     assert path.read_bytes() == b"damaged"
-
-
-def test_split_of_format_1_still_applies(tmp_path):
-    """0.3.0 stored it for the samples 0 to 19, of which the last 5 of a NumPy permutation were held out."""
-    shutil.copytree(
-        Path(__file__).parents[1] / "compatibility/72dc0bd-client-state", tmp_path, dirs_exist_ok=True
-    )
-
-    def start_split(training_count):
-        return start_split_worker(
-            tmp_path,
-            lambda: [
-                NumberedSamples(part, True) for part in np.split(np.random.permutation(20), [training_count])
-            ],
-        )
-
-    with pytest.raises(DataError, match="samples moved between"):
-        run_validation(start_split(14))
-    assert run_validation(start_split(15)).total_rows == 5
 
 
 def test_signal_to_a_forked_worker_does_not_stop_the_client():

@@ -9,8 +9,7 @@ import msgspec
 import pytest
 import torch
 
-from gpsl.client import content_probes, sample_search
-from gpsl.client.row_reader import RowReader
+from gpsl.client import content_probes, sample_keys, sample_search
 from gpsl.client.sample_list import SampleList, SampleListChangedError
 from gpsl.errors import DataError, DatasetLoadError, TaskError
 from gpsl.protocol import client_messages as wire
@@ -38,7 +37,7 @@ class SlowSamples(NumberedSamples):
 
 @pytest.mark.parametrize("has_new_transform", [False, True])
 def test_checks_of_a_slow_dataset_end_before_the_departure_timeout(tmp_path, monkeypatch, has_new_transform):
-    for module in (content_probes, sample_search):
+    for module in (content_probes, sample_keys, sample_search):
         monkeypatch.setattr(module, "time", Mock(monotonic=lambda: SlowSamples.elapsed_s), raising=False)
     training, validation = SlowSamples(range(300_000)), SlowSamples(range(-20, -10))
 
@@ -183,14 +182,6 @@ def test_slow_dataset_keeps_its_tail(tmp_path, monkeypatch, has_ids, moves_rows)
     worker = start_worker(tmp_path, epochs=2, load_dataset=load_dataset)
     expected, activations = read_boundary_tail(worker, open_epoch(worker, 0))
     assert activations == expected
-
-
-def test_estimate_of_chance_matches_ends_before_the_departure_timeout(tmp_path, monkeypatch):
-    monkeypatch.setattr(sample_search, "time", Mock(monotonic=lambda: SlowSamples.elapsed_s))
-    reader = RowReader(SlowSamples(range(4096)), start_worker(tmp_path)._engine)
-    started_at = SlowSamples.elapsed_s
-    assert sample_search.estimate_match_probability({}, reader, reader, range(4096)) > 0
-    assert SlowSamples.elapsed_s - started_at < ClusterSettings().departure_timeout_s / 4
 
 
 def test_outage_during_the_label_probes_hides_no_outlier(tmp_path, monkeypatch):

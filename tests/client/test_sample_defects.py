@@ -16,7 +16,7 @@ from gpsl.client.sample_loader import SampleLoader
 from gpsl.deployment.cluster_file import ClusterFile
 from gpsl.errors import TaskError
 from gpsl.ledger.layout import RowType
-from gpsl.model.task import ClientContext
+from gpsl.model.task import ClientContext, Task
 from gpsl.model.tensors import WeightsCodec
 from gpsl.protocol import client_messages as wire
 from gpsl.settings import TrainingSettings
@@ -50,9 +50,8 @@ def test_sample_whose_augmentation_fails_is_reported_alone(tmp_path, is_raising)
 
 @pytest.mark.parametrize("is_raising", [False, True])
 def test_validation_skips_a_sample_whose_augmentation_fails(tmp_path, is_raising):
-    reply = run_validation(
-        start_worker(tmp_path, load_validation_dataset=lambda _: RandomlyFailingSamples(is_raising))
-    )
+    (samples := RandomlyFailingSamples(is_raising)).is_held_out = True
+    reply = run_validation(start_worker(tmp_path, load_validation_dataset=lambda _: samples))
     assert set() < set(range(100)).difference(get_numbers(reply)) <= set(DEFECTIVE_NUMBERS)
     assert np.isfinite(np.frombuffer(reply.activations, np.float32)).all()
 
@@ -174,6 +173,7 @@ def test_input_magnitude_is_probed_again_only_if_the_data_has_changed(tmp_path):
             return super().__getitem__(index)
 
     worker = start_worker(tmp_path, load_dataset=lambda _: CountingDataset(inputs.clone(), torch.ones(204)))
+    worker._engine.task.load_validation_dataset = Task.load_validation_dataset.__get__(worker._engine.task)
     worker._engine.departure_timeout_s = 1e6
     assert worker.take_inventory(wire.InventoryRequest(1, 0, None, [])).input_magnitude == 3000
     loaded_rows.clear()

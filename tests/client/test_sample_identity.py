@@ -7,15 +7,14 @@ import shutil
 import numpy as np
 import pytest
 import torch
-from torch.utils.data import ConcatDataset, Dataset, Subset, TensorDataset, random_split
+from torch.utils.data import ConcatDataset, Dataset, Subset, random_split
 
-import gpsl
 from gpsl.client.boundary_samples import BORROWED_SAMPLES_DIRECTORY_NAME
 from gpsl.errors import DataError
 from gpsl.ledger.commands import Allocation
 from gpsl.protocol import client_messages as wire
 from tests.cli.image_task import IMAGE_SIZE
-from tests.client.test_worker import create_work, finish_job, run_validation, start_worker
+from tests.client.test_worker import create_work, finish_job, get_split_context, run_validation, start_worker
 
 
 class NumberedSamples(Dataset):
@@ -47,9 +46,10 @@ class Augmented(Dataset):
 
 def open_epoch(worker, epoch, previous=None, tail_positions=(), head_count=0):
     request = wire.InventoryRequest(
-        np.random.default_rng().integers(2**62), epoch, previous, [*tail_positions]
+        np.random.default_rng().integers(2**62), epoch, previous, [*tail_positions], get_split_context(worker)
     )
     inventory = worker.take_inventory(request)
+    worker.split_summary = inventory.split_summary
     return Allocation(
         epoch,
         inventory.sample_count,
@@ -111,141 +111,12 @@ def test_transient_validation_error_keeps_the_seed_of_a_random_split(tmp_path):
     assert len(digests) == 1
 
 
-def split_by_directory(numbers):
-    groups = [[number for number in numbers if (number >= 0) == sign] for sign in (False, True)]
-    return gpsl.split_dataset(ConcatDataset([NumberedSamples(group, True) for group in groups if group]), 0.2)
-
-
-POSITIONAL_SPLITS = {
-    "no_ids": lambda numbers: gpsl.split_dataset(NumberedSamples(numbers), 0.2),
-    "directories": split_by_directory,
-    "augmenting_wrapper": lambda numbers: list(
-        map(Augmented, gpsl.split_dataset(NumberedSamples(numbers), 0.2), [1, 0])
-    ),
-    "two_transforms": lambda numbers: [
-        gpsl.split_dataset(NumberedSamples(numbers, offset=role), 0.2)[role] for role in (0, 1)
-    ],
-    "slices": lambda numbers: [NumberedSamples(numbers[start::2]) for start in (0, 1)],
-}
-
-
 def start_split_worker(directory, split_samples):
     return start_worker(
         directory,
         load_dataset=lambda _: split_samples()[0],
         load_validation_dataset=lambda _: split_samples()[1],
     )
-
-
-@pytest.mark.parametrize("name", POSITIONAL_SPLITS)
-def test_positional_split_admits_appended_samples_and_refuses_shifted_ones(tmp_path, name):
-    numbers = list(range(200))
-    worker = start_split_worker(tmp_path, lambda: POSITIONAL_SPLITS[name](numbers))
-    open_epoch(worker, 0)
-    numbers.extend(range(200, 230))
-    assert open_epoch(worker, 1).sample_count + run_validation(worker).total_rows == 230
-    numbers.insert(0, -1)
-    for load_datasets in (run_validation, lambda worker: open_epoch(worker, 2)):
-        with pytest.raises(DataError, match="samples moved between"):
-            load_datasets(worker)
-
-
-def test_shuffled_arrays_are_refused_when_they_grow(tmp_path):
-    numbers = list(range(200))
-    worker = start_split_worker(
-        tmp_path,
-        lambda: [*map(NumberedSamples, np.split(np.random.default_rng(0).permutation(numbers), [160]))],
-    )
-    open_epoch(worker, 0)
-    numbers.extend(range(200, 210))
-    with pytest.raises(DataError, match="samples moved between"):
-        run_validation(worker)
-
-
-def test_separate_datasets_may_shift_and_be_normalized_again(tmp_path):
-    datasets = [NumberedSamples(range(100)), NumberedSamples(range(500, 540))]
-    worker = start_split_worker(tmp_path, lambda: datasets)
-    open_epoch(worker, 0)
-    for epoch, offset in [(1, 0), (2, 1)]:
-        datasets[:] = (NumberedSamples(n, offset=offset) for n in (range(-7, 100), range(495, 540)))
-        assert (open_epoch(worker, epoch).sample_count, run_validation(worker).total_rows) == (107, 45)
-
-
-@pytest.mark.parametrize(
-    ("has_ids", "training_count", "message"),
-    [
-        (True, 80, "samples moved"),
-        (False, 80, "samples moved"),
-        (True, 100, "20 samples are in its training"),
-    ],
-)
-def test_first_validation_data_must_not_have_been_trained_on(tmp_path, has_ids, training_count, message):
-    datasets = [NumberedSamples(range(100), has_ids), None]
-    open_epoch(start_split_worker(tmp_path, lambda: datasets), 0)
-    datasets[:] = NumberedSamples(range(training_count), has_ids), NumberedSamples(range(80, 100), has_ids)
-    with pytest.raises(DataError, match=message):
-        run_validation(start_split_worker(tmp_path, lambda: datasets))
-
-
-def test_equal_indices_of_separate_datasets_are_no_overlap(tmp_path):
-    datasets = [Subset(NumberedSamples(range(start, start + 50)), range(30)) for start in (0, 100)]
-    assert run_validation(start_split_worker(tmp_path, lambda: datasets)).total_rows == 30
-
-
-@pytest.mark.parametrize(("noise", "is_initial"), [(0.1, True), (100, False)])
-def test_augmentation_does_not_hide_an_overlap(tmp_path, noise, is_initial):
-    datasets = [Augmented(NumberedSamples(range(100)), noise), NumberedSamples(range(100, 120), True)]
-    datasets[0].sample_ids = list(range(100))
-    worker = start_split_worker(tmp_path, lambda: datasets)
-    if not is_initial:
-        open_epoch(worker, 0)
-    datasets[1] = NumberedSamples(range(80, 120), True)
-    for epoch in (1, 2):
-        with pytest.raises(DataError, match="20 samples are in its training"):
-            run_validation(worker)
-        open_epoch(worker, epoch)
-
-
-def test_row_numbers_as_ids_are_no_overlap_although_labels_are_equal(tmp_path):
-    def build_table(row_count, seed):
-        inputs = torch.randn(row_count, IMAGE_SIZE**2, generator=torch.Generator().manual_seed(seed))
-        dataset = TensorDataset(inputs, torch.arange(row_count) % 2)
-        dataset.sample_ids = list(range(row_count))
-        return dataset
-
-    datasets = [build_table(100, seed=0), build_table(20, seed=1)]
-    open_epoch(worker := start_split_worker(tmp_path, lambda: datasets), 0)
-    datasets[1] = build_table(40, seed=1)
-    assert run_validation(worker).total_rows == 40
-
-
-@pytest.mark.parametrize("is_trained", [False, True])
-def test_restored_data_is_refused_only_if_an_epoch_loaded_the_overlap(tmp_path, is_trained):
-    numbers = [range(100), range(100, 120)]
-    worker = start_split_worker(tmp_path, lambda: [NumberedSamples(part, True) for part in numbers])
-    open_epoch(worker, 0)
-    numbers[:] = range(121), range(100, 121)
-    with pytest.raises(DataError, match="21 samples are in its training"):
-        run_validation(worker)
-    if is_trained:
-        open_epoch(worker, 1)
-    numbers[:] = range(100), range(100, 120)
-    if is_trained:
-        with pytest.raises(DataError, match="samples moved between"):
-            run_validation(worker)
-    else:
-        assert (open_epoch(worker, 1).sample_count, run_validation(worker).total_rows) == (100, 20)
-
-
-@pytest.mark.parametrize("training_rows", [slice(500), slice(20, 550)])
-@pytest.mark.parametrize("validation_rows", [slice(610, 700), slice(700, 800)])
-def test_equal_categorical_rows_are_not_moved_samples(tmp_path, training_rows, validation_rows):
-    numbers, slices = np.random.default_rng(0).integers(256, size=800), [slice(500), slice(600, 700)]
-    worker = start_split_worker(tmp_path, lambda: [NumberedSamples(numbers[rows]) for rows in slices])
-    open_epoch(worker, 0)
-    slices[:] = training_rows, validation_rows
-    assert run_validation(worker).total_rows == len(numbers[validation_rows])
-    assert open_epoch(worker, 1).sample_count == len(numbers[training_rows])
 
 
 class SharedRows:

@@ -1,83 +1,280 @@
-"""No sample moves between training and validation when a client's data grows."""
+"""No evaluation uses a trained sample, and ordinary changes of the data keep the others.
 
+`Clinic.run_evaluation` asserts the first part in every test.
+"""
+
+import contextlib
+import itertools
+import random
 import shutil
+from pathlib import Path
 
+import numpy as np
 import pytest
 import torch
-from torch.utils.data import ConcatDataset, Subset, random_split
+from torch.utils.data import ConcatDataset, Subset, TensorDataset, random_split
 
 import gpsl
-from gpsl.client.sample_list import SAMPLE_LISTS_DIRECTORY_NAME, SampleListChangedError
-from gpsl.client.validation_split import SPLITS_DIRECTORY_NAME
-from gpsl.errors import DataError
-from gpsl.protocol import client_messages as wire
-from tests.cli.image_task import load_images, write_clinic, write_labels
-from tests.client.test_sample_identity import NumberedSamples, open_epoch, request_rows
-from tests.client.test_worker import commit_allocation, run_validation, start_worker
+from gpsl.client import split_listing
+from gpsl.client.sample_list import SampleListChangedError
+from tests.client.split_clinic import Clinic
+from tests.client.test_sample_identity import Augmented, NumberedSamples
 
-MOVING_SPLITS = {
-    "ids": lambda data: random_split(data, [0.5, 0.5]),
-    "own_generator": lambda data: random_split(data, [0.5, 0.5], torch.Generator().manual_seed(42)),
-    "no_ids": lambda data: random_split(list(data), [0.5, 0.5]),
-    "wrapped": lambda data: [ConcatDataset([part]) for part in random_split(list(data), [0.5, 0.5])],
-    "first_half": lambda data: [Subset(data, rows.tolist()) for rows in torch.arange(len(data)).chunk(2)][
-        ::-1
+FIXTURES = Path(__file__).parents[1] / "compatibility"
+
+
+def create_samples(numbers, prefix="images/"):
+    samples = NumberedSamples(numbers)
+    samples.sample_ids = [f"{prefix}{number % 1000:04}" for number in samples.numbers]
+    return samples
+
+
+def create_tensors(numbers):
+    inputs, labels = zip(*NumberedSamples(numbers), strict=True)
+    return TensorDataset(torch.stack(inputs), torch.tensor(labels))
+
+
+def list_numbers(dataset):
+    return sorted(int(dataset[row][1]) for row in range(len(dataset)))
+
+
+def split_rows(kind, training, validation):
+    """Return the two datasets of the given `(number, id)` pairs."""
+    base = NumberedSamples(number for number, _ in training + validation)
+    base.sample_ids = [name for _, name in training + validation] if "ids" in kind else None
+    rows = range(len(training)), range(len(training), len(base))
+    if kind == "tensors":
+        return [create_tensors(base.numbers[part.start : part.stop]) for part in rows]
+    parts = [Subset(base, part) for part in rows]
+    if kind == "separate ids":
+        parts = [ConcatDataset([part]) for part in parts]
+    return Augmented(parts[0], 0.1), parts[1]
+
+
+def name_rows(numbers):
+    return [(number, f"a/{number}") for number in numbers]
+
+
+KINDS = ["tensors", "subsets", "subsets with ids", "separate ids"]
+
+
+def change_rows(generator, training, validation, new_numbers):
+    count = generator.choice([1, 3])
+    match generator.choice(
+        ["none", "append", "remove", "move", "rename and move", "swap", "rename", "shuffle"]
+    ):
+        case "append":
+            for rows in (training, validation):
+                rows += name_rows(itertools.islice(new_numbers, count))
+        case "remove":
+            del generator.choice([training, validation])[1 : 1 + count]
+        case "move" | "rename and move" as change:
+            source, target = generator.sample([training, validation], 2)
+            for _ in range(count):
+                number, name = source.pop(generator.randrange(len(source)))
+                target.insert(generator.randrange(len(target)), (number, name + "x" * (change != "move")))
+        case "swap":
+            first, second = (generator.randrange(len(rows)) for rows in (training, validation))
+            training[first], validation[second] = validation[second], training[first]
+        case "rename":
+            for rows in (training, validation):
+                rows[:] = [(number, f"b/{name}") for number, name in rows]
+        case "shuffle":
+            generator.shuffle(training)
+            generator.shuffle(validation)
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize("seed", range(8))
+def test_random_history_validates_no_trained_sample(tmp_path, kind, seed):
+    generator, new_numbers = random.Random(f"{kind} {seed}"), itertools.count(1000)
+    clinic, versions = Clinic(tmp_path), [(name_rows(range(40)), name_rows(range(40, 65)))]
+    assert clinic.run_epoch(*split_rows(kind, *versions[0])) == list(range(40, 65))
+    shutil.copytree(clinic.state_directory, tmp_path / "backup")
+    for _ in range(6):
+        versions.append(
+            tuple(map(list, versions[-1] if generator.random() < 0.7 else generator.choice(versions)))
+        )
+        change_rows(generator, *versions[-1], new_numbers)
+        clinic.datasets = split_rows(kind, *versions[-1])
+        match generator.randrange(10):
+            case 0:
+                clinic.replace_host(generator.choice([None, generator.randbytes(8)]))
+            case 1:
+                clinic.replace_host()
+                shutil.copytree(tmp_path / "backup", clinic.state_directory, dirs_exist_ok=True)
+            case 2:
+                clinic.start_run(has_initial_weights=True)
+            case 3:
+                clinic.datasets = clinic.datasets[0], None
+        if clinic.step and generator.random() < 0.5:
+            clinic.run_evaluation()
+        assert len(clinic.run_epoch()) + clinic.skipped_count == len(clinic.datasets[1] or ())
+
+
+def split_parts(count):
+    return gpsl.split_dataset(create_samples(range(count)) + create_samples(range(count, 150)), 0.3)
+
+
+def split_duplicates(renamed_count):
+    samples = create_samples(range(150))
+    samples.sample_ids[:renamed_count] = create_samples(range(renamed_count), "archive/").sample_ids
+    return gpsl.split_dataset(samples, 0.3)
+
+
+def split_by_directory(first):
+    groups = filter(None, [range(first, 0), range(100)])
+    return gpsl.split_dataset(ConcatDataset([NumberedSamples(group, True) for group in groups]), 0.3)
+
+
+MOVES = {
+    "random_split": lambda moved: random_split(NumberedSamples(range(100 + moved)), [0.7, 0.3]),
+    "random_split with ids": lambda moved: random_split(create_samples(range(100 + moved)), [0.7, 0.3]),
+    "shifted rows": lambda moved: gpsl.split_dataset(NumberedSamples(range(-moved, 100)), 0.3),
+    "two transforms": lambda moved: [
+        gpsl.split_dataset(NumberedSamples(range(-moved, 100), offset=role), 0.3)[role] for role in (0, 1)
     ],
+    "new normalization": lambda moved: [
+        NumberedSamples(range(start - moved, 100, 2), offset=moved) for start in (0, 1)
+    ],
+    "few rows": lambda moved: [create_tensors(range(80 - moved)), create_tensors(range(80 - moved, 100))],
+    "inserted part": lambda moved: split_by_directory(-moved),
+    "other part": lambda moved: split_parts(60 + 30 * moved),
+    "numbered parts": lambda moved: (
+        create_samples(range(80 - moved)) + create_samples(range(1000, 1050)),
+        create_samples(range(80 - moved, 100)),
+    ),
+    "renamed sample": lambda moved: (
+        create_samples(range(moved, 80)),
+        create_samples([*range(moved), *range(80, 100)], "validation/"),
+    ),
+    "partial renaming": lambda moved: split_duplicates(60 * moved),
 }
 
 
-class GrowingClinic:
-    def __init__(self, directory, split_data):
-        write_clinic(directory, 24, 1, seed=0)
-        self.data = Subset(load_images(directory, "labels.csv"), range(12))
-        self.worker = start_worker(
-            directory,
-            load_dataset=lambda _: split_data(Subset(self.data.dataset, self.data.indices))[0],
-            load_validation_dataset=lambda _: split_data(Subset(self.data.dataset, self.data.indices))[1],
-        )
-        self.allocation = commit_allocation(self.worker)
-        self.take_inventory(1)
-        run_validation(self.worker)
-        self.data.indices = range(24)
-
-    def take_inventory(self, epoch):
-        return self.worker.take_inventory(wire.InventoryRequest(epoch + 1, epoch, self.allocation, []))
-
-
-@pytest.mark.parametrize("name", MOVING_SPLITS)
-def test_split_that_moves_samples_is_refused_until_the_data_is_restored(tmp_path, name):
-    clinic = GrowingClinic(tmp_path, MOVING_SPLITS[name])
-    with pytest.raises(DataError, match="samples moved between"):
-        run_validation(clinic.worker)
-    with pytest.raises(DataError, match="samples moved between"):
-        clinic.take_inventory(2)
-    clinic.data.indices = range(12)
-    assert clinic.take_inventory(2).digest == clinic.allocation.digest
+@pytest.mark.parametrize("event", ["none", "replaced host", "second run", "both"])
+@pytest.mark.parametrize("name", MOVES)
+def test_moved_samples_are_skipped_and_counted(tmp_path, name, event, caplog):
+    moved = 0
+    clinic = Clinic(tmp_path, lambda: MOVES[name](moved))
+    expected = clinic.run_epoch()
+    assert expected and not clinic.skipped_count
+    if event in ("replaced host", "both"):
+        clinic.replace_host()
+    moved = 1
+    clinic.run_evaluation()
+    assert clinic.skipped_count and "may have been trained on" in caplog.text
+    moved = 0
+    assert clinic.run_evaluation() == expected
+    if event in ("second run", "both"):
+        clinic.start_run(has_initial_weights=True)
+    moved = 1
+    assert len(clinic.run_epoch()) == clinic.reply.total_rows - clinic.skipped_count and clinic.skipped_count
+    clinic.start_run()
+    assert clinic.run_epoch() and not clinic.skipped_count
 
 
-def test_random_split_is_also_refused_after_the_state_is_lost(tmp_path):
-    clinic = GrowingClinic(tmp_path, MOVING_SPLITS["own_generator"])
-    shutil.rmtree(tmp_path / SPLITS_DIRECTORY_NAME)
-    with pytest.raises(DataError, match="samples moved between"):
-        clinic.take_inventory(2)
+def wrap_subsets(has_ids):
+    base = NumberedSamples(range(120), has_ids)
+    return Augmented(Subset(base, range(100)), 100), Augmented(
+        Subset(Subset(base, range(80, 120)), range(40)), 0
+    )
 
 
-def test_rows_outside_the_committed_list_are_not_recorded_as_trained(tmp_path):
-    rows = write_clinic(tmp_path, 24, 1, seed=0)
-    write_labels(tmp_path / "validation.csv", rows[16:])
-    write_labels(tmp_path / "labels.csv", rows[:16])
-    allocation = commit_allocation(start_worker(tmp_path))
-    for wrong_rows in (rows, rows[8:]):
-        write_labels(tmp_path / "labels.csv", wrong_rows)
-        (worker := start_worker(tmp_path)).check_allocation(allocation)
-    write_labels(tmp_path / "labels.csv", rows[:16])
-    assert worker.take_inventory(wire.InventoryRequest(2, 1, allocation, [])).digest == allocation.digest
-    assert run_validation(worker).total_rows == 8
+OVERLAPS = {
+    "tensors": lambda: (create_tensors(range(100)), create_tensors(range(80, 120))),
+    "ids in one": lambda: (create_samples(range(100)), NumberedSamples(range(80, 120))),
+    "augmentation": lambda: (Augmented(create_samples(range(100)), 100), create_samples(range(80, 120))),
+    "wrapped subsets": lambda: wrap_subsets(False),
+    "wrapped subsets with ids": lambda: wrap_subsets(True),
+    "repeated part": lambda: (
+        Augmented(create_samples(range(100)), 100) + create_samples([0]),
+        create_samples(range(80, 90)) + create_samples(range(90, 120)),
+    ),
+    "repeated index": lambda: (
+        Subset(Augmented(create_samples(range(100)), 100), [*range(100), 0]),
+        create_samples(range(80, 120)),
+    ),
+}
 
 
-def test_split_dataset_admits_new_samples(tmp_path):
-    clinic = GrowingClinic(tmp_path, lambda data: gpsl.split_dataset(data, 0.5))
-    assert clinic.take_inventory(2).sample_count + run_validation(clinic.worker).total_rows == 24
+@pytest.mark.parametrize("name", OVERLAPS)
+def test_only_the_initial_overlap_is_skipped(tmp_path, name):
+    clinic = Clinic(tmp_path, OVERLAPS[name])
+    for change_host in (clinic.restart_client, clinic.replace_host, clinic.restart_client):
+        assert clinic.run_epoch() == list(range(100, 120)) and clinic.skipped_count == 20
+        change_host()
+
+
+def test_shift_among_equal_rows_is_skipped(tmp_path):
+    clinic = Clinic(tmp_path)
+    for starts, expected in (((0, 1), range(1, 40, 2)), ((-1, 0), ())):
+        datasets = (NumberedSamples([*range(start, 40, 2), *[500] * 180]) for start in starts)
+        assert clinic.run_epoch(*datasets) == list(expected)
+
+
+@pytest.mark.parametrize("cause", ["random inputs", "too slowly"])
+def test_ids_or_a_declaration_are_required_if_the_inputs_cannot_be_compared(tmp_path, monkeypatch, cause):
+    training, validation = NumberedSamples(range(300)), NumberedSamples(range(300, 320))
+    if cause == "random inputs":
+        training = Augmented(training, 1)
+    else:
+        monkeypatch.setattr(split_listing, "get_pass_timeout_s", lambda _: 0)
+    clinic = Clinic(tmp_path)
+    assert clinic.run_epoch(training, validation) == [] and clinic.skipped_count == 20
+    assert cause in clinic.reply.skip_reason and "sample_ids" in clinic.reply.skip_reason
+    validation.is_held_out = True
+    assert clinic.run_evaluation() == clinic.run_epoch() == list(range(300, 320))
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_validation_set_survives_deletions_an_outage_and_a_replaced_host(tmp_path, kind):
+    clinic, validation = Clinic(tmp_path), name_rows(range(100, 130))
+    clinic.run_epoch(*split_rows(kind, name_rows(range(60)), validation))
+    datasets = split_rows(kind, name_rows(range(3, 70)), validation[2:])
+    assert clinic.run_epoch(*datasets) == list(range(102, 130))
+    assert clinic.run_epoch(datasets[0], None) == [] and clinic.reply.had_samples
+    assert clinic.run_evaluation(*datasets) == clinic.run_epoch() == list(range(102, 130))
+    for salt in (None, b"reissued"):
+        clinic.replace_host(salt)
+        if kind != "subsets":  # Nothing would identify the training samples of such an epoch.
+            assert clinic.run_epoch(datasets[0], None) == []
+        assert clinic.run_epoch(*datasets) == list(range(102, 130))
+    clinic.replace_host()
+    assert len(clinic.run_epoch(*split_rows(kind, name_rows(range(5, 80)), validation[3:]))) >= 22
+    expected = clinic.run_evaluation()
+    clinic.start_run(has_initial_weights=True)
+    assert clinic.run_epoch() == expected
+
+
+@pytest.mark.parametrize("create_dataset", [create_samples, create_tensors])
+@pytest.mark.parametrize("is_host_replaced", [False, True])
+def test_late_and_growing_validation_set_is_admitted(tmp_path, create_dataset, is_host_replaced):
+    clinic = Clinic(tmp_path)
+    clinic.run_epoch(create_dataset(range(50)), None)
+    assert not clinic.reply.had_samples
+    if is_host_replaced:
+        clinic.replace_host(b"reissued")
+        clinic.run_epoch()
+    assert clinic.run_evaluation(*map(create_dataset, (range(55), range(100, 110)))) == list(range(100, 110))
+    assert clinic.run_epoch(*map(create_dataset, (range(60), range(100, 120)))) == list(range(100, 120))
+
+
+def test_few_removed_inputs_do_not_exclude_new_samples(tmp_path):
+    clinic = Clinic(tmp_path)
+    clinic.run_epoch(create_tensors(range(100)), None)
+    assert clinic.run_epoch(create_tensors(range(95)), create_tensors(range(95, 120))) == list(
+        range(100, 120)
+    )
+
+
+def test_split_dataset_with_ids_admits_new_samples(tmp_path):
+    clinic = Clinic(tmp_path)
+    for count in (50, 80):
+        parts = [create_samples(range(start, start + count)) for start in (0, 1000)]
+        parts[1].sample_ids = np.array(parts[1].sample_ids)
+        datasets = gpsl.split_dataset(ConcatDataset(parts), 0.3)
+        assert clinic.run_epoch(*datasets) == list_numbers(datasets[1])
 
 
 def test_split_dataset_keeps_the_role_of_an_index():
@@ -87,167 +284,93 @@ def test_split_dataset_keeps_the_role_of_an_index():
     assert sorted(training.indices + grown_validation.indices) == list(range(2000))
 
 
-@pytest.mark.parametrize("is_state_lost", [False, True])
-def test_restored_labels_file_is_accepted_after_one_that_listed_validation_rows(tmp_path, is_state_lost):
-    rows = write_clinic(tmp_path, 24, 1, seed=0)
-    write_labels(tmp_path / "validation.csv", rows[16:])
-    write_labels(tmp_path / "labels.csv", rows[:16])
-    allocation = commit_allocation(start_worker(tmp_path))
-    if is_state_lost:
-        shutil.rmtree(tmp_path / SPLITS_DIRECTORY_NAME)
-    write_labels(tmp_path / "labels.csv", rows)
-    (worker := start_worker(tmp_path)).check_allocation(allocation)
-    write_labels(tmp_path / "labels.csv", rows[:16])
-    assert worker.take_inventory(wire.InventoryRequest(2, 1, allocation, [])).digest == allocation.digest
-    assert run_validation(worker).total_rows == 8
+def test_reused_id_costs_only_its_own_sample(tmp_path):
+    clinic, validation = Clinic(tmp_path), range(1100, 1120)
+    clinic.run_epoch(create_samples(range(80)), create_samples(validation))
+    assert clinic.run_epoch(create_samples(range(79)), create_samples([*validation, 1079])) == [*validation]
 
 
-@pytest.mark.parametrize("is_validated_first", [False, True])
-def test_restored_labels_file_is_accepted_after_the_sample_list_is_lost_too(tmp_path, is_validated_first):
-    rows = write_clinic(tmp_path, 24, 1, seed=0)
-    write_labels(tmp_path / "validation.csv", rows[16:])
-    write_labels(tmp_path / "labels.csv", rows[:16])
-    allocation = commit_allocation(start_worker(tmp_path))
-    for name in (SPLITS_DIRECTORY_NAME, SAMPLE_LISTS_DIRECTORY_NAME):
-        shutil.rmtree(tmp_path / name)
-    write_labels(tmp_path / "labels.csv", rows)
-    worker = start_worker(tmp_path)
-    if is_validated_first:
-        with pytest.raises(DataError, match="8 samples are in its training data too"):
-            run_validation(worker)
-    with pytest.raises(SampleListChangedError):
-        worker.check_allocation(allocation)
-    write_labels(tmp_path / "labels.csv", rows[:16])
-    worker.check_allocation(allocation)
-    assert run_validation(worker).total_rows == 8
+def test_uncommitted_inventory_has_no_effect(tmp_path):
+    clinic = Clinic(tmp_path)
+    for _ in range(2):
+        clinic.datasets = create_samples(range(100)), create_samples(range(100, 110))
+        clinic.take_inventory()
+        assert clinic.run_epoch(*map(create_samples, (range(80), range(80, 100)))) == list(range(80, 100))
 
 
-def test_committed_rows_cannot_move_to_validation_after_the_split_is_lost(tmp_path):
-    rows = write_clinic(tmp_path, 24, 1, seed=0)
-    write_labels(tmp_path / "validation.csv", rows[16:])
-    write_labels(tmp_path / "labels.csv", rows[:16])
-    allocation = commit_allocation(start_worker(tmp_path))
-    shutil.rmtree(tmp_path / SPLITS_DIRECTORY_NAME)
-    write_labels(tmp_path / "labels.csv", rows)
-    write_labels(tmp_path / "validation.csv", rows[12:])
-    start_worker(tmp_path).check_allocation(allocation)
-    write_labels(tmp_path / "labels.csv", rows[:12])
-    with pytest.raises(DataError, match="samples moved between"):
-        run_validation(start_worker(tmp_path))
+@pytest.mark.parametrize("is_host_replaced", [False, True])
+@pytest.mark.parametrize("wrong_numbers", [range(100), range(20, 100)])
+def test_wrong_list_that_was_never_trained_has_no_effect(tmp_path, is_host_replaced, wrong_numbers):
+    clinic, datasets = Clinic(tmp_path), (create_samples(range(80)), create_samples(range(80, 100)))
+    clinic.run_epoch(*datasets)
+    clinic.replace_host() if is_host_replaced else clinic.restart_client()
+    clinic.run_evaluation(create_samples(wrong_numbers), datasets[1])
+    with contextlib.suppress(SampleListChangedError):
+        clinic.worker.check_allocation(clinic.allocation)
+    clinic.datasets = datasets
+    clinic.worker.check_allocation(clinic.allocation)
+    assert clinic.run_evaluation() == clinic.run_epoch() == list(range(80, 100))
 
 
-def write_split(directory, training_rows, validation_rows):
-    write_labels(directory / "labels.csv", training_rows)
-    write_labels(directory / "validation.csv", validation_rows)
+@pytest.mark.parametrize("kind", ["tensors", "subsets"])
+def test_row_that_only_a_restart_has_trained_is_skipped(tmp_path, kind):
+    clinic, rows = Clinic(tmp_path), name_rows(range(100))
+    clinic.open_epoch(*(original := split_rows(kind, rows[:80], rows[80:])))
+    rows[7], rows[80] = rows[80], rows[7]
+    clinic.datasets = split_rows(kind, rows[:80], rows[80:])
+    clinic.restart_client()
+    clinic.commit_step()
+    assert clinic.run_evaluation(*original) == clinic.run_epoch() == list(range(81, 100))
 
 
-@pytest.mark.parametrize("is_committed", [False, True])
-def test_listed_rows_can_move_to_validation_only_before_their_list_commits(tmp_path, is_committed):
-    rows = write_clinic(tmp_path, 24, 1, seed=0)
-    write_split(tmp_path, rows[:20], rows[20:])
-    allocation = commit_allocation(worker := start_worker(tmp_path))
-    if is_committed:
-        worker.check_allocation(allocation)
-    write_split(tmp_path, rows[:16], rows[16:])
-    if is_committed:
-        with pytest.raises(DataError, match="samples moved between"):
-            commit_allocation(start_worker(tmp_path))
-    else:
-        worker = start_worker(tmp_path)
-        assert commit_allocation(worker).sample_count == 16
-        assert run_validation(worker).total_rows == 8
+@pytest.mark.parametrize("kind", KINDS)
+def test_result_does_not_depend_on_the_progress_of_later_epochs(tmp_path, kind):
+    clinic = Clinic(tmp_path)
+    expected = clinic.run_epoch(*split_rows(kind, name_rows(range(80)), name_rows(range(80, 100))))
+    training, _ = split_rows(kind, name_rows(range(90)), name_rows(range(90, 100)))
+    clinic.open_epoch(training, clinic.datasets[1])
+    assert clinic.run_evaluation() == expected
+    clinic.commit_step()
+    assert clinic.run_evaluation(step=1) == expected and clinic.run_evaluation() == list(range(90, 100))
 
 
-def test_restored_labels_replace_an_uncommitted_list_of_validation_rows(tmp_path):
-    rows = write_clinic(tmp_path, 24, 1, seed=0)
-    write_split(tmp_path, rows[:16], rows[16:])
-    allocation = commit_allocation(worker := start_worker(tmp_path))
-    for request_id, training_rows in enumerate((rows[16:], rows[16:], rows[:16]), 2):
-        write_split(tmp_path, training_rows, rows[16:])
-        inventory = worker.take_inventory(wire.InventoryRequest(request_id, 1, allocation, []))
-    assert inventory.digest == allocation.digest and run_validation(worker).total_rows == 8
+def test_samples_of_a_trained_group_are_skipped(tmp_path):
+    def create_grouped(numbers):
+        samples = create_samples(numbers)
+        samples.sample_groups = [f"patient {number % 100}" if number % 10 else None for number in numbers]
+        return Augmented(samples, 0)
+
+    clinic, validation = Clinic(tmp_path), create_grouped(range(140, 160))
+    assert clinic.run_epoch(create_grouped(range(45)), validation) == [140, *range(145, 160)]
+    for training_count in (50, 30):
+        assert clinic.run_epoch(create_grouped(range(training_count)), validation) == [140, *range(150, 160)]
 
 
-@pytest.mark.parametrize("is_committed", [False, True])
-def test_later_epoch_keeps_the_ids_of_an_unused_list_only_if_it_has_committed(tmp_path, is_committed):
-    rows = write_clinic(tmp_path, 24, 1, seed=0)
-    write_split(tmp_path, rows[:20], rows[20:])
-    allocation = open_epoch(start_worker(tmp_path), 1)
-    write_split(tmp_path, rows[:16], rows[16:])
-    if is_committed:
-        with pytest.raises(DataError, match="samples moved between"):
-            open_epoch(start_worker(tmp_path), 2, allocation)
-    else:
-        assert open_epoch(start_worker(tmp_path), 2).sample_count == 16
+FORMER_SPLITS = {
+    "30b5bc1-client-state/ids": lambda n: [
+        NumberedSamples(r, True) for r in (range(80 - n), range(80 - n, 100))
+    ],
+    "30b5bc1-client-state/inputs": lambda n: [*map(NumberedSamples, (range(80 - n), range(80 - n, 100)))],
+    "30b5bc1-client-state/random-split": lambda n: random_split(
+        NumberedSamples(range(100 + n)), [80, 20 + n]
+    ),
+    "72dc0bd-client-state": lambda n: [
+        NumberedSamples(part, True) for part in np.split(np.random.permutation(20), [15 - n])
+    ],
+}
 
 
-def test_committed_ids_replace_a_missing_split_file(tmp_path):
-    rows = write_clinic(tmp_path, 24, 1, seed=0)
-    write_split(tmp_path, rows[:20], rows[20:])
-    allocation = commit_allocation(start_worker(tmp_path))
-    shutil.rmtree(tmp_path / SPLITS_DIRECTORY_NAME)
-    write_split(tmp_path, rows[:16], rows[16:])
-    with pytest.raises(DataError, match="samples moved between"):
-        start_worker(tmp_path).check_allocation(allocation)
-
-
-@pytest.mark.parametrize("first_load", ["inventory", "repeated_inventory", "validation"])
-def test_trained_ids_replace_a_missing_split_file_in_every_first_load(tmp_path, first_load):
-    rows = write_clinic(tmp_path, 24, 1, seed=0)
-    write_split(tmp_path, rows[:20], rows[20:])
-    allocation = commit_allocation(worker := start_worker(tmp_path))
-    if first_load == "validation":
-        request_rows(worker, allocation, range(20))
-    shutil.rmtree(tmp_path / SPLITS_DIRECTORY_NAME)
-    worker = start_worker(tmp_path)
-    if first_load == "repeated_inventory":
-        open_epoch(worker, 1, allocation)
-    write_split(tmp_path, rows[:16], rows[16:])
-    with pytest.raises(DataError, match="samples moved between"):
-        run_validation(worker) if first_load == "validation" else open_epoch(worker, 1, allocation)
-    write_split(tmp_path, rows[:20], rows[20:])
-    assert open_epoch(worker, 1, allocation).digest == allocation.digest
-
-
-def test_trained_ids_replace_a_missing_split_file_if_validation_is_random(tmp_path):
-    def start_split_worker(training_count):
-        return start_worker(
-            tmp_path,
-            load_dataset=lambda _: NumberedSamples(range(training_count), has_ids=True),
-            load_validation_dataset=lambda _: NumberedSamples(95 + torch.randperm(5), has_ids=True),
-        )
-
-    worker = start_worker(tmp_path, load_dataset=lambda _: NumberedSamples(range(100), has_ids=True))
-    allocation = open_epoch(worker, 1)
-    shutil.rmtree(tmp_path / SPLITS_DIRECTORY_NAME)
-    with pytest.raises(DataError, match="samples moved between"):
-        start_split_worker(95).check_allocation(allocation)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing stored identifies the samples")
-def test_samples_without_ids_cannot_move_without_a_split_file(tmp_path):
-    def start_split_worker(training_count):
-        return start_worker(
-            tmp_path,
-            load_dataset=lambda _: NumberedSamples(range(training_count)),
-            load_validation_dataset=lambda _: NumberedSamples(range(training_count, 100)),
-        )
-
-    allocation = open_epoch(start_split_worker(100), 0)
-    shutil.rmtree(tmp_path / SPLITS_DIRECTORY_NAME)
-    with pytest.raises(DataError, match="samples moved between"):
-        open_epoch(start_split_worker(95), 1, allocation)
-
-
-@pytest.mark.xfail(strict=True, raises=DataError, reason="only the length identifies the committed list")
-def test_restored_labels_replace_a_file_of_equal_length_after_a_state_loss(tmp_path):
-    rows = write_clinic(tmp_path, 24, 1, seed=0)
-    write_split(tmp_path, rows[:16], rows[16:])
-    allocation = commit_allocation(start_worker(tmp_path))
-    for name in (SPLITS_DIRECTORY_NAME, SAMPLE_LISTS_DIRECTORY_NAME):
-        shutil.rmtree(tmp_path / name)
-    write_split(tmp_path, rows[8:], rows[16:])
-    with pytest.raises(SampleListChangedError):
-        start_worker(tmp_path).check_allocation(allocation)
-    write_split(tmp_path, rows[:16], rows[16:])
-    start_worker(tmp_path).check_allocation(allocation)
+@pytest.mark.parametrize("name", FORMER_SPLITS)
+@pytest.mark.parametrize("has_initial_weights", [False, True])
+def test_split_that_an_earlier_release_stored_still_applies(tmp_path, name, has_initial_weights):
+    """Each release wrote its file for a `moved_count` of 0."""
+    for moved_count in (0, 1):
+        clinic = Clinic(tmp_path / str(moved_count), lambda count=moved_count: FORMER_SPLITS[name](count))
+        shutil.copytree(FIXTURES / name, clinic.state_directory, dirs_exist_ok=True)
+        if has_initial_weights:
+            clinic.start_run(has_initial_weights)
+        for numbers in (clinic.run_evaluation(step=1), clinic.run_epoch(), clinic.run_epoch()):
+            if moved_count == 0:
+                assert len(expected := numbers) == clinic.reply.total_rows
+            else:
+                assert numbers == (expected if name.endswith(("ids", "state")) else [])

@@ -71,13 +71,17 @@ def start_worker(directory, epochs=1, syncs_records=False, salt=b"secret", **tas
     return ClientWorker(engine, announcement, context, directory, directory / "records", salt, syncs_records)
 
 
+def start_validation_worker(directory, load_dataset):
+    return start_worker(directory, load_dataset=lambda _: [], load_validation_dataset=load_dataset)
+
+
 def test_records_name_the_previous_run(tmp_path):
     start_worker(tmp_path)
     assert (tmp_path / "records" / bytes(16).hex() / "previous-run-01").is_file()
 
 
 def commit_allocation(worker):
-    inventory = worker.take_inventory(SimpleNamespace(request_id=1, epoch=0, previous_allocation=None))
+    inventory = worker.take_inventory(wire.InventoryRequest(1, 0, None, []))
     return Allocation(0, inventory.sample_count, inventory.digest)
 
 
@@ -96,8 +100,13 @@ def finish_job(job):
             return result.value
 
 
+def get_split_context(worker):
+    """`open_epoch` stores the summary that the ledger would hold."""
+    return wire.SplitContext(1, getattr(worker, "split_summary", b""))
+
+
 def run_validation(worker, max_row_bytes=None):
-    request = wire.ValidationRequest(1, 0, WEIGHTS, 0, 100, max_row_bytes=max_row_bytes)
+    request = wire.ValidationRequest(1, 0, WEIGHTS, 0, 100, False, max_row_bytes, get_split_context(worker))
     return finish_job(worker.run_validation(request))
 
 
@@ -185,13 +194,13 @@ def test_dataset_may_be_empty_in_the_epoch_after_the_last(tmp_path, label_rows):
 def test_non_finite_validation_sample_is_skipped_alone(tmp_path):
     inputs, labels = torch.rand(5, IMAGE_SIZE**2), torch.arange(5.0).reshape(5, 1)
     inputs[1, 0], labels[4] = torch.nan, torch.inf
-    worker = start_worker(tmp_path, load_validation_dataset=lambda _: list(zip(inputs, labels, strict=True)))
+    worker = start_validation_worker(tmp_path, lambda _: list(zip(inputs, labels, strict=True)))
     assert np.frombuffer(run_validation(worker).labels, np.float32).tolist() == [0, 2, 3]
 
 
 def test_validation_rows_above_the_limit_send_only_their_layout(tmp_path):
     samples = list(zip(torch.rand(5, IMAGE_SIZE**2), torch.zeros(5, 256), strict=True))
-    worker = start_worker(tmp_path, load_validation_dataset=lambda _: samples)
+    worker = start_validation_worker(tmp_path, lambda _: samples)
     layout = run_validation(worker).layout
     row_bytes = layout.activation.row_bytes + 1024
     assert len(run_validation(worker, row_bytes).labels) == 5 * 1024
@@ -203,7 +212,7 @@ def test_random_validation_subset_is_the_same_in_each_evaluation(tmp_path):
     def load_random_subset(_):
         return [(torch.zeros(IMAGE_SIZE**2), label) for label in torch.randperm(1000)[:4]]
 
-    worker = start_worker(tmp_path, load_validation_dataset=load_random_subset)
+    worker = start_validation_worker(tmp_path, load_random_subset)
     assert run_validation(worker).labels == run_validation(worker).labels
 
 

@@ -126,7 +126,8 @@ def _check_client(bundle: "Bundle", settings: "RunSettings", data_dir: Path | No
     from gpsl.client.check import DatasetScan, check_connections
     from gpsl.client.dataset_source import DatasetSource
     from gpsl.client.engine import ClientEngine
-    from gpsl.client.validation_split import find_shared_samples
+    from gpsl.client.split_listing import list_split
+    from gpsl.data.pixel_digests import PixelCollector
     from gpsl.model.loading import convert_task_errors, select_device
     from gpsl.model.task import ClientContext
     from gpsl.processes import run_event_loop
@@ -156,22 +157,22 @@ def _check_client(bundle: "Bundle", settings: "RunSettings", data_dir: Path | No
         )
     if training.sample_ids is None:
         print_lines("note: the dataset has no sample ids, so its order must not change during an epoch")
-    problems += _scan_samples("training", training)
+    with PixelCollector() as training_images:
+        problems += _scan_samples("training", training)
     with convert_task_errors("load_validation_dataset"):
         dataset = datasets.load_validation_dataset()
         validation = None if dataset is None else DatasetScan.from_dataset(dataset, engine)
     if validation:
-        problems += _scan_samples("validation", validation)
+        problems += _scan_samples("validation", validation, training_images)
+        with convert_task_errors("comparing the validation and training datasets"):
+            listing = list_split(datasets, training_dataset, dataset)
+        problems += validation.describe_overlap(listing)
         if layout and (other := validation.loader.layout) and other != layout:
             has_same_activations = msgspec.structs.replace(other, label=layout.label) == layout
             if not (has_same_activations and layout.accepts_validation_label(other.label)):
                 problems.append(f"validation samples have {other}, expected {layout}")
             else:
                 print_lines(f"note: validation labels have type {other.label}, which all clients must share")
-    if dataset is not None and (shared_keys := find_shared_samples(datasets, training_dataset, dataset)):
-        problems.append(
-            f"{len(shared_keys)} validation samples are training samples too, such as {min(shared_keys)}"
-        )
     if not (training.loader.row_count or (validation and validation.loader.row_count)):
         problems.append("the client has no samples")
     if problems:
@@ -179,14 +180,16 @@ def _check_client(bundle: "Bundle", settings: "RunSettings", data_dir: Path | No
     print_lines("The check passed.")
 
 
-def _scan_samples(split_name: str, scan: "DatasetScan") -> list[str]:
+def _scan_samples(
+    split_name: str, scan: "DatasetScan", training_images: dict[int, tuple[int, int]] | None = None
+) -> list[str]:
     """Print each unreadable sample and the totals. Return the problems for the summary."""
     from rich.console import Console
     from rich.progress import track
 
     console, row_count = Console(stderr=True), scan.loader.row_count
     results = track(
-        scan.check_samples(),
+        scan.check_samples(training_images or {}),
         f"Reading {split_name} samples",
         row_count,
         console=console,

@@ -1,18 +1,22 @@
 """`gpsl client --check`: reads every sample and connects to every replica, without joining a run."""
 
 import asyncio
+import contextlib
 import ssl
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 from torch.utils.data import Dataset
 
 from gpsl.client.engine import ClientEngine
 from gpsl.client.runner import Dialer
+from gpsl.client.sample_keys import describe_row
 from gpsl.client.sample_list import SampleList
 from gpsl.client.sample_loader import SampleLoader
+from gpsl.client.split_listing import SplitListing
 from gpsl.consensus.replica_set import ReplicaSet, select_latest_set
+from gpsl.data.pixel_digests import ImageSize, PixelCollector
 from gpsl.deployment.bundle import Bundle
 from gpsl.errors import GpslError
 from gpsl.model.loading import convert_task_errors, describe_exception
@@ -37,6 +41,8 @@ class DatasetScan:
 
     loader: SampleLoader
     sample_ids: list[str] | None
+    copied_rows: list[int] = field(default_factory=list)
+    """Those that `check_samples` has found among the `training_images`."""
 
     @classmethod
     def from_dataset(cls, dataset: Dataset[Any], engine: ClientEngine) -> "DatasetScan":
@@ -46,14 +52,29 @@ class DatasetScan:
             SampleList.from_dataset(loader.row_count, sample_ids)  # Refuses missing and repeated ids.
         return cls(loader, None if sample_ids is None else list(map(str, sample_ids)))
 
-    def check_samples(self) -> Iterator[str | None]:
+    def check_samples(self, training_images: dict[int, ImageSize]) -> Iterator[str | None]:
         """Yield, for each sample, None if it is readable, and otherwise its id and its error."""
-        rows = range(self.loader.row_count)
+        rows, sizes = range(self.loader.row_count), set(training_images.values())
         with self.loader.prefetch_rows(rows):
             for row in rows:
-                error = self.loader.check_row(row)
+                with PixelCollector(sizes) if sizes else contextlib.nullcontext({}) as digests:
+                    error = self.loader.check_row(row)
+                if not training_images.keys().isdisjoint(digests):
+                    self.copied_rows.append(row)
                 sample_id = f"index {row}" if self.sample_ids is None else self.sample_ids[row]
                 yield None if error is None else f"{sample_id}: {describe_exception(error)}"
+
+    def describe_overlap(self, listing: SplitListing) -> list[str]:
+        """Return why an evaluation would skip samples of this validation dataset."""
+        if listing.problem:
+            return [f"an evaluation would skip every validation sample: {listing.problem}"]
+        if not (rows := {*self.copied_rows, *listing.is_overlapping.nonzero()[0].tolist()}):
+            return []
+        name = describe_row(self.loader.dataset, min(rows))
+        return [
+            f"an evaluation would skip {len(rows):,} validation samples that have the id, the index, the "
+            f"group or the content of a training sample, such as {name}"
+        ]
 
 
 async def check_connections(bundle: Bundle) -> dict[int, ConnectionResult]:

@@ -18,6 +18,7 @@ from gpsl.client.sample_loader import (
     describe_sample_error,
     raise_if_host_error,
 )
+from gpsl.data.pixel_digests import ImageSize, PixelCollector
 from gpsl.errors import DataError
 from gpsl.ledger.commands import Allocation
 from gpsl.model.loading import describe_exception
@@ -115,18 +116,21 @@ def preload_tail(epochs: OpenEpochs, allocation: Allocation, positions: Array, w
     A chunk that fails is left to the step's request, which reports it.
     """
     for chunk in split_positions(epochs, allocation, positions, window):
+        images = chunk.data.tail_images.setdefault(chunk.batch_key, {})
         with contextlib.suppress(UnreadableChunkError, InputOutlierError), prefetch_chunks([chunk]):
-            chunk.data.tail_batches[chunk.batch_key] = load_chunk(epochs, chunk)
+            chunk.data.tail_batches[chunk.batch_key] = load_chunk(epochs, chunk, images)
 
 
-def load_chunk(epochs: OpenEpochs, chunk: Chunk) -> tuple[Any, torch.Tensor]:
-    """Return the inputs and labels of `chunk`, once they have passed every check."""
+def load_chunk(epochs: OpenEpochs, chunk: Chunk, images: dict[int, ImageSize]) -> tuple[Any, torch.Tensor]:
+    """Return the checked inputs and labels of `chunk`, and add its pixel digests to `images`."""
     data = chunk.data
     batch = data.tail_batches[chunk.batch_key] if chunk.is_preloaded else None
     loader = (data if batch else epochs.select_epoch(data)).loader
     assert data.allocation
     try:
-        inputs, labels = batch or loader.load_checked_rows(chunk.dataset_rows, *chunk.key)
+        with PixelCollector() as digests:
+            inputs, labels = batch or loader.load_checked_rows(chunk.dataset_rows, *chunk.key)
+        images.update(data.tail_images[chunk.batch_key] if batch else digests)
         magnitude = measure_magnitude(inputs)
         label_magnitude = measure_magnitude(loader.check_labels(labels))
     except SampleModifiedError:

@@ -32,6 +32,7 @@ class InventoryTaker:
     def __init__(self, epochs: OpenEpochs, borrowed_samples: BorrowedSamples) -> None:
         self._epochs, self._source, self._borrowed_samples = epochs, epochs.source, borrowed_samples
         self._request_id: int | None = None
+        self._list_digest = b""
         self._recurring_magnitudes: dict[tuple[bytes, bytes, float], float] = {}
         """The latest result of `probe_recurring_magnitude`, by list digest, probes and their magnitude."""
 
@@ -48,11 +49,7 @@ class InventoryTaker:
             previous_tail = self._read_tail(previous, np.array(request.tail_positions), next_window)
         # A slow load can outlast its connection, and the request is then repeated.
         is_repeated = request.request_id == self._request_id and request.epoch in epochs.data_by_epoch
-        data = (
-            epochs.data_by_epoch[request.epoch]
-            if is_repeated
-            else epochs.load_epoch(request.epoch, previous_allocation)
-        )
+        data = epochs.data_by_epoch[request.epoch] if is_repeated else epochs.load_epoch(request.epoch)
         previous_count = previous_allocation.sample_count if previous_allocation else 0
         # The epoch after the last one only lends samples to the last step, so it may be empty.
         is_empty = not epochs.select_epoch(data).loader.row_count and request.epoch < training.epochs
@@ -79,6 +76,10 @@ class InventoryTaker:
             if data.found_samples is None:
                 data.found_samples = self._find_borrowed_samples(previous_allocation, previous_tail, data)
             tail, unreadable = data.found_samples, set()
+        if not data.split_summary or samples.digest != self._list_digest:
+            listing = data.split_listings.pop(samples.digest, None) or epochs.splits.list_split(data.dataset)
+            data.split_summary = epochs.splits.record_inventory(listing, request.epoch, request.split_context)
+            self._list_digest = samples.digest
         seed, client = training.get_order_seed(), self._source.client_index
         return wire.Inventory(
             request.request_id,
@@ -92,6 +93,7 @@ class InventoryTaker:
             data.label_magnitude,
             samples.ids is None and set(tail) != {i for i in previous_tail if i < samples.sample_count},
             probe_magnitude,
+            split_summary=data.split_summary,
         )
 
     def save_borrowed_samples(self, allocation: Allocation) -> None:

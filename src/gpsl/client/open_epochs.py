@@ -32,8 +32,10 @@ from gpsl.client.sample_list import (
 )
 from gpsl.client.sample_loader import MIN_ROWS_FOR_OUTAGE, SampleLoader
 from gpsl.client.sample_search import compute_fingerprints, compute_signature
+from gpsl.client.split_listing import SplitListing
+from gpsl.client.split_store import SplitStore
 from gpsl.client.use_log import USE_LOGS_DIRECTORY_NAME, UseLog, delete_old_logs, get_log_name
-from gpsl.client.validation_split import CheckedDatasets
+from gpsl.data.pixel_digests import ImageSize
 from gpsl.errors import DataError, DatasetLoadError, TaskError
 from gpsl.ledger.commands import Allocation
 from gpsl.model.loading import convert_task_errors
@@ -64,6 +66,9 @@ class EpochData:
     content_probes: bytes = b""
     """Those of `current_list`, once an inventory has reported them."""
     label_magnitude: float = 0.0
+    split_listings: dict[bytes, SplitListing] = dataclasses.field(default_factory=dict)
+    """That of the first load, by the digest of its list, until it is recorded."""
+    split_summary: bytes = b""
     found_samples: list[int] | None = None
     """The indices of the boundary step's samples. Their search may outlast the inventory's connection."""
     allocation: Allocation | None = None
@@ -74,6 +79,8 @@ class EpochData:
         default_factory=dict
     )
     """The epoch's part of the boundary step, by chunk key and indices."""
+    tail_images: dict[tuple[ChunkKey, bytes], dict[int, ImageSize]] = dataclasses.field(default_factory=dict)
+    """The pixel digests of each of `tail_batches`."""
     tail_fingerprints: dict[tuple[int, ...], dict[int, bytes]] = dataclasses.field(default_factory=dict)
     """Without ids: the fingerprints of that part, by its indices."""
     reload_at: float = 0.0
@@ -93,13 +100,13 @@ class OpenEpochs:
     def __init__(
         self,
         source: DatasetSource,
-        datasets: CheckedDatasets,
+        splits: SplitStore,
         state_directory: Path,
         run_id: bytes,
         salt: bytes,
         is_synced: bool,
     ) -> None:
-        self.source, self._datasets, self._salt, self._is_synced = source, datasets, salt, is_synced
+        self.source, self.splits, self._salt, self._is_synced = source, splits, salt, is_synced
         self.lists_directory = state_directory / SAMPLE_LISTS_DIRECTORY_NAME
         self._logs_directory = state_directory / USE_LOGS_DIRECTORY_NAME / run_id.hex()
         self.data_by_epoch: dict[int, EpochData] = {}
@@ -119,19 +126,20 @@ class OpenEpochs:
         """Make the next request load the dataset, and list its samples, again."""
         self.data_by_epoch.pop(epoch, None)
 
-    def load_epoch(
-        self, epoch: int, previous_allocation: Allocation | None = None, allocation: Allocation | None = None
-    ) -> EpochData:
-        """Load and select `epoch`. `allocation` is that of `epoch`, if it is already committed."""
+    def load_epoch(self, epoch: int) -> EpochData:
+        """Load `epoch`, which is not necessarily selected afterwards."""
         started_at = time.monotonic()
         with _convert_load_errors():
-            dataset = self._datasets.load_training_dataset(epoch, previous_allocation, allocation)
+            dataset = self.splits.load_training_dataset(epoch)
             data = EpochData(epoch, self.source.bind_load(epoch))
             self._set_dataset(data, dataset)
         data.record_fingerprints()
         now = time.monotonic()
         data.reload_at = now + max(MIN_RELOAD_INTERVAL_S, RELOAD_INTERVAL_FACTOR * (now - started_at))
         data.call_count = self.source.call_count
+        data.split_listings[data.current_list.digest] = self.splits.list_split(
+            data.loader.dataset if data.current_list.ids is None else dataset
+        )
         adjacent = {index: other for index, other in self.data_by_epoch.items() if abs(index - epoch) == 1}
         self.data_by_epoch = adjacent | {epoch: data}
         return data
@@ -159,7 +167,7 @@ class OpenEpochs:
     def open_allocation(self, allocation: Allocation) -> EpochData:
         """Return the data of `allocation`, which is not necessarily selected."""
         epoch = allocation.epoch
-        data = self.data_by_epoch.get(epoch) or self.load_epoch(epoch, allocation=allocation)
+        data = self.data_by_epoch.get(epoch) or self.load_epoch(epoch)
         if data.allocation != allocation:
             try:
                 self._apply_allocation(self.select_epoch(data), allocation)
@@ -174,7 +182,7 @@ class OpenEpochs:
             data.content_probes = b""
             with contextlib.suppress(DataError, SampleListChangedError):
                 return self._apply_allocation(self.select_epoch(data), allocation)
-        self.load_epoch(allocation.epoch, allocation=allocation)
+        self.load_epoch(allocation.epoch)
         self.open_allocation(allocation)
 
     def build_order(self, allocation: Allocation) -> Array:
@@ -233,7 +241,9 @@ class OpenEpochs:
             use_log.check_dataset(data.loader, samples)
             if use_log.is_empty:  # A continued run has used the head under an earlier allocation.
                 use_log.add_samples(data.loader, samples, order[: allocation.head_count].tolist())
-        self._datasets.record_commit(allocation.epoch)
+        if (listing := data.split_listings.get(allocation.digest)) and samples.ids is None:
+            self.splits.record_reload(listing)
+        data.split_listings.clear()
         data.committed_list, data.use_log, data.order, data.allocation = samples, use_log, order, allocation
 
     def _open_use_log(self, allocation: Allocation) -> UseLog:

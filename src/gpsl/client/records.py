@@ -12,7 +12,6 @@ A record is on disk before its reply is sent. It counts only if the chain's link
 attempt, and no withdrawal contains it. It may occur more than once. Records hold indices, never sample ids.
 """
 
-import contextlib
 import itertools
 import logging
 import os
@@ -122,15 +121,6 @@ def read_sample_records(run_directory: Path) -> Iterator[tuple[RecordsHeader, li
         payloads = iterate_records(path.read_bytes())
         if header := _decode_header(path, payloads):
             yield header, list(map(decoder.decode, payloads))
-
-
-def read_used_lists(run_directory: Path) -> set[tuple[int, bytes]]:
-    """Return the epoch and digest of each recorded sample list. The client can serve without its records."""
-    lists = set[tuple[int, bytes]]()
-    with contextlib.suppress(OSError, GpslError, msgspec.DecodeError):
-        for _, records in read_sample_records(run_directory):
-            lists.update(segment[:2] for record in records for segment in record.segments)
-    return lists
 
 
 def merge_revisions(records: Iterable[SampleRecord], withdrawals: Sequence[Withdrawal]) -> list[SampleRecord]:

@@ -14,11 +14,10 @@ from gpsl.client.engine import ClientEngine
 from gpsl.errors import TaskError
 from gpsl.model.loading import convert_task_errors, describe_exception
 from gpsl.model.private_generators import PrivateGenerators
-from gpsl.model.randomness import seed_generators
+from gpsl.model.randomness import encode_generator_states, seed_generators
 from gpsl.sampling.draws import Array
 
 PROBE_TIMEOUT_FRACTION = 0.01
-SEARCH_TIMEOUT_FRACTION = 0.1
 """Of `departure_timeout_s`. A client sends no heartbeat while it loads samples to check its data."""
 MIN_BASE_TIMEOUT_S = 60.0
 
@@ -34,7 +33,6 @@ class RowReader:
         """Receives the duration in seconds of each sample load of a check or a search."""
         base_timeout_s = max(engine.departure_timeout_s, MIN_BASE_TIMEOUT_S)
         self.probe_timeout_s = PROBE_TIMEOUT_FRACTION * base_timeout_s
-        self.search_timeout_s = SEARCH_TIMEOUT_FRACTION * base_timeout_s
         self._has_load_batch = hasattr(dataset, "load_batch")
         self._generators = PrivateGenerators(dataset)
 
@@ -75,6 +73,10 @@ class RowReader:
                 "a dataset item must be a pair (input, label) whose label is a number or a tensor"
             )
         return batch[0], batch[1]
+
+    def encode_random_states(self) -> bytes:
+        """Return a value that changes with each random number that the dataset draws."""
+        return encode_generator_states() + self._generators.encode_states()
 
     def _load_batch(self, rows: Array) -> Any:
         dataset = self.dataset

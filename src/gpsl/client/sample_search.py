@@ -7,11 +7,11 @@ import hashlib
 import math
 import random
 import time
-from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 import msgspec
 import numpy as np
+import torch
 from torch.utils._pytree import tree_leaves
 
 from gpsl.client.inputs import iterate_tensors
@@ -22,7 +22,6 @@ from gpsl.model.tensors import encode_tensor
 MAX_SEARCHED_ROWS = 4096
 MIN_ROWS_BEFORE_TIMEOUT = 20
 SIGNATURE_GROUP_ROWS = 6
-MAX_CONTROL_ROWS = 512
 HASH_BYTES = 8
 
 
@@ -89,29 +88,6 @@ def find_samples(
     return found_rows
 
 
-def has_duplicate_inputs(reader: RowReader) -> bool:
-    rows = draw_rows(range(reader.row_count), MAX_SEARCHED_ROWS)
-    fingerprints = compute_fingerprints(reader, rows, reader.search_timeout_s).values()
-    return len({fingerprint[:HASH_BYTES] for fingerprint in fingerprints}) < len(fingerprints)
-
-
-def estimate_match_probability(
-    fingerprints: Mapping[int, bytes], control_reader: RowReader, reader: RowReader, rows: Sequence[int]
-) -> float:
-    """Return the fraction of `control_reader`'s samples that a search like that for `fingerprints` finds."""
-    compared = _select_compared_bytes(fingerprints)
-    control_rows = range(0, control_reader.row_count, control_reader.row_count // MAX_CONTROL_ROWS + 1)
-    timeout_s = reader.search_timeout_s
-    controls = compute_fingerprints(
-        control_reader, draw_rows(control_rows, MAX_CONTROL_ROWS), timeout_s
-    ).values()
-    searched = compute_fingerprints(reader, rows, timeout_s).values()
-    counts = Counter(fingerprint[compared] for fingerprint in searched)
-    if not controls:  # Each row of `reader` is a control for the others.
-        return sum(count for count in counts.values() if count > 1) / max(counts.total(), 1)
-    return sum(fingerprint[compared] in counts for fingerprint in controls) / len(controls)
-
-
 def iterate_nearby_rows(
     former_rows: Iterable[int], former_count: int, row_count: int, max_rows: int = MAX_SEARCHED_ROWS
 ) -> Iterator[int]:
@@ -143,7 +119,7 @@ def _iterate_fingerprints(
                 return
             started_at = time.monotonic()
             try:
-                fingerprint = b"".join(map(_hash_values, reader.load_rows(np.array([row]), "fingerprint")))
+                fingerprint = b"".join(map(hash_values, reader.load_rows(np.array([row]), "fingerprint")))
             except Exception as error:  # Training or validation reports the sample.
                 raise_if_host_error(error)
             else:
@@ -152,7 +128,13 @@ def _iterate_fingerprints(
                 yield row, fingerprint
 
 
-def _hash_values(value: object) -> bytes:
+def hash_tensor_rows(tensor: torch.Tensor) -> bytes:
+    """Return the concatenated `hash_values` of each row, faster."""
+    rows = np.frombuffer(encode_tensor(tensor), np.uint8).reshape(len(tensor), -1)
+    return b"".join(hashlib.sha256(b"[]" + row.tobytes()).digest()[:HASH_BYTES] for row in rows)
+
+
+def hash_values(value: object) -> bytes:
     digest = hashlib.sha256(ascii([leaf for leaf in tree_leaves(value) if isinstance(leaf, str)]).encode())
     for tensor in iterate_tensors(value):
         digest.update(encode_tensor(tensor))

@@ -36,9 +36,10 @@ from gpsl.client.records import (
     write_withdrawal,
 )
 from gpsl.client.sealed_labels import SealedLabels
+from gpsl.client.split_store import SplitStore
 from gpsl.client.unreadable_samples import discard_failed_datasets, report_unreadable_samples
 from gpsl.client.validation_pass import ValidationPass
-from gpsl.client.validation_split import CheckedDatasets
+from gpsl.data.pixel_digests import ImageSize
 from gpsl.errors import DataError
 from gpsl.ledger.chain import ChainFile
 from gpsl.ledger.commands import Allocation, Withdrawal
@@ -79,10 +80,10 @@ class ClientWorker:
         self._engine = engine
         self._announcement = announcement
         self._source = DatasetSource(engine, context, announcement.client_index, on_load=on_load)
-        self._datasets = CheckedDatasets(self._source, state_directory, run_directory, syncs_records)
-        self._validation = ValidationPass(self._source, self._datasets)
+        self._splits = SplitStore(self._source, state_directory, run_directory, salt, syncs_records)
+        self._validation = ValidationPass(self._source, self._splits)
         self._epochs = OpenEpochs(
-            self._source, self._datasets, state_directory, announcement.run_id, salt, syncs_records
+            self._source, self._splits, state_directory, announcement.run_id, salt, syncs_records
         )
         borrowed_samples = BorrowedSamples(state_directory, announcement.run_id, syncs_records)
         self._inventory = InventoryTaker(self._epochs, borrowed_samples)
@@ -109,6 +110,7 @@ class ClientWorker:
     def record_withdrawal(self, withdrawal: Withdrawal) -> None:
         self._restore_records()
         write_withdrawal(self._run_directory, withdrawal)
+        self._splits.trained_images.handle_withdrawal()
 
     def _restore_records(self) -> None:
         if not (self._run_directory / CHAIN_FILE_NAME).exists():
@@ -137,13 +139,14 @@ class ClientWorker:
             self._engine.discard_chunks([chunk.key for chunk in chunks])
         backward_attempt = request.spec.attempt if request.spec.trains_client else None
         activation_parts: list[memoryview] = []
+        images: dict[int, ImageSize] = {}
         label_parts = []
         try:
             with self._read_ahead.begin_request(request, prefetch_chunks(chunks)):
                 for chunk in chunks:
                     if activation_parts:
                         yield
-                    inputs, labels = load_chunk(self._epochs, chunk)
+                    inputs, labels = load_chunk(self._epochs, chunk, images)
                     with convert_task_errors("the client model's forward pass"):
                         activations = self._engine.run_forward(
                             request.weights, inputs, chunk.key, backward_attempt
@@ -163,7 +166,7 @@ class ClientWorker:
         label_bytes = self._sealed_labels.restore_labels(request, join_parts(label_parts), samples)
         if request.head_allocation:
             self._inventory.save_borrowed_samples(request.head_allocation)
-        self._record_samples(job, chunks, label_bytes, request.first_row)
+        self._record_samples(job, chunks, label_bytes, images, request.first_row)
         layouts = {chunk.data.loader.layout for chunk in chunks}
         if len(layouts) > 1:
             raise DataError(f"the samples of its two epochs differ: {' or '.join(sorted(map(str, layouts)))}")
@@ -182,6 +185,7 @@ class ClientWorker:
         discard_failed_datasets(self._epochs, job)
         request, chunks = job.request, split_request(self._epochs, job.request)
         total: torch.Tensor | None = None
+        images: dict[int, ImageSize] = {}
         label_parts = []
         cache, attempt = self._engine.cache, request.spec.attempt
         try:
@@ -193,7 +197,7 @@ class ClientWorker:
                         yield
                     inputs = cache.pop_inputs(attempt, chunk.key)
                     if inputs is None or not job.is_recorded:
-                        inputs, labels = load_chunk(self._epochs, chunk)
+                        inputs, labels = load_chunk(self._epochs, chunk, images)
                         label_parts.append(encode_tensor(labels))
                     gradient = self._run_chunk_backward(request, chunk, inputs, gradient_parts)
                     total = gradient if total is None else total.add_(gradient)
@@ -202,7 +206,7 @@ class ClientWorker:
         except UnreadableChunkError as error:
             return report_unreadable_samples(self._epochs, job, chunks, error)
         if not job.is_recorded:
-            self._record_samples(job, chunks, join_parts(label_parts))
+            self._record_samples(job, chunks, join_parts(label_parts), images)
         assert total is not None
         return wire.BackwardReply(job.request_key, encode_tensor(total), self._get_checksums(request, chunks))
 
@@ -229,10 +233,17 @@ class ClientWorker:
             )
 
     def _record_samples(
-        self, job: WindowJob, chunks: list[Chunk], labels: memoryview, first_row: int = 0
+        self,
+        job: WindowJob,
+        chunks: list[Chunk],
+        labels: memoryview,
+        images: dict[int, ImageSize],
+        first_row: int = 0,
     ) -> None:
-        """`chunks` and `labels` cover the request's rows from `first_row` on."""
+        """`chunks`, `labels` and `images` cover the request's rows from `first_row` on."""
         request = job.request
+        if images:
+            self._splits.trained_images.add_images(images, request.spec.attempt, request.spec.completed_steps)
         for chunk in chunks:
             if chunk.data.use_log:
                 chunk.data.use_log.save_entries()

@@ -11,6 +11,7 @@ from torch.utils.data import Dataset
 
 from gpsl.data.image_files import is_large_file, load_image
 from gpsl.data.labels import read_labels
+from gpsl.data.pixel_digests import report_pixels
 from gpsl.data.prefetch import Prefetcher
 from gpsl.errors import ConfigurationError
 
@@ -32,6 +33,9 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
 
     sample_groups: list[str | None] | None
     """Each image's patient, or None where it is unknown. None if the CSV file has no patient column."""
+
+    reports_pixels = True
+    """The client compares them, and takes `directory` as a part of each id."""
 
     _prefetchers: tuple[Prefetcher[NDArray[np.float32]], ...] = ()
 
@@ -77,7 +81,9 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
         return len(self.sample_ids)
 
     def __getitem__(self, index: int) -> tuple[torch.Tensor, torch.Tensor]:
-        image = torch.from_numpy(self._take_pixels(index)).unsqueeze(0)
+        pixels = self._take_pixels(index)
+        report_pixels(pixels, lambda height, width: load_image(self._get_path(index), height, width))
+        image = torch.from_numpy(pixels).unsqueeze(0)
         return image if self.transform is None else self.transform(image), self.labels[index].float()
 
     @contextlib.contextmanager

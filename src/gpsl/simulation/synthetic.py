@@ -67,6 +67,7 @@ class SyntheticDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
     ) -> None:
         self._generator, self._source = generator, source
         self._sample_count, self._first_index = sample_count, first_index
+        self.is_held_out = first_index >= MAX_SAMPLES
 
     def __len__(self) -> int:
         return self._sample_count

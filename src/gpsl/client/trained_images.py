@@ -1,0 +1,92 @@
+"""The pixel digests of the images that a client has loaded for training. They identify copies under any name.
+
+Each run has a file of `_Record`s in MessagePack, framed by `gpsl.storage.records`. A record is on disk before
+the reply with its images is sent. The digests never leave the client.
+"""
+
+import os
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from gpsl.data.pixel_digests import ImageSize
+from gpsl.ledger.commands import Withdrawal
+from gpsl.storage.files import create_directory, write_file_atomically
+from gpsl.storage.records import encode_record, iterate_records
+
+TRAINED_IMAGES_DIRECTORY_NAME = "trained-images"
+
+
+class _Record(msgspec.Struct, frozen=True, array_like=True):
+    format_version: Literal[1]
+    attempt: int
+    completed_steps: int
+    digests: dict[int, ImageSize]
+
+    def is_withdrawn(self, withdrawals: Sequence[Withdrawal]) -> bool:
+        return any(entry.contains_window(self.attempt, self.completed_steps) for entry in withdrawals)
+
+
+class TrainedImages:
+    def __init__(
+        self,
+        state_directory: Path,
+        run_id: bytes,
+        read_withdrawals: Callable[[], Sequence[Withdrawal]],
+        is_synced: bool,
+    ) -> None:
+        self._path = state_directory / TRAINED_IMAGES_DIRECTORY_NAME / run_id.hex()
+        self._read_withdrawals = read_withdrawals
+        self._is_synced = is_synced
+        self._first_steps: dict[int, int] | None = None
+        """The lowest `completed_steps` of each digest in the file. None until the file has been checked."""
+
+    def add_images(self, digests: dict[int, ImageSize], attempt: int, completed_steps: int) -> None:
+        """Store the `digests` of a window, unless an earlier window has had them."""
+        first_steps, self._first_steps = self._first_steps, None
+        if first_steps is None or not self._path.exists():
+            first_steps = self._open_file()
+        added = {d: size for d, size in digests.items() if first_steps.get(d, 2**63) > completed_steps}
+        if added:
+            with self._path.open("ab") as file:
+                file.write(encode_record(msgspec.msgpack.encode(_Record(1, attempt, completed_steps, added))))
+                file.flush()
+                if self._is_synced:
+                    os.fdatasync(file.fileno())
+        first_steps.update(dict.fromkeys(added, completed_steps))
+        self._first_steps = first_steps
+
+    def handle_withdrawal(self) -> None:
+        """The images of withdrawn windows must be stored again when they are used."""
+        self._first_steps = None
+
+    def read_images(self, step: int, includes_other_runs: bool) -> dict[int, ImageSize]:
+        """Return the digests of the windows that began before `step`."""
+        withdrawals = self._read_withdrawals() if self._path.exists() else ()
+        records = [
+            record
+            for record in _read_records(self._path)
+            if record.completed_steps < step and not record.is_withdrawn(withdrawals)
+        ]
+        for path in self._path.parent.glob("[0-9a-f]*") if includes_other_runs else ():
+            records += _read_records(path) if path != self._path else ()
+        return {digest: size for record in records for digest, size in record.digests.items()}
+
+    def _open_file(self) -> dict[int, int]:
+        """Write the file again without a torn record, which would hide those after it."""
+        records, withdrawals = _read_records(self._path), self._read_withdrawals()
+        create_directory(self._path.parent)
+        write_file_atomically(self._path, b"".join(map(encode_record, map(msgspec.msgpack.encode, records))))
+        return {
+            digest: record.completed_steps
+            for record in sorted(records, key=lambda record: -record.completed_steps)
+            if not record.is_withdrawn(withdrawals)
+            for digest in record.digests
+        }
+
+
+def _read_records(path: Path) -> list[_Record]:
+    payloads = iterate_records(path.read_bytes() if path.exists() else b"")
+    return list(map(msgspec.msgpack.Decoder(_Record).decode, payloads))

@@ -1,0 +1,108 @@
+"""An `ImageDataset`'s pixels identify a trained image under any name, wrapper and image size."""
+
+import numpy as np
+import pytest
+import torch
+from PIL import Image
+from torch.utils.data import ConcatDataset, Subset
+
+from gpsl.client import split_store
+from gpsl.client.trained_images import TRAINED_IMAGES_DIRECTORY_NAME
+from gpsl.data import ImageDataset
+from gpsl.ledger.commands import Withdrawal
+from tests.cli.image_task import IMAGE_SIZE
+from tests.client.split_clinic import Clinic
+from tests.client.test_sample_identity import Augmented
+
+
+class NumberedImages(ImageDataset):
+    """Writes one file for each number, which determines its pixels and is its label."""
+
+    def __init__(self, directory, numbers, name_format="{:04}.png", image_size=IMAGE_SIZE, mode="L"):
+        directory.mkdir(parents=True, exist_ok=True)
+        self.number_by_name = {
+            name_format.format(number, row=row): number for row, number in enumerate(numbers)
+        }
+        for name, number in self.number_by_name.items():
+            pixels = np.random.default_rng(number).integers(0, 256, (40, 40), np.uint8)
+            Image.fromarray(pixels).convert(mode).save(directory / name)
+        (directory / "labels.csv").write_text("path,a\n" + "".join(f"{n},1\n" for n in self.number_by_name))
+        super().__init__(directory, ["a"], image_size=image_size)
+
+    def __getitem__(self, index):
+        image = super().__getitem__(index)[0][:, :IMAGE_SIZE, :IMAGE_SIZE]
+        return image, self.number_by_name[self.sample_ids[index]]
+
+
+@pytest.mark.parametrize("image_size", [IMAGE_SIZE, IMAGE_SIZE + 4])
+def test_copies_are_skipped_in_later_runs_and_on_a_replaced_host(tmp_path, image_size):
+    images = NumberedImages(tmp_path / "training", range(20), image_size=image_size)
+    images.transform = torch.rand_like
+    training = Augmented(ConcatDataset([images, Subset(images, [0])]), 100)
+    validation = NumberedImages(tmp_path / "validation", range(18, 40), "copy-{}.png", mode="RGB")
+    clinic = Clinic(tmp_path)
+    clinic.open_epoch(training, validation)
+    clinic.commit_step()
+    clinic.replace_host()
+    assert clinic.run_evaluation() == list(range(20, 40)) and clinic.skipped_count == 2
+    clinic.start_run()
+    assert clinic.run_epoch() == list(range(20, 40))
+    clinic.start_run(has_initial_weights=True)
+    assert clinic.run_epoch(Subset(images, range(10)), validation) == list(range(20, 40))
+
+
+def test_known_copy_stays_skipped_if_a_replaced_host_cannot_decode_all_images(tmp_path, monkeypatch):
+    monkeypatch.setattr(split_store, "iterate_chunks", lambda *_: ())
+    clinic = Clinic(tmp_path)
+    clinic.run_epoch(NumberedImages(tmp_path / "a", range(10)), NumberedImages(tmp_path / "b", range(9, 40)))
+    clinic.run_epoch()
+    clinic.replace_host()
+    assert len(clinic.run_evaluation()) >= 25
+
+
+def test_directories_may_reuse_file_names_and_be_mounted_elsewhere(tmp_path):
+    def create_datasets(directory):
+        return [NumberedImages(directory / str(n), range(n, n + 10), "{row}.png") for n in (0, 100)]
+
+    clinic = Clinic(tmp_path / "old")
+    assert clinic.run_epoch(*create_datasets(clinic.directory)) == list(range(100, 110))
+    clinic.directory = tmp_path / "new"
+    clinic.replace_host(b"reissued")
+    assert clinic.run_epoch(*create_datasets(clinic.directory)) == list(range(100, 110))
+
+
+@pytest.mark.parametrize(
+    ("name_format", "expected"),
+    [("{:04}.png", range(20, 30)), ("moved-{}.png", range(20, 30)), ("converted-{}.jpg", ())],
+)
+def test_late_validation_images_are_admitted_after_a_deletion(tmp_path, name_format, expected):
+    clinic = Clinic(tmp_path)
+    clinic.run_epoch(NumberedImages(tmp_path / "training", range(20)), None)
+    training = NumberedImages(tmp_path / "training", range(15))
+    validation = NumberedImages(tmp_path / "validation", range(17, 30), name_format)
+    assert clinic.run_evaluation(training, validation) == clinic.run_epoch() == list(expected)
+
+
+def test_rescaled_image_cannot_move_under_its_name(tmp_path):
+    clinic = Clinic(tmp_path)
+    clinic.run_epoch(NumberedImages(tmp_path / "training", range(20)), None)
+    validation = NumberedImages(tmp_path / "validation", range(19, 30))
+    Image.open(path := tmp_path / "validation/0019.png").resize((30, 30)).save(path)
+    assert clinic.run_epoch(NumberedImages(tmp_path / "training", range(19)), validation) == [*range(20, 30)]
+
+
+def test_only_the_windows_of_the_evaluated_steps_count(tmp_path):
+    clinic, validation = Clinic(tmp_path), NumberedImages(tmp_path / "validation", range(10, 20))
+    clinic.run_epoch(NumberedImages(tmp_path / "training", range(10)), validation)
+    with next((clinic.state_directory / TRAINED_IMAGES_DIRECTORY_NAME).iterdir()).open("ab") as file:
+        file.write(b"torn record")
+    clinic.restart_client()
+    clinic.open_epoch(NumberedImages(tmp_path / "training", range(15)), validation)
+    clinic.request_rows(attempt=1)
+    assert clinic.run_evaluation() == list(range(10, 20))
+    clinic.worker.record_withdrawal(Withdrawal(step=1, planned_steps=2, attempt=1))
+    clinic.step += 1
+    assert clinic.run_evaluation() == list(range(10, 20))
+    clinic.commit_step()
+    assert clinic.run_evaluation() == list(range(15, 20))
+    assert clinic.run_evaluation(step=2) == list(range(10, 20))
