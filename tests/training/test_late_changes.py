@@ -343,22 +343,6 @@ def test_optimizer_with_master_weights_trains():
     assert_weights_close(assert_same_weights(MasterWeightTask), SplitRun({}).train_windows())
 
 
-def test_restart_that_an_earlier_release_has_begun_resets_the_server_half_too():
-    run, snapshot = SplitRun({"optimizer": "momentum"}), Snapshot()
-    initial_state, initial_weights = bytes(run.state), run.versions[0]
-    expected = run.train_windows()
-    controller = {"mode": "exact", "reason": "the trial has failed", "client_training_steps": None}
-    trees = decode_state(run.state) | {
-        "client_update": {"controller": controller, "initial_state": initial_state}
-    }
-    trees["client"]["model"] = decode_state(initial_state)["client"]["model"]
-    for name, tree in trees.items():
-        snapshot.add_tree(name, tree)
-    run.state, run.versions[-1] = memoryview(snapshot.encode_state()), initial_weights
-    fail_over(run)
-    assert_weights_close(run.train_windows(), expected, 0)
-
-
 @pytest.mark.parametrize("is_mixed", [False, True])
 def test_build_names_the_bfloat16_instructions_only_if_the_run_uses_them(monkeypatch, is_mixed):
     descriptions = set()

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import msgspec
 import torch
 
-from gpsl.errors import TaskError
+from gpsl.errors import OLD_RUN_REMEDY, TaskError
 from gpsl.schedule.controller import ControllerState, ScheduleController
 from gpsl.schedule.limits import LARGE_CLIENT_REASON, MODIFIED_OPTIMIZER_OBSTACLE
 from gpsl.schedule.staleness import MAX_ROUND_FACTOR
@@ -57,8 +57,6 @@ class ClientUpdater:
     def __init__(
         self, half: ModelHalf, pipeline: PipelineSettings, total_steps: int, training: TrainingSettings
     ) -> None:
-        self.restart_state = b""
-        """The initial state, if a trial of release 0.2.0 has failed and its windows are still in flight."""
         self._half = half
         self._pipeline = pipeline
         self._training = training
@@ -95,8 +93,6 @@ class ClientUpdater:
         `gradients` holds each parameter's mean over the window, or is None without a backward phase.
         """
         position, failure = window.position, None
-        if self.restart_state:  # The client half already has its initial weights again.
-            gradients = None
         previous_schedule = None if self._is_replanned else self.get_schedule(position.completed_steps)
         if self._is_replanned:
             self._controller.state.replanned_step = position.completed_steps + position.step_count
@@ -124,7 +120,6 @@ class ClientUpdater:
             "loss_curvature": list(self._loss_curvature),
             "meter": vars(self._meter),
             "integrator": self._integrator.save_state() if self._integrator else {},
-            **({"initial_state": self.restart_state} if self.restart_state else {}),
         }
 
     def load_state(self, tree: dict[str, Any]) -> None:
@@ -140,7 +135,8 @@ class ClientUpdater:
             controller.state.client_training_steps = saved["client_training_steps"]
             if saved["mode"] == "exact":
                 controller.state.exact_reason = saved["reason"]
-        self.restart_state = tree.get("initial_state", b"") if controller.state.exact_reason else b""
+        if controller.state.exact_reason and tree.get("initial_state"):
+            raise TaskError(f"gpsl 0.2.0 has reset only one half after a failed trial, so {OLD_RUN_REMEDY}")
         self._restrict_schedule()
 
     def apply_rate_change(self, change: RateChange) -> None:

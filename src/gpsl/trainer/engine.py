@@ -8,15 +8,14 @@ must alternate.
 
 import statistics
 from collections.abc import Generator, Sequence
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import torch
-from msgspec.structs import replace
 
 from gpsl.model.loading import load_task
 from gpsl.model.state_codec import Snapshot, decode_state
 from gpsl.protocol.trainer_messages import RunPlan
-from gpsl.settings import PipelineSettings, RateChange, RunSettings, WindowSchedule
+from gpsl.settings import PipelineSettings, RunSettings, WindowSchedule
 from gpsl.trainer.built_values import BuiltValues, build_values, hash_built_values, replace_built_values
 from gpsl.trainer.client_guard import ClientGradientGuard, ClientHalfGuard
 from gpsl.trainer.client_update import ClientUpdater, TrainedWindow, WindowPosition
@@ -70,18 +69,7 @@ class TrainingEngine:
         self._reset_client_updater(total_steps)
 
     def restore_state(self, state: memoryview, plan: RunPlan) -> None:
-        self._restore_trees(decode_state(state), plan)
-
-    def _restart_model(self, completed_steps: int) -> None:
-        """Complete the restart of a failed trial of release 0.2.0, which has reset only the client half."""
-        updater, plan = self.client_updater, self.plan
-        trees, updater.restart_state = decode_state(memoryview(updater.restart_state)), b""
-        change = RateChange(completed_steps, plan.total_steps, 1.0)
-        self._restore_trees(
-            trees | {"client_update": updater.save_state()}, replace(plan, rate_change=change)
-        )
-
-    def _restore_trees(self, trees: dict[str, Any], plan: RunPlan) -> None:
+        trees = decode_state(state)
         self.plan, model, change = plan, self.model, plan.rate_change
         self._set_threads(plan.pipeline)
         has_new_schedulers = plan_schedulers(model, trees, self._settings, plan)
@@ -109,8 +97,6 @@ class TrainingEngine:
     ) -> Generator[None, None, TrainedWindow]:
         """Run the window's server-side steps, and yield between them."""
         delay_windows = window.number - window.weights_version
-        if self.client_updater.restart_state and not delay_windows:
-            self._restart_model(window.completed_steps)
         self.model.seed_private_generators(window.number)
         steps = self.server_trainer.run_steps(
             window.number, window.completed_steps, batches, self.client_updater.needs_loss_curvature
