@@ -14,7 +14,7 @@ from gpsl.protocol import client_messages as wire
 from gpsl.protocol import trainer_messages as trainer
 from gpsl.settings import RunSettings, TrainingSettings
 from tests.cli.image_task import IMAGE_SIZE
-from tests.client.test_worker import run_validation, start_worker
+from tests.client.test_worker import run_validation, start_validation_worker
 from tests.coordinator.test_pipeline import CLIENTS, STEP_COUNT, Leader
 
 
@@ -308,7 +308,7 @@ def test_reply_with_larger_validation_labels_fits_the_frame_limit(monkeypatch, s
 @pytest.mark.parametrize("is_required", [False, True])
 def test_layout_without_rows_from_a_client_is_refused_by_name(tmp_path, is_required):
     samples = list(zip(torch.rand(5, IMAGE_SIZE**2), torch.zeros(5, 256), strict=True))
-    worker = start_worker(tmp_path, load_validation_dataset=lambda _: samples)
+    worker = start_validation_worker(tmp_path, lambda _: samples)
     leader, evaluation = begin_evaluation(is_required)
     evaluation._layout = layout = replace(run_validation(worker).layout, label=SOFT_LABEL)
     reply = run_validation(worker, layout.activation.row_bytes + SOFT_LABEL.row_bytes)

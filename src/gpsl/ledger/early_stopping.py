@@ -5,7 +5,7 @@ from typing import Self
 import msgspec
 
 from gpsl.ledger.commands import Build, RecordEvaluation
-from gpsl.ledger.metric_goal import MetricGoal
+from gpsl.ledger.metric_goal import MetricGoal, is_separated_by_skips
 from gpsl.ledger.ranking import Ranking
 from gpsl.settings import TrainingSettings
 
@@ -23,7 +23,7 @@ class EarlyStopping(msgspec.Struct):
     has_new_code: bool = False
     """Whether the Task's code has changed since the last evaluation. The next one starts a new ranking."""
     earlier_best_steps: list[int] = []
-    """The best step under each earlier code. Their checkpoints are kept."""
+    """The best step under each earlier code or set of samples. Their checkpoints are kept."""
 
     @classmethod
     def from_settings(cls, training: TrainingSettings) -> Self | None:
@@ -49,7 +49,8 @@ class EarlyStopping(msgspec.Struct):
         """
         if evaluation.is_partial:
             return ""
-        if self.has_new_code and self.best_step is not None:
+        has_new_samples = self.best_evaluation and is_separated_by_skips(evaluation, self.best_evaluation)
+        if (self.has_new_code or has_new_samples) and self.best_step is not None:
             self.earlier_best_steps.append(self.best_step)
             self.best_evaluation, self.best_step, self.ranking, self.unimproved_count = None, None, None, 0
         self.has_new_code = False

@@ -84,6 +84,21 @@ def has_same_samples(evaluation: RecordEvaluation, other: RecordEvaluation) -> b
     return _get_sample_counts(evaluation) == _get_sample_counts(other)
 
 
+def is_separated_by_skips(evaluation: RecordEvaluation, other: RecordEvaluation) -> bool:
+    """Return whether skipped samples have made most of the common clients' samples incomparable."""
+    counts, other_counts = _get_sample_counts(evaluation), _get_sample_counts(other)
+    pairs = {
+        client: sorted([counts[client], other_counts[client]]) for client in counts.keys() & other_counts
+    }
+    incomparable_count = sum(
+        larger
+        for client, (smaller, larger) in pairs.items()
+        if smaller < MIN_COUNT_RATIO * larger
+        and evaluation.skipped_samples.get(client) != other.skipped_samples.get(client)
+    )
+    return 2 * incomparable_count > sum(larger for _, larger in pairs.values())
+
+
 def hash_sample_counts(evaluation: RecordEvaluation) -> str:
     """Return a key that is equal for evaluations for which `has_same_samples` holds."""
     counts = sorted(_get_sample_counts(evaluation).items())

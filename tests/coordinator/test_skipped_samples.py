@@ -1,0 +1,52 @@
+"""Validation samples that a client skips are on record, and neither delay nor mislead early stopping."""
+
+from msgspec.structs import replace
+
+from gpsl.ledger.commands import ClientMetrics, RecordEvaluation
+from gpsl.ledger.early_stopping import EarlyStopping
+from gpsl.protocol import client_messages as wire
+from gpsl.protocol import trainer_messages as trainer
+from tests.coordinator.test_evaluation import begin_required_evaluation, finish_evaluation
+
+EMPTY = memoryview(b"")
+REPLY = wire.ValidationReply(7, 0, 30, EMPTY, EMPTY, skipped_count=28, skip_reason="it needs ids")
+
+
+def test_client_that_skips_all_samples_is_missing_without_a_timeout():
+    leader, evaluation = begin_required_evaluation()
+    assert "more than requested" in evaluation.handle_client_reply(1, replace(REPLY, skipped_count=31)).detail
+    assert evaluation.handle_client_reply(1, REPLY) is None
+    result = finish_evaluation(leader, evaluation)
+    assert (result.missing_clients, result.skipped_samples, result.unreadable_samples) == (
+        [1],
+        {1: 28},
+        {1: 2},
+    )
+    assert not (result.is_partial or result.error or evaluation.is_outdated(result))
+
+
+def test_early_stopping_pauses_with_the_cause_if_no_sample_is_left():
+    leader, evaluation = begin_required_evaluation()
+    evaluation.handle_client_reply(1, REPLY)
+    evaluation.check_completion()
+    finished = trainer.EvaluationFinished(7, RecordEvaluation(0, 0, {}, [], [1]))
+    leader.run.apply_command(evaluation.handle_trainer_reply(finished), b"")
+    assert "all validation samples are skipped; for one client, it needs ids" in leader.run.error
+
+
+def add_result(stopping, step, losses, skipped_counts):
+    counts = [100 - count for count in skipped_counts]
+    clients = [ClientMetrics(client, counts[client], {"loss": loss}) for client, loss in enumerate(losses)]
+    result = RecordEvaluation(step, sum(counts), {"loss": sum(losses) / len(losses)}, clients, [])
+    skipped = {client: count for client, count in enumerate(skipped_counts) if count}
+    assert not stopping.add_evaluation(replace(result, is_ranked=True, skipped_samples=skipped))
+    return stopping.best_step, stopping.unimproved_count
+
+
+def test_result_on_mostly_other_samples_starts_a_new_ranking():
+    stopping = EarlyStopping("loss", 2)
+    assert add_result(stopping, 1, [1, 1, 1], [0, 0, 0]) == (1, 0)
+    assert add_result(stopping, 2, [2, 2, 2], [1, 1, 1]) == (1, 1)
+    assert add_result(stopping, 3, [9, 0.9, 0.9], [50, 1, 1]) == (3, 0)
+    assert add_result(stopping, 4, [9, 5, 5], [50, 50, 50]) == (4, 0)
+    assert add_result(stopping, 5, [9, 6, 6], [50, 50, 50]) == (4, 1) and stopping.may_be_best(3)
