@@ -209,14 +209,14 @@ class Evaluation:
             case trainer.EvaluationFinished():
                 return msgspec.structs.replace(
                     reply.result,
-                    unreadable_samples=self._count_unreadable_samples(reply.result),
+                    unreadable_samples=self._select_counts(self._unreadable_counts, reply.result),
                     is_partial=not {*self._get_departed_clients(), *self._emptied_clients}.issuperset(
                         reply.result.missing_clients
                     ),
                     is_compared_by_client=True,
                     is_ranked=True,
                     error=self._describe_empty_result(reply.result),
-                    skipped_samples=self._count_skipped_samples(reply.result),
+                    skipped_samples=self._select_counts(self._skipped_counts, reply.result),
                 )
             case trainer.EvaluationFailed():
                 return RecordEvaluation(self.checkpoint.step, 0, {}, [], [], reply.detail)
@@ -376,7 +376,7 @@ class Evaluation:
         return now >= self._burst_start_times.setdefault(client, now) + self._timeout_s
 
     def _describe_empty_result(self, result: RecordEvaluation) -> str:
-        if not result.sample_count and (clients := self._count_skipped_samples(result)):
+        if not result.sample_count and (clients := self._select_counts(self._skipped_counts, result)):
             return f"all validation samples are skipped; for one client, {self._skip_reasons[min(clients)]}"
         if self.is_required:
             return ""
@@ -385,17 +385,10 @@ class Evaluation:
             f"no client had a valid reply; for one, {errors[0]}" if errors and not result.sample_count else ""
         )
 
-    def _count_unreadable_samples(self, result: RecordEvaluation) -> dict[int, int]:
-        counts = +self._unreadable_counts
-        return {client: counts[client] for client in sorted(counts.keys() - result.missing_clients)}
-
-    def _count_skipped_samples(self, result: RecordEvaluation) -> dict[int, int]:
+    def _select_counts(self, counts: Counter[int], result: RecordEvaluation) -> dict[int, int]:
         """The count of a client that failed or departed would depend on how far it got."""
-        counts, incomplete_clients = (
-            +self._skipped_counts,
-            set(result.missing_clients) - self._emptied_clients,
-        )
-        return {client: counts[client] for client in sorted(counts.keys() - incomplete_clients)}
+        incomplete_clients = set(result.missing_clients) - self._emptied_clients
+        return {client: counts[client] for client in sorted((+counts).keys() - incomplete_clients)}
 
     def _continue_client(self, client: int) -> None:
         if self._next_rows.get(client, 0) >= self._total_rows[client]:
