@@ -97,11 +97,11 @@ def run_client(
         records_dir or state_dir / RECORDS_DIRECTORY_NAME,
         max_mbit_per_s=max_mbit_per_s,
     )
+    configure_logging("client")
     directory = WorkingDirectory()
     if restart_state is None:
         with directory:
             import_task_class(client_config.task_name)
-    configure_logging("client")
     process = ProcessContext(select_device(device), directory, environment, restart_state)
     if leave:
         run_event_loop(leave_run(client_config, process, timeout_s))

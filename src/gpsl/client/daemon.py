@@ -103,7 +103,11 @@ class _SingleRunRunner(_LoggingRunner):
         self._run_id: bytes | None = None
         self._served_digest: str | None = None
         self._import_error: TaskError | None = None
-        self._import_retry_at = 0.0
+        try:
+            call_task_code(resources.directory, lambda: import_task_class(config.task_name))
+        except TaskError as error:
+            self._import_error = error
+        self._import_retry_at = time.monotonic() + IMPORT_RETRY_INTERVAL_S
 
     def open_worker(self, announcement: wire.Announcement) -> Worker:
         if reason := self._find_restart_reason(announcement):
@@ -116,11 +120,6 @@ class _SingleRunRunner(_LoggingRunner):
         self._run_id = announcement.run_id
         if self._import_error:
             raise self._import_error
-        try:
-            call_task_code(self._resources.directory, lambda: import_task_class(self._config.task_name))
-        except TaskError as error:
-            self._import_error, self._import_retry_at = error, time.monotonic() + IMPORT_RETRY_INTERVAL_S
-            raise
         worker = super().open_worker(announcement)
         self._served_digest = announcement.task_digest
         return worker
@@ -129,12 +128,16 @@ class _SingleRunRunner(_LoggingRunner):
         if not self.needs_restart.is_set():
             super().report_failure(error)
 
-    def fork_reporter(self) -> int:
+    def fork_reporter(self, lock_descriptor: int) -> int | None:
         """Return the id of a child that reports the restart as load time, so that no timeout expires."""
         parent_id, interval_s = os.getpid(), self._timer.interval_s
-        if child_id := os.fork():
-            return child_id
         try:
+            if child_id := os.fork():
+                return child_id
+        except OSError:  # The restart is then an ordinary short outage.
+            return None
+        try:
+            os.close(lock_descriptor)
             exit_with_parent(parent_id)
             reported_at = time.monotonic()
             while os.getppid() == parent_id:
@@ -175,7 +178,7 @@ async def serve_client(config: ClientConfig, process: ProcessContext, expires_at
             RELEASE,
         )
         stack.callback(asyncio.create_task(_report_expiry(expires_at)).cancel)
-        if process.restart_state:
+        if process.restart_state and process.restart_state.reporter_id:
             with suppress(ProcessLookupError, ChildProcessError):
                 os.kill(process.restart_state.reporter_id, signal.SIGKILL)
                 os.waitpid(process.restart_state.reporter_id, 0)
@@ -185,7 +188,7 @@ async def serve_client(config: ClientConfig, process: ProcessContext, expires_at
                 signal.signal(signal_number, lambda *_: os._exit(0))
             await asyncio.sleep(RESTART_DELAY_S)
         if not stopped.is_set():
-            state = RestartState(lock_descriptor, runner.process_id, runner.fork_reporter())
+            state = RestartState(lock_descriptor, runner.process_id, runner.fork_reporter(lock_descriptor))
             restart_process(process.environment, state)
     logger.info("stopped without leaving the run")
 

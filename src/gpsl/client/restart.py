@@ -29,7 +29,7 @@ class RestartState(msgspec.Struct):
     """Holds the lock of the state directory."""
     session_process_id: int
     """`Join.process_id`. With another one, the leader could take the client for a second host."""
-    reporter_id: int
+    reporter_id: int | None
     """The child process that keeps contact with the leader until the new program does."""
     process_name: bytes = b""
 

@@ -111,6 +111,7 @@ class _ReplicaProcess:
         self._arena = Arena.create()
         self.free_arena_pages = self._arena.free_pages
         self._children: dict[str, tuple[Child, Connection]] = {}
+        self._buffer_channels: dict[str, BufferChannel] = {}
         stack.callback(self._kill_children)
         self.bundle_replicas = (
             ReplicaSet.from_addresses(config.addresses) if config.addresses else self._bundle.replicas
@@ -307,7 +308,10 @@ class _ReplicaProcess:
                 raise GpslError(f"cannot use {self._config.state_directory}: {error}") from error
             self._schedule_processing()
 
+        if name in self._buffer_channels:  # A replaced child's unread buffers may hold a model's state.
+            self._buffer_channels[name].close()
         buffers, child_end = BufferChannel.create_pair()
+        self._buffer_channels[name] = buffers
         with child_end:
             config.buffer_descriptor = child_end.fileno()
             child = start_child(name, function_name, config, [*descriptors, child_end.fileno()])

@@ -148,6 +148,10 @@ class BufferChannel:
         own_end, other_end = socket.socketpair()
         return cls(own_end.detach()), other_end
 
+    def close(self) -> None:
+        if self._socket:
+            self._socket.close()
+
     def build_decoder(self, message_type: Any) -> msgspec.msgpack.Decoder[Any]:
         return msgspec.msgpack.Decoder(message_type, ext_hook=self._receive_buffer)
 
