@@ -14,7 +14,7 @@ from gpsl.ledger.replica_files import ReplicaFiles
 from gpsl.simulation.workload import Workload
 from gpsl.storage.files import write_file_atomically
 
-MANIFEST_FORMAT_VERSION = 3
+MANIFEST_FORMAT_VERSION = 4
 FORMAT_1_DEFAULTS = {"client_update": "optimizer", "trainer_threads": 1}
 """The keys of `[training]` whose default is now automatic."""
 
