@@ -40,6 +40,9 @@ def run_export(
         bool, typer.Option("--prefixed", help="Use the keys `client.*` and `server.*`; needs no Task.")
     ] = False,
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+    allows_changed_task: Annotated[
+        bool, typer.Option("--allow-changed-task", help="Use a Task with other code than that of the step.")
+    ] = False,
 ) -> None:
     """Write committed weights, under the keys that the Task's export_state_dict returns."""
     from gpsl.processes import run_event_loop
@@ -59,6 +62,8 @@ def run_export(
         task = None if is_prefixed else load_task(run.settings)
     except TaskError as error:
         raise TaskError(f"{error}; --prefixed exports without the Task") from error
+    if task and not allows_changed_task:
+        _check_task_code(run.settings.training.task, state, checkpoint.step)
     try:
         export_weights(state, checkpoint.step, target, task, checkpoint.is_exact)
     except OSError as error:
@@ -66,6 +71,20 @@ def run_export(
     print_lines(f"Wrote step {checkpoint.step:,} of run {run.run_id.hex()} to {output}")
     if run.abandonment:
         print_lines(f"Warning: {run.abandonment}", to_stderr=True)
+
+
+def _check_task_code(task_name: str, state: memoryview, step: int) -> None:
+    from gpsl.model.state_codec import decode_state
+    from gpsl.model.task_modules import TASK_MODULES
+    from gpsl.trainer.built_values import read_built_values
+
+    code, stored_digest = TASK_MODULES.get_code(task_name), read_built_values(decode_state(state)).code_digest
+    if not code.has_digest(stored_digest):
+        raise GpslError(
+            f"Task code {stored_digest} has trained step {step:,}, but this host has {code.digest}, whose "
+            "export_state_dict may convert the weights differently; restore that code, or pass --prefixed or "
+            "--allow-changed-task"
+        )
 
 
 async def fetch_state(
@@ -97,7 +116,7 @@ def _find_best_step(operator: "Operator", run_prefix: str, metric: str) -> tuple
     goal = MetricGoal.parse(metric)
     run = _select_run(call_leader(operator, api.ListRuns(), api.RunList).runs, run_prefix)
     kept_steps = {checkpoint.step for checkpoint in run.checkpoints}
-    evaluations = {e.step: e for e in fetch_evaluations(operator, run.run_id)}
+    evaluations = {e.step: e for e in fetch_evaluations(operator, run.run_id, is_single_code=True)}
     candidates = [e for _, e in sorted(evaluations.items()) if goal.get_score(e) is not None]
     if not candidates:
         names = ", ".join({name: None for e in evaluations.values() for name in e.metrics}) or "none"
