@@ -13,6 +13,7 @@ from gpsl.ledger.run_state import Checkpoint
 from gpsl.ledger.state import PastRun
 from gpsl.protocol import operator_messages as api
 from gpsl.settings import RunSettings
+from gpsl.source_code import CODE_MISMATCH
 
 LOSS = EpochLoss(0, [10] * 10, [1] * 10, 0)
 
@@ -50,6 +51,25 @@ def test_wait_reports_a_run_that_ended_before_the_next_one_started(capsys):
     assert "Run 01 ended after step 9" in output and str(LOSS) in output
     with pytest.raises(GpslError, match="stopped after step 9"):
         wait_for_past_run(is_interrupted=True)
+
+
+@pytest.mark.parametrize(
+    ("problem", "blocked_reason", "is_final"),
+    [
+        (CODE_MISMATCH, "1 of 2 clients", True),
+        (CODE_MISMATCH, "", False),
+        ("OSError", "1 of 2 clients", False),
+    ],
+)
+def test_wait_fails_once_other_task_code_blocks_the_run(problem, blocked_reason, is_final):
+    status, stopped_status = build_status("01"), build_status("01")
+    status.leader = mock.Mock(
+        client_problems={"a": problem}, blocked_reason=blocked_reason, awaited=[api.AwaitedClient("a", 0)]
+    )
+    stopped_status.run.phase = "stopped"
+    operator = build_operator([*[status] * 5, stopped_status], [])
+    with pytest.raises(GpslError, match=f"client a blocks .*: {problem}" if is_final else "was stopped"):
+        _wait_for_run(operator, "01", None)
 
 
 def test_wait_gives_up_without_a_leader():

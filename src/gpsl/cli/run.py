@@ -21,10 +21,12 @@ from gpsl.cli.common import (
 from gpsl.cli.metrics import show_metrics
 from gpsl.cli.status import describe_loss, format_delay, format_epoch_losses, format_losses, format_progress
 from gpsl.errors import ConfigurationError, GpslError, TaskError
+from gpsl.source_code import CODE_MISMATCH
 
 if TYPE_CHECKING:
     from gpsl.deployment.bundle import Bundle
     from gpsl.deployment.operator import Operator
+    from gpsl.protocol.operator_messages import LeaderStatus
     from gpsl.settings import RunSettings
 
 POLL_INTERVAL_S = 0.5
@@ -288,10 +290,23 @@ def _report_past_run(operator: "Operator", run_id: str, step: int | None) -> Non
     )
 
 
+def _describe_blocking_refusal(step_count: int, leader: "LeaderStatus") -> str:
+    """Name a client whose defect prevents the first step, or whose Task code makes the drop guard block."""
+    for name, problem in leader.client_problems.items():
+        if problem.startswith(CODE_MISMATCH):
+            is_blocking = not step_count or bool(leader.blocked_reason)
+        else:
+            is_blocking = not step_count and name not in leader.outage_clients
+        if is_blocking and any(awaited.client == name for awaited in leader.awaited):
+            return f"client {name} blocks the run after step {step_count}: {problem}"
+    return ""
+
+
 def _wait_for_run(operator: "Operator", run_id: str, step: int | None) -> None:
     """Poll through any number of failovers. Interrupting this does not affect the run."""
     from gpsl.protocol import operator_messages as api
 
+    unblocked_at = time.monotonic()
     next_progress_at = time.monotonic() + PROGRESS_INTERVAL_S
     while True:
         status = call_leader(operator, api.GetStatus(), api.ReplicaStatus)
@@ -310,6 +325,10 @@ def _wait_for_run(operator: "Operator", run_id: str, step: int | None) -> None:
                 raise GpslError(f"the run was stopped after step {run.committed_steps}")
             if run.error:
                 raise GpslError(f"the run is paused after step {run.committed_steps}: {run.error}")
+            if not (refusal := leader and _describe_blocking_refusal(run.committed_steps, leader)):
+                unblocked_at = time.monotonic()
+            elif time.monotonic() >= unblocked_at + operator.timeout_s:
+                raise GpslError(refusal)
             if run.phase == "finished" and leader and not leader.is_evaluating:
                 if run.evaluation and run.evaluation.error:
                     print_lines(f"The final evaluation failed: {run.evaluation.error}", to_stderr=True)
