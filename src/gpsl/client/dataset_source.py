@@ -121,7 +121,11 @@ class DatasetSource:
         attributes = dict(vars(task))
         self._last_epoch, self.engine.last_loaded_epoch = None, epoch
         self.engine.load_count += 1
-        with self._report_duration(), self.engine.forbid_weight_changes("load_dataset"):
+        with (
+            self._report_duration(),
+            self.engine.forbid_weight_changes("load_dataset"),
+            self.engine.server_values.forbid_changes("load_dataset"),
+        ):
             dataset = task.load_dataset(dataclasses.replace(self.context, epoch=epoch))
         self._last_epoch = epoch
         if any(attributes.get(name, value) is not value for name, value in vars(task).items()):
@@ -132,13 +136,13 @@ class DatasetSource:
     def _call_load_validation_dataset(self) -> Dataset[Any] | None:
         self._validation_call_count += 1
         try:
-            with self._report_duration():
+            with self._report_duration(), self.engine.server_values.forbid_changes("load_validation_dataset"):
                 return self.engine.task.load_validation_dataset(self.context)
         except (SystemExit, asyncio.CancelledError) as error:
             raise convert_base_exception(error) from error
 
     def get_sample_ids(self, dataset: Dataset[Any]) -> Sequence[str] | None:
-        with self._report_duration():
+        with self._report_duration(), self.engine.server_values.forbid_changes("get_sample_ids"):
             return self.engine.task.get_sample_ids(dataset)
 
     @contextlib.contextmanager

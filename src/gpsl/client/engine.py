@@ -32,6 +32,7 @@ from gpsl.client.model_check import (
 )
 from gpsl.client.pass_cache import ChunkKey, PassCache, RetainedGraph, count_input_bytes
 from gpsl.client.row_selection import has_row_count, select_rows
+from gpsl.client.server_values import ServerValueGuard
 from gpsl.client.split_check import check_split_model
 from gpsl.errors import PASS_MISMATCH, DataError, TaskError
 from gpsl.ledger.layout import Layout, RowType
@@ -107,6 +108,7 @@ class ClientEngine:
         torch.set_num_threads(self.training.client_threads)
         order_cpu_kernels(self.training.client_threads, device)
         self.task = load_task(settings)
+        self.server_values = ServerValueGuard(self.task)
         self.task_generators = PrivateGenerators(self.task)
         self.unseeded_generator_paths: list[str] = []
         if self.has_independent_seeds:
@@ -279,6 +281,7 @@ class ClientEngine:
         self, weights: memoryview, inputs: Any, key: ChunkKey, attempt: int | None = None
     ) -> memoryview:
         """Return the activations. With `attempt`, that attempt's backward pass must reproduce them."""
+        self.server_values.check_violation()
         started_at = time.thread_time()
         # PyTorch chooses some kernels by `requires_grad`, so both passes run in the same mode.
         with torch.set_grad_enabled(attempt is not None):
