@@ -151,10 +151,16 @@ def test_categories_with_separate_vocabularies_are_recovered():
     sizes = 2, 5, 30
     model = Function(
         lambda batch, *tables: torch.cat([table(ids) for table, ids in zip(tables, batch.T, strict=True)], 1),
-        *(nn.Embedding(size, size) for size in sizes),
+        *(nn.Embedding(size, 4) for size in sizes),
     )
     inputs = torch.stack([torch.randint(size, (40,)) for size in sizes], 1)
     assert measure_cut(model, inputs).recoverable_at_least > 0.95
+
+
+def test_packed_inputs_are_not_tested():
+    model = Function(lambda batch, layer: layer(*batch), nn.EmbeddingBag(50, 8))
+    cut = measure_cut(model, (torch.arange(40), 5 * torch.arange(8)), sample_count=8)
+    assert (cut.activation_shape, cut.recoverable_at_least) == ((8,), None)
 
 
 def test_cuts_include_the_hooks_of_sequential_halves():

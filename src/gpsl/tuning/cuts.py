@@ -9,8 +9,8 @@ import msgspec
 import torch
 from msgspec.structs import replace
 from torch import nn
+from torch.utils._pytree import tree_map_only
 
-from gpsl.client.row_selection import select_rows
 from gpsl.ledger.layout import QUANTIZED_BITS, ElementType
 from gpsl.model.tensors import get_state_tensors
 from gpsl.tuning.reconstruction import Reconstruction, Recovery, reconstruct_inputs
@@ -60,7 +60,7 @@ def list_cuts(
         prefix = functools.partial(run_prefix, count)
         tensors = get_state_tensors(nn.Sequential(*layers[:count]))
         weight_bytes = sum(tensor.nbytes for tensor in tensors.values())
-        outputs = prefix(select_rows(inputs, sample_count, [0, sample_count - 1]))
+        outputs = prefix(tree_map_only(torch.Tensor, torch.clone, inputs))
         if isinstance(outputs, torch.Tensor) and (is_current or weight_bytes):
             results = reconstruct_inputs(prefix, inputs, sample_count, iteration_count, activation_dtype)
             recoveries, shape = [result.recovery for result in results], tuple(outputs.shape[1:])

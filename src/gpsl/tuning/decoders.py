@@ -39,17 +39,6 @@ def decode_linearly(
     return torch.addmm(mean, queries, weights)
 
 
-def vote_for_tokens(activations: Tensor, inputs: Tensor, queries: Tensor, penalty: float) -> Tensor:
-    """Ridge regression onto the one-hot encoding of each column of the integer matrix `inputs`."""
-    sample_weights = decode_linearly(activations, torch.eye(len(inputs)), queries, penalty)
-    columns = []
-    for column in inputs.T:
-        tokens, indices = column.unique(return_inverse=True)
-        votes = torch.zeros(len(queries), len(tokens)).index_add_(1, indices, sample_weights)
-        columns.append(tokens[votes.argmax(1)])
-    return torch.stack(columns, 1)
-
-
 def classify_tokens(activations: Tensor, inputs: Tensor, queries: Tensor) -> Tensor:
     """Linear discriminant analysis. The matrix `activations` has one row for each token of `inputs`."""
     activations, queries = _standardize_features(activations, queries)

@@ -28,7 +28,7 @@ def build_privacy_statement(recoveries: list[Recovery], sample_count: int, itera
     """Return paragraphs. `recoveries` are the current cut's results on `sample_count` samples."""
     if recoveries:
         return [CONCLUSION, *map(_describe_recovery, recoveries[:MAX_LISTED_INPUTS]), LIMITS]
-    cause = "the inputs have no dense tensor that differs between the held-out samples"
+    cause = "it needs dense input tensors with a different row for each sample"
     if not iteration_count:
         cause = "--iterations is 0"
     elif sample_count < MIN_SAMPLE_COUNT:

@@ -76,6 +76,10 @@ def reconstruct_inputs(
     """Return a result for each tensor in the batch `inputs` whose held-out samples differ, the best first."""
     if not iteration_count or sample_count < MIN_SAMPLE_COUNT:
         return []
+    try:
+        model(select_rows(inputs, sample_count, [sample_count - 1, 1]))
+    except Exception:  # `load_batch` may return tensors without a row for each sample, such as packed ones.
+        return []
 
     def run_model(tensor: Tensor, rows: Tensor, replacement: Tensor) -> Tensor:
         """Run `rows` of `inputs`, with `replacement` for `tensor`. A layer may change its input in place."""
@@ -169,16 +173,14 @@ class _Experiment:
         shapes = [s[1:] for s in recorder.shapes if s.numel() == outputs.numel() and s[0] == len(outputs)]
         shapes = list(dict.fromkeys(reversed(shapes)))[:2]
         examples, activations = self._build_examples(outputs[0].numel())
-        decode = decoders.vote_for_tokens if self._kind == "tokens" else decoders.decode_linearly
-        # The variations of a table lack the correlations between its columns.
-        for count in (len(examples), *([len(self._training_rows)] if self._kind != "image" else [])):
-            for penalty in RIDGE_PENALTIES[1:2] if shapes else RIDGE_PENALTIES:
-                yield decode(activations[:count], examples[:count].reshape(count, -1), queries, penalty)
         if self._kind == "tokens":
-            views = (_list_token_views(rows, shapes, examples[0].numel()) for rows in (activations, queries))
-            for features, query_features in zip(*views, strict=True):
-                yield decoders.classify_tokens(features, examples.flatten(), query_features)
+            yield from _decode_tokens(examples.reshape(len(examples), -1), activations, queries, shapes)
             return
+        # The variations of a table lack the correlations between its columns.
+        for count in (len(examples), *([len(self._training_rows)] if self._kind == "values" else [])):
+            targets = examples[:count].reshape(count, -1)
+            for penalty in RIDGE_PENALTIES[1:2] if shapes else RIDGE_PENALTIES:
+                yield decoders.decode_linearly(activations[:count], targets, queries, penalty)
         if examples.ndim >= 3:
             step_count = NETWORK_STEPS_PER_ITERATION * iteration_count
             yield from self._decode_maps(examples, activations, queries, shapes, step_count)
@@ -257,6 +259,17 @@ def _list_map_views(rows: Tensor, shapes: list[torch.Size], height: int, width: 
             if 0 <= (prefix_length := maps.shape[2] - grid_height * grid_width) <= MAX_PREFIX_TOKENS:
                 views.append(maps[:, :, prefix_length:].unflatten(2, (grid_height, grid_width)))
     return [maps for maps in views if maps.shape[2] < 2 * height and maps.shape[3] < 2 * width]
+
+
+def _decode_tokens(
+    examples: Tensor, activations: Tensor, queries: Tensor, shapes: list[torch.Size]
+) -> Iterator[Tensor]:
+    """Classify each token by the activations at its position, and then by all activations of its sample."""
+    views = (_list_token_views(rows, shapes, examples.shape[1]) for rows in (activations, queries))
+    for features, query_features in zip(*views, strict=True):
+        yield decoders.classify_tokens(features, examples.flatten(), query_features)
+    if examples.shape[1] * activations.shape[1] ** 2 <= MAX_TOKEN_FEATURES**2:
+        yield torch.stack([decoders.classify_tokens(activations, ids, queries) for ids in examples.T], 1)
 
 
 def _list_token_views(rows: Tensor, shapes: list[torch.Size], token_count: int) -> list[Tensor]:
