@@ -1,5 +1,6 @@
 """A client's entry and a continuation give the rates of a longer run, or are refused as ambiguous."""
 
+import contextlib
 import itertools
 import random
 
@@ -279,6 +280,22 @@ def test_change_that_release_0_3_0_has_not_recorded_is_refused_until_repeated():
     fail_over(run)
     run.train_window(run.batches[:1])
     assert_refused_until_chosen(run, "repeat")
+
+
+@pytest.mark.parametrize("reduction", [1, 10])
+def test_unrecorded_change_is_found_at_the_end_of_a_long_cosine_schedule(reduction):
+    run = train_run("cosine", "none", 0)
+    engine, run.completed_steps = run.trainer._engine, 10_000
+    engine.initialize_state(run.pipeline, 10_000)
+    plan = messages.RunPlan(run.pipeline, 10_000, run.layout, 0.3, RateChange(0, 10_000, 1.0))
+    engine.restore_state(engine.encode_state(), plan)
+    engine.model.server.optimizer.param_groups[0]["lr"] /= reduction
+    for half in (engine.model.client, engine.model.server):
+        half.advance_scheduler(10_000)
+    run.state = engine.encode_state()
+    replace_recorded_changes(run, {})
+    with pytest.raises(TrainerFailedError, match="ambiguous") if reduction > 1 else contextlib.nullcontext():
+        assert_rates_of_a_longer_run(run, change_horizon(run, 12_000))
 
 
 def test_plateau_reductions_that_release_0_4_0_has_recorded_continue():

@@ -17,7 +17,7 @@ from gpsl.protocol.fixed_point import GradientFormat, encode_sum
 from gpsl.protocol.window_buffer import WindowBuffer, WindowShape, WindowSpan
 from gpsl.settings import PipelineSettings, RunSettings, TrainingSettings
 from gpsl.trainer.core import Trainer
-from gpsl.trainer.halves import _are_finite
+from gpsl.trainer.model_half import _are_finite
 from gpsl.transport.arena import Arena
 from tests.training.reference import (
     assert_weights_close,

@@ -15,7 +15,6 @@ from gpsl.schedule.limits import LARGE_CLIENT_REASON, MODIFIED_OPTIMIZER_OBSTACL
 from gpsl.schedule.staleness import MAX_ROUND_FACTOR
 from gpsl.settings import PipelineSettings, RateChange, TrainingSettings, WindowSchedule
 from gpsl.trainer.convergence_meter import ConvergenceMeter
-from gpsl.trainer.halves import ModelHalf
 from gpsl.trainer.integrated_update import (
     TRIAL_SETTINGS,
     IntegratedUpdate,
@@ -23,6 +22,7 @@ from gpsl.trainer.integrated_update import (
     choose_update_settings,
 )
 from gpsl.trainer.loss_curvature import LossCurvature
+from gpsl.trainer.model_half import ModelHalf
 from gpsl.trainer.optimizers import compute_adam_rate, is_plain_optimizer
 from gpsl.trainer.parameter_blocks import Gradients
 from gpsl.trainer.parameter_groups import list_optimized_tensors

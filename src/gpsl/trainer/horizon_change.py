@@ -13,6 +13,7 @@ import math
 from collections.abc import Iterator
 from typing import Any
 
+import torch
 from msgspec.structs import replace
 
 from gpsl.errors import TaskError
@@ -23,8 +24,10 @@ from gpsl.trainer.built_values import replace_built_values
 from gpsl.trainer.halves import SplitModel
 from gpsl.trainer.own_rate_changes import Change, Changes, decode_changes
 
-RATE_TOLERANCE = 1e-4
-"""It is relative, and covers the rounding of a float32 rate that each step derives from the previous one."""
+RATE_TOLERANCE = 1e-10
+"""It is relative. Near the end of a cosine schedule, a change hardly moves the rate away from `eta_min`."""
+TENSOR_RATE_TOLERANCE = 1e-4
+"""It covers the rounding of a float32 rate that each step derives from the previous one."""
 
 _Trees = dict[str, Any]
 _HalfChanges = dict[str, Changes]
@@ -70,7 +73,9 @@ def plan_schedulers(model: SplitModel, trees: _Trees, settings: RunSettings, pla
             trees[half.name]["deferred_steps"] = change.completed_steps - step
         return False
 
-    for key in _list_differences(replayed_rates, saved_rates):
+    groups = (group for half in halves if half.optimizer for group in half.optimizer.param_groups)
+    tolerance = TENSOR_RATE_TOLERANCE if any(torch.is_tensor(x.get("lr")) for x in groups) else RATE_TOLERANCE
+    for key in _list_differences(replayed_rates, saved_rates, tolerance):
         unrecorded_change = Change.from_rates(step, replayed_rates[key], saved_rates[key])
         changes[key[0]].setdefault(key[1], []).append(unrecorded_change)
     reductions = _remove_assignments(changes)
@@ -79,7 +84,7 @@ def plan_schedulers(model: SplitModel, trees: _Trees, settings: RunSettings, pla
         repeated, discarded = (
             _restore_rates(model, new_trees, plan, change, x) for x in (changes, reductions)
         )
-        if keys := _list_differences(repeated, discarded):
+        if keys := _list_differences(repeated, discarded, tolerance):
             half_name, rate_name = key = keys[0]
             raise TaskError(
                 f"the {half_name}-side rate {rate_name!r} is ambiguous after total_steps changed from "
@@ -136,9 +141,7 @@ def _remove_assignments(changes: _HalfChanges) -> _HalfChanges:
     }
 
 
-def _list_differences(first: _Rates, second: _Rates) -> list[tuple[str, str]]:
+def _list_differences(first: _Rates, second: _Rates, tolerance: float) -> list[tuple[str, str]]:
     return [
-        key
-        for key, rate in first.items()
-        if not math.isclose(rate, second.get(key, rate), rel_tol=RATE_TOLERANCE)
+        key for key, rate in first.items() if not math.isclose(rate, second.get(key, rate), rel_tol=tolerance)
     ]
