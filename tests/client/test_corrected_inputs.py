@@ -1,5 +1,8 @@
 """A client that corrects inputs above `max_input_ratio` continues its epoch."""
 
+import contextlib
+
+import msgspec
 import pytest
 
 from gpsl.client.sample_list import SampleListChangedError
@@ -43,3 +46,24 @@ def test_reordered_rows_with_row_numbers_as_ids_are_refused(tmp_path, prefix):
     [allocation] = build_allocations(worker.take_inventory(wire.InventoryRequest(1, 0, None, [])))
     with pytest.raises(SampleListChangedError):
         start_worker(tmp_path, load_dataset=lambda _: reordered).check_allocation(allocation)
+
+
+@pytest.mark.parametrize(
+    ("step", "value", "limit", "is_accepted"),
+    [(1, 1, 100, True), (-1, 150, 100, False), (-1, 150, None, False), (1, 150, None, True)],
+)
+def test_probed_inputs_above_the_limit_may_be_corrected_but_not_replaced(
+    tmp_path, step, value, limit, is_accepted
+):
+    def start_table_worker(step, value):
+        samples = [(50 * inputs, number) for inputs, number in NumberedSamples(range(100)[::step])]
+        for inputs, _ in samples:
+            inputs[:10] = value
+        return start_worker(tmp_path, load_dataset=lambda _: samples)
+
+    [allocation] = build_allocations(
+        start_table_worker(1, 150).take_inventory(wire.InventoryRequest(1, 0, None, []))
+    )
+    allocation = msgspec.structs.replace(allocation, max_input_magnitude=limit)
+    with contextlib.nullcontext() if is_accepted else pytest.raises(SampleListChangedError):
+        start_table_worker(step, value).check_allocation(allocation)

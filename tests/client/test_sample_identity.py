@@ -57,6 +57,7 @@ def open_epoch(worker, epoch, previous=None, tail_positions=(), head_count=0):
         head_count,
         inventory.excluded,
         inventory.content_probes,
+        probe_magnitude=inventory.probe_magnitude,
     )
 
 

@@ -2,14 +2,16 @@
 
 import random
 
+import msgspec
 import pytest
 import torch
-from torch.utils.data import ConcatDataset, Subset
+from torch.utils.data import ConcatDataset, Subset, default_collate
 
 from gpsl import ClientContext
 from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.sample_list import SampleListChangedError
-from gpsl.errors import TaskError
+from gpsl.errors import DataError, TaskError
+from gpsl.storage.records import iterate_records
 from tests.client.test_sample_identity import (
     Augmented,
     NumberedSamples,
@@ -83,6 +85,38 @@ def test_log_continues_after_an_interrupted_write(tmp_path, suffix):
     allocation, numbers = use_half_of_an_epoch(tmp_path)
     with pytest.raises(SampleListChangedError):
         request_rows(start_table_worker(tmp_path, numbers), allocation, range(50, 100))
+
+
+@pytest.mark.parametrize("kind", ["plain", "rare augmentation", "load_batch", "centered batch"])
+def test_sample_has_the_same_digest_in_a_large_chunk_as_alone(tmp_path, kind):
+    class Samples(NumberedSamples):
+        def __getitem__(self, index):
+            inputs, number = super().__getitem__(index)
+            return inputs + (kind == "rare augmentation" and random.random() < 0.1), number
+
+    class BatchSamples(Samples):
+        def load_batch(self, indices):
+            inputs, labels = default_collate([self[index] for index in indices])
+            return inputs - (kind == "centered batch") * inputs.mean(), labels
+
+    dataset = (BatchSamples if "batch" in kind else Samples)([*range(50)] * 2)
+    worker = start_worker(tmp_path, load_dataset=lambda _: dataset)
+    worker._engine.training = msgspec.structs.replace(worker._engine.training, client_chunk_size=50)
+    used = get_numbers(request_rows(worker, allocation := open_epoch(worker, 0), range(50)))
+    for position in range(50, ROW_COUNT):
+        used += get_numbers(request_rows(worker, allocation, [position]))
+    (path,) = tmp_path.glob("used-samples/*/*")
+    assert len({bytes(entry[-16:]) for entry in iterate_records(path.read_bytes())}) == len(set(used)) == 50
+
+
+def test_validation_load_that_separates_rows_from_their_ids_is_refused(tmp_path):
+    dataset = NumberedSamples(range(ROW_COUNT))
+    dataset.sample_ids = [f"{number}.png" for number in dataset.numbers]
+    worker = start_worker(
+        tmp_path, load_dataset=lambda _: dataset, load_validation_dataset=lambda _: dataset.numbers.reverse()
+    )
+    with pytest.raises(DataError, match="but not their ids"):
+        open_epoch(worker, 0)
 
 
 def test_only_the_logs_of_the_open_epochs_are_kept(tmp_path):

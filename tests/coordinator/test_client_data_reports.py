@@ -64,12 +64,6 @@ def build_allocations(*inventories):
     return InventoryRound.build_opening(inventory_round, len(inventories)).allocations
 
 
-def test_inputs_that_must_be_corrected_have_no_committed_probes():
-    inventories = (wire.Inventory(1, 9, bytes(32), (), None, (), b"p", magnitude) for magnitude in (1, 1000))
-    assert [allocation.content_probes for allocation in build_allocations(*inventories)] == [b"p", b""]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="corrected inputs would not match their probes")
 def test_large_inputs_that_an_operator_may_accept_keep_the_probes():
     inventory = wire.Inventory(1, 9, bytes(32), (), None, (), b"p", 1000, probe_magnitude=1000)
     assert build_allocations(inventory)[0].content_probes == b"p"

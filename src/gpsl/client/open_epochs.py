@@ -31,7 +31,7 @@ from gpsl.client.sample_list import (
     SampleListChangedError,
 )
 from gpsl.client.sample_loader import MIN_ROWS_FOR_OUTAGE, SampleLoader
-from gpsl.client.sample_search import compute_fingerprints, compute_signature
+from gpsl.client.sample_search import compute_fingerprints, compute_signature, has_other_samples
 from gpsl.client.split_listing import SplitListing
 from gpsl.client.split_store import SplitStore
 from gpsl.client.use_log import USE_LOGS_DIRECTORY_NAME, UseLog, delete_old_logs, get_log_name
@@ -140,6 +140,7 @@ class OpenEpochs:
         data.split_listings[data.current_list.digest] = self.splits.list_split(
             data.loader.dataset if data.current_list.ids is None else dataset
         )
+        self._check_ids(data)
         adjacent = {index: other for index, other in self.data_by_epoch.items() if abs(index - epoch) == 1}
         self.data_by_epoch = adjacent | {epoch: data}
         return data
@@ -207,8 +208,12 @@ class OpenEpochs:
         known_probes = data.content_probes if current_list is data.current_list else b""
         needs_magnitude = allocation.max_label_magnitude and not known_probes
         if needs_magnitude or allocation.content_probes not in (b"", known_probes):
-            content_probes, _, data.label_magnitude = probe_content(data.loader, samples)
-            if is_other_content(allocation.content_probes, content_probes):
+            content_probes, magnitude, data.label_magnitude = probe_content(data.loader, samples)
+            # Inputs above the limit must be corrected, and may then no longer match their probes.
+            is_corrected = (
+                magnitude <= (allocation.max_input_magnitude or -1) < (allocation.probe_magnitude or 0)
+            )
+            if is_other_content(allocation.content_probes, content_probes) and not is_corrected:
                 raise SampleListChangedError("the samples are not those that were committed for this epoch")
         samples.save_as(allocation.digest, self.lists_directory)
         return samples
@@ -225,13 +230,23 @@ class OpenEpochs:
 
     def _has_changed(self, data: EpochData) -> bool:
         """Return whether `load_validation_dataset` or another simulated client has changed `data`."""
-        with _convert_load_errors():
-            if data.current_list.ids and not data.current_list.has_order(
-                self.source.get_sample_ids(data.dataset)
-            ):
-                return True
         current = compute_fingerprints(data.loader, list(data.initial_fingerprints))
-        return not current.items() <= data.initial_fingerprints.items()
+        return self._has_new_ids(data) or not current.items() <= data.initial_fingerprints.items()
+
+    def _has_new_ids(self, data: EpochData) -> bool:
+        samples = data.current_list
+        with _convert_load_errors():
+            return bool(samples.ids) and not samples.has_order(self.source.get_sample_ids(data.dataset))
+
+    def _check_ids(self, data: EpochData) -> None:
+        """Refuse ids that `load_validation_dataset` has separated from their rows."""
+        if data.current_list.ids:
+            current = compute_fingerprints(data.loader, list(data.initial_fingerprints))
+            if has_other_samples(data.initial_fingerprints, current) and not self._has_new_ids(data):
+                raise DataError(
+                    "load_validation_dataset reordered the training samples in place, but not their ids; "
+                    "shuffle a copy"
+                )
 
     def _apply_allocation(self, data: EpochData, allocation: Allocation) -> None:
         samples = self.resolve_list(data, data.current_list, allocation)

@@ -30,7 +30,8 @@ logger = logging.getLogger(__name__)
 FURTHER_PAIR_COUNT = 4
 """Whether a model mixes two samples may depend on them, as on their lengths."""
 INITIAL_CHECK_BUDGET_S = 0.25
-CHECK_BUDGET_PER_ROW_S = 0.001
+CHECK_BUDGET_PER_CHUNK_S = 0.001
+CHECK_BUDGET_PER_ROW_S = 0.0001
 CHECK_BUDGET_FRACTION = 0.05
 """Of the loading time. The sum of these budgets limits the comparisons of `load_checked_rows`."""
 PROBE_ROW_COUNT = 32
@@ -94,7 +95,7 @@ class SampleLoader(RowReader):
         if not self._stores_samples:
             return self.load_rows(rows, *keys)
         self.raise_if_modified()
-        self._check_budget_s += CHECK_BUDGET_PER_ROW_S * len(rows)
+        self._check_budget_s += CHECK_BUDGET_PER_CHUNK_S + CHECK_BUDGET_PER_ROW_S * len(rows)
         row_duration_s = self._check_duration_s / max(self._checked_row_count, 1) or CHECK_BUDGET_PER_ROW_S
         row_count = max(int((self._check_budget_s - self._check_duration_s) / row_duration_s), 0)
         with self._forbid_modification(rows[:row_count]) if row_count else contextlib.nullcontext():

@@ -4,6 +4,7 @@ A fingerprint hashes a sample's input and label, loaded from a fixed random stat
 """
 
 import hashlib
+import itertools
 import math
 import random
 import time
@@ -46,6 +47,37 @@ def compute_fingerprints(
     With `reports_load`, `reader.on_load` receives the durations.
     """
     return dict(_iterate_fingerprints(reader, rows, timeout_s, reports_load))
+
+
+def compute_batch_fingerprints(reader: RowReader, rows: list[int]) -> dict[int, bytes] | None:
+    """Like `compute_fingerprints`, with one load. Return None if that may give other values, or fails."""
+    sampled_rows = draw_rows(range(len(rows)), 3 if hasattr(reader.dataset, "load_batch") else 1)
+    expected = compute_fingerprints(reader, [rows[offset] for offset in sampled_rows], reports_load=False)
+    states = reader.encode_random_states()
+    try:
+        with reader.prefetch_rows(rows):
+            inputs, labels = map(hash_tensor_rows, reader.load_rows(np.array(rows), "fingerprint"))
+    except Exception:  # A sample is unreadable, or the inputs are not one tensor.
+        return None
+    fingerprints = {
+        row: inputs[start : start + HASH_BYTES] + labels[start : start + HASH_BYTES]
+        for row, start in zip(rows, itertools.count(0, HASH_BYTES))
+    }
+    is_valid = states == reader.encode_random_states() and expected.items() <= fingerprints.items()
+    return fingerprints if is_valid else None
+
+
+def list_changed_inputs(former: Mapping[int, bytes], current: Mapping[int, bytes]) -> list[int]:
+    """Return the keys of the `current` fingerprints whose input differs from the `former` one."""
+    return [key for key in current if former[key][:HASH_BYTES] != current[key][:HASH_BYTES]]
+
+
+def has_other_samples(former: Mapping[int, bytes], current: Mapping[int, bytes]) -> bool:
+    """Return whether most inputs have changed, and a label too, which a normalization would keep."""
+    keys = list_changed_inputs(former, current)
+    return 2 * len(keys) > len(current) and any(
+        former[k][HASH_BYTES:] != current[k][HASH_BYTES:] for k in keys
+    )
 
 
 def compute_input_digests(

@@ -20,7 +20,13 @@ import numpy as np
 
 from gpsl.client.sample_list import SampleList, SampleListChangedError
 from gpsl.client.sample_loader import SampleLoader
-from gpsl.client.sample_search import HASH_BYTES, compute_fingerprints, draw_rows
+from gpsl.client.sample_search import (
+    HASH_BYTES,
+    compute_batch_fingerprints,
+    compute_fingerprints,
+    draw_rows,
+    list_changed_inputs,
+)
 from gpsl.errors import DataError
 from gpsl.ledger.commands import Allocation
 from gpsl.storage.files import LocalFileSystem, create_directory
@@ -31,6 +37,7 @@ logger = logging.getLogger(__name__)
 USE_LOGS_DIRECTORY_NAME = "used-samples"
 USE_LOG_FORMAT_VERSION = 1
 COMPARED_SAMPLE_COUNT = 16
+MIN_BATCH_ROWS = 12
 _ENTRY = struct.Struct(f"<BI{2 * HASH_BYTES}s")
 """The format version, an index in the sample list, and its fingerprint."""
 _RECORD_BYTES = RECORD_HEADER.size + _ENTRY.size
@@ -67,6 +74,7 @@ class UseLog:
         self._indices_by_input: dict[bytes, list[int]] = {}
         """Those to load again when the input recurs. Each is loaded once, so duplicates take linear time."""
         self._refused_indices: Sequence[int] = ()
+        self._is_batchable = True
 
     @property
     def is_empty(self) -> bool:
@@ -84,10 +92,10 @@ class UseLog:
             self._indices_by_input.setdefault(fingerprint[:HASH_BYTES], []).append(index)
         indices = list(logged)
         selection = [indices[offset] for offset in draw_rows(range(len(indices)), COMPARED_SAMPLE_COUNT)]
-        current = _compute_fingerprints(loader, samples, selection, reports_load=True)
-        if 2 * len(_list_changed_inputs(logged, current)) > len(current):
-            current = _compute_fingerprints(loader, samples, indices, reports_load=True)
-            changed = _list_changed_inputs(logged, current)
+        current = self._compute_fingerprints(loader, samples, selection, reports_load=True)
+        if 2 * len(list_changed_inputs(logged, current)) > len(current):
+            current = self._compute_fingerprints(loader, samples, indices, reports_load=True)
+            changed = list_changed_inputs(logged, current)
             if any(logged[index][HASH_BYTES:] != current[index][HASH_BYTES:] for index in changed):
                 raise SamplesMovedError
             self._add_fingerprints(loader, samples, current)
@@ -98,7 +106,7 @@ class UseLog:
     def add_samples(self, loader: SampleLoader, samples: SampleList, indices: Sequence[int]) -> None:
         """Log the readable ones of `indices`. Raise `SamplesMovedError` if one has had another index."""
         try:
-            self._add_fingerprints(loader, samples, _compute_fingerprints(loader, samples, indices))
+            self._add_fingerprints(loader, samples, self._compute_fingerprints(loader, samples, indices))
         except SamplesMovedError:
             self._refused_indices = indices
             raise
@@ -127,7 +135,7 @@ class UseLog:
         inputs = {fingerprint[:HASH_BYTES] for fingerprint in added.values()}
         earlier = {(index, digest) for digest in inputs for index in self._indices_by_input.get(digest, ())}
         other_indices = sorted({index for index, _ in earlier}.difference(added))
-        current = added | _compute_fingerprints(loader, samples, other_indices)
+        current = added | self._compute_fingerprints(loader, samples, other_indices)
         if any(current.get(index, b"")[:HASH_BYTES] != digest for index, digest in earlier):
             if loader.has_outage():
                 raise DataError("no sample of its dataset is readable")
@@ -137,6 +145,21 @@ class UseLog:
             self._indices_by_input[fingerprint[:HASH_BYTES]].append(index)
             if (index, fingerprint[:HASH_BYTES]) not in earlier:
                 self._entries += _ENTRY.pack(USE_LOG_FORMAT_VERSION, index, fingerprint)
+
+    def _compute_fingerprints(
+        self, loader: SampleLoader, samples: SampleList, indices: Sequence[int], reports_load: bool = False
+    ) -> dict[int, bytes]:
+        """Return them by index. An unreadable row is tried twice, in case its error is transient."""
+        rows = samples.get_rows(np.array(indices, np.int64)).tolist()
+        by_row: dict[int, bytes] = {}
+        if self._is_batchable and len(rows) >= MIN_BATCH_ROWS and not reports_load:
+            for start in range(0, len(rows), size := max(loader.chunk_size, MIN_BATCH_ROWS)):
+                by_row |= compute_batch_fingerprints(loader, rows[start : start + size]) or {}
+            self._is_batchable = len(by_row) == len(rows)
+        for _ in range(2):
+            if missing_rows := [row for row in rows if row not in by_row]:
+                by_row |= compute_fingerprints(loader, missing_rows, reports_load=reports_load)
+        return {index: by_row[row] for index, row in zip(indices, rows, strict=True) if row in by_row}
 
 
 def _read_entries(path: Path) -> bytearray:
@@ -151,20 +174,3 @@ def _read_entries(path: Path) -> bytearray:
             "%s has %d damaged records; a reordering may repeat their samples", path, damaged_count
         )
     return entries
-
-
-def _list_changed_inputs(logged: dict[int, bytes], current: dict[int, bytes]) -> list[int]:
-    return [index for index in current if logged[index][:HASH_BYTES] != current[index][:HASH_BYTES]]
-
-
-def _compute_fingerprints(
-    loader: SampleLoader, samples: SampleList, indices: Sequence[int], reports_load: bool = False
-) -> dict[int, bytes]:
-    """Return the fingerprints by index. An unreadable row is tried twice, in case its error is transient."""
-    if not indices:
-        return {}
-    rows = samples.get_rows(np.array(indices)).tolist()
-    by_row = compute_fingerprints(loader, rows, reports_load=reports_load)
-    if failed_rows := [row for row in rows if row not in by_row]:
-        by_row |= compute_fingerprints(loader, failed_rows, reports_load=reports_load)
-    return {index: by_row[row] for index, row in zip(indices, rows, strict=True) if row in by_row}

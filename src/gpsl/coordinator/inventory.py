@@ -176,16 +176,14 @@ def build_allocation(
 ) -> Allocation:
     if client in run.accepted_input_clients:
         input_limit = label_limit = None
-    # The client must correct such inputs, and the corrected ones would not match their probes.
     magnitude = inventory.input_magnitude if inventory.probe_magnitude is None else inventory.probe_magnitude
-    is_outlier = input_limit and magnitude > input_limit
     return Allocation(
         epoch,
         inventory.sample_count,
         inventory.digest,
         head_count,
         inventory.excluded,
-        b"" if is_outlier else inventory.content_probes,
+        inventory.content_probes,
         input_limit,
         label_limit,
         is_reordered=inventory.is_reordered,
