@@ -92,14 +92,15 @@ def test_stalls_are_those_of_the_simulation():
     ("cluster", "window_count", "expected_s"),
     [
         ({"deferral_timeout_s": 45}, 4, 45),
-        ({"deferral_timeout_s": 45}, 6, 300),
-        ({}, 4, 300),
-        ({"deferral_timeout_s": 1000}, 4, 300),
+        ({"deferral_timeout_s": 45}, 6, 320),
+        ({}, 4, 320),
+        ({"deferral_timeout_s": 1000}, 4, 320),
         ({"max_drop_fraction": 0.01}, 4, None),
     ],
     ids=["deferral", "beyond_5_percent", "default", "no_deferral", "drop_guard"],
 )
 def test_outage_costs_the_timeout_that_applies_to_it(cluster, window_count, expected_s):
+    """A departure takes `departure_timeout_s` and two heartbeat intervals."""
     outage = {"clients": [1], "fraction": 0.999, "median_ms": 1e9, "max_ms": 1e9}
     workload = build_workload([98_000, 2000], stalls=[outage])
     workload = msgspec.structs.replace(workload, cluster=ClusterSettings(**cluster))
@@ -126,7 +127,7 @@ def test_training_waits_until_the_absent_clients_fit_the_drop_guard(seed):
     if absent_count > allowed_count:
         assert actual.train_s >= actual.drop_guard_s > 10_000
     else:
-        assert (actual.train_s, actual.drop_guard_s) == (pytest.approx(300.05), 0)
+        assert (actual.train_s, actual.drop_guard_s) == (pytest.approx(320.025), 0)
 
 
 @pytest.mark.parametrize("plan", [WindowPlan(1, 0), WindowPlan(2, 2), WindowPlan(1, 3, trains_client=False)])

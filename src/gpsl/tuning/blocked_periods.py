@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from gpsl.coordinator.drop_guard import exceeds_drop_fraction
 from gpsl.coordinator.membership import SUSPECT_FRACTION
+from gpsl.coordinator.timeouts import get_departure_limit_s
 from gpsl.simulation.population import build_population
 from gpsl.simulation.stalls import LinkProfile, build_link_profiles
 from gpsl.simulation.workload import Workload
@@ -19,6 +20,7 @@ class BlockedPeriods:
 
     def __init__(self, workload: Workload) -> None:
         self._fraction = workload.cluster.max_drop_fraction
+        self._departure_limit_s = get_departure_limit_s(workload.cluster.departure_timeout_s)
         self._suspect_s = SUSPECT_FRACTION * workload.cluster.silence_timeout_s
         population = build_population(workload.population, workload.training.seed)
         is_short = [table.max_ms / 1000 <= self._suspect_s for table in workload.stalls]
@@ -29,12 +31,21 @@ class BlockedPeriods:
         self._absent_count = self._absent_samples = 0
         self._boundaries_s: list[float] = []
         """The start and the end of each period, alternating."""
+        self._start_times_s: dict[float, float] = {}
+        """Of the stalls that count as an absence, by their end."""
 
-    def find_period_end(self, time_s: float, limit_s: float) -> float | None:
-        """Return the end of the period that contains `time_s`, if there is one, but at most `limit_s`."""
-        self._process_events(limit_s)
-        index = bisect.bisect(self._boundaries_s, time_s)
-        return min([limit_s, *self._boundaries_s[index : index + 1]]) if index % 2 else None
+    def find_removal_time(self, awaited_s: float, deferral_timeout_s: float, resume_s: float) -> float:
+        """Return when a client is deferred or departs, or else `resume_s`, the end of its stall.
+
+        A deferral's timer starts at `awaited_s`, and a departure's with the stall.
+        """
+        self._process_events(resume_s)
+        start_s = self._start_times_s.get(resume_s, resume_s)
+        time_s = min(awaited_s + deferral_timeout_s, start_s + self._departure_limit_s)
+        while time_s < resume_s and (index := bisect.bisect(self._boundaries_s, time_s)) % 2:
+            period_end_s = self._boundaries_s[index] if index < len(self._boundaries_s) else math.inf
+            time_s = period_end_s + min(deferral_timeout_s, self._departure_limit_s)  # The timers restart.
+        return min(time_s, resume_s)
 
     def compute_total_s(self, end_s: float) -> float:
         """Return the duration of all periods before `end_s`."""
@@ -54,6 +65,7 @@ class BlockedPeriods:
             if change <= 0:
                 start_s, resume_s = find_stall(self._links[client], time_s)
                 if is_absence := start_s + self._suspect_s < resume_s:
+                    self._start_times_s[resume_s] = start_s
                     heapq.heappush(self._events, (start_s + self._suspect_s, client, 1))
                 heapq.heappush(self._events, (resume_s, client, -is_absence))
 

@@ -5,6 +5,7 @@ After a deferral or a departure, other clients serve the slots. The model gives 
 
 import bisect
 import heapq
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -52,23 +53,14 @@ class Outages:
         stall = self._stalls.get(client)
         if stall is None or stall.resume_s != resume_s:
             stall = self._stalls[client] = _Stall(resume_s, time_s, self._first_row)
-        timeout_s = _get_timeout_s(
+        timeout_s = _get_deferral_timeout_s(
             self._workload, share, self._end_row - stall.first_row, self._scaled_end_row
         )
-        end_s = max(time_s, self.find_removal_time(stall.awaited_s, timeout_s, resume_s))
+        end_s = max(time_s, self.blocked_periods.find_removal_time(stall.awaited_s, timeout_s, resume_s))
         if end_s < resume_s and stall not in self._expired_stalls:
             self._expired_stalls.add(stall)
             bisect.insort(self._removal_times_s, end_s)
         return end_s
-
-    def find_removal_time(self, awaited_s: float, timeout_s: float, resume_s: float) -> float:
-        """Return when a client is deferred or departs, or else `resume_s`, the end of its stall."""
-        while awaited_s + timeout_s < resume_s:
-            period_end_s = self.blocked_periods.find_period_end(awaited_s + timeout_s, resume_s)
-            if period_end_s is None:
-                return awaited_s + timeout_s
-            awaited_s = period_end_s  # The leader then restarts the timers.
-        return resume_s
 
     def count_removals(self, time_s: float) -> int:
         """Return the number of deferrals and departures up to and including `time_s`."""
@@ -86,7 +78,7 @@ def estimate_outages(
     if not train_s:
         return 0.0, 0.0
     population = build_population(workload.population, workload.training.seed)
-    shares, outages = population.sample_counts / workload.population.pool_size, Outages(workload)
+    shares, periods = population.sample_counts / workload.population.pool_size, BlockedPeriods(workload)
     links, rng = build_link_profiles(workload, population), np.random.default_rng(workload.training.seed)
     phase_count = 2 * len(windows)
     phase_s = train_s / phase_count
@@ -114,18 +106,18 @@ def estimate_outages(
         while requests and requests[0][0] == phase < phase_count:  # One phase's timeouts run concurrently.
             _, resume_s, client = heapq.heappop(requests)
             row_count = (windows[phase // 2].delay_windows + 1) * window_rows
-            timeout_s = _get_timeout_s(workload, shares[client], row_count, phase // 2 * window_rows)
-            end_s = max(end_s, outages.find_removal_time(time_s, timeout_s, resume_s))
+            timeout_s = _get_deferral_timeout_s(workload, shares[client], row_count, phase // 2 * window_rows)
+            end_s = max(end_s, periods.find_removal_time(time_s, timeout_s, resume_s))
         waited_s += end_s - time_s
-    blocked_s = outages.blocked_periods.compute_total_s(phase * phase_s + waited_s)
+    blocked_s = periods.compute_total_s(phase * phase_s + waited_s)
     return waited_s * phase_count / phase, blocked_s * phase_count / phase
 
 
-def _get_timeout_s(workload: Workload, share: float, row_count: float, end_row: float) -> float:
+def _get_deferral_timeout_s(workload: Workload, share: float, row_count: float, end_row: float) -> float:
     """Return the wait before the `row_count` rows up to `end_row` may lack a client with `share`."""
     cluster, pool_size = workload.cluster, workload.length.pool_size
     remaining_rows = -end_row % pool_size
     max_fraction = min(MAX_TOTAL_FRACTION, MAX_RETURN_FRACTION / share)
     if row_count > min(MAX_DEFERRAL_FRACTION * pool_size, max_fraction * remaining_rows):
-        return cluster.departure_timeout_s
-    return cluster.silence_timeout_s
+        return math.inf
+    return cluster.deferral_timeout_s or math.inf
