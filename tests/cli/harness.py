@@ -37,6 +37,7 @@ def run_gpsl(*arguments, exit_code=0):
         mock.patch.object(sys, "argv", ["gpsl", *map(str, arguments)]),
         mock.patch.object(signal, "signal"),
         mock.patch("gpsl.cli.main.isolate_loggers"),  # `caplog` listens at the root logger.
+        mock.patch("gpsl.logs.configure_logging"),
         contextlib.redirect_stdout(streams[0]),
         contextlib.redirect_stderr(streams[1]),
     ):

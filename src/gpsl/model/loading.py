@@ -83,7 +83,7 @@ def load_task(settings: RunSettings) -> Task:
 
 @functools.cache
 def _find_module_generators(task_class: type[Task]) -> PrivateGenerators:
-    """These outlive a run. Each run finds them as the first one in this process did."""
+    """Instances of the Task share these. Each one finds them as the first one in this process did."""
     return PrivateGenerators(task_class)
 
 
