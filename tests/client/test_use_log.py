@@ -7,9 +7,10 @@ import pytest
 import torch
 from torch.utils.data import ConcatDataset, Subset, default_collate
 
-from gpsl import ClientContext
+from gpsl import ClientContext, split_dataset
 from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.sample_list import SampleListChangedError
+from gpsl.client.worker import ClientWorker
 from gpsl.errors import DataError, TaskError
 from gpsl.storage.records import iterate_records
 from tests.client.test_sample_identity import (
@@ -117,6 +118,28 @@ def test_validation_load_that_separates_rows_from_their_ids_is_refused(tmp_path)
     )
     with pytest.raises(DataError, match="but not their ids"):
         open_epoch(worker, 0)
+
+
+def test_evaluation_fails_if_an_inventory_shuffles_its_rows(tmp_path):
+    base = NumberedSamples(range(ROW_COUNT), has_ids=True)
+
+    def load_dataset(_):
+        random.shuffle(base.numbers)
+        return split_dataset(base, 0.2)[0]
+
+    def run_interrupted_validation(request):
+        next(job := ClientWorker.run_validation(worker, request))
+        open_epoch(worker, 1, allocation, [0])
+        return job
+
+    worker = start_worker(
+        tmp_path, 2, load_dataset=load_dataset, load_validation_dataset=lambda _: split_dataset(base, 0.2)[1]
+    )
+    allocation = open_epoch(worker, 0)
+    assert get_numbers(run_validation(worker))
+    worker.run_validation = run_interrupted_validation
+    with pytest.raises(DataError, match="reordered the validation samples"):
+        run_validation(worker)
 
 
 def test_only_the_logs_of_the_open_epochs_are_kept(tmp_path):

@@ -43,6 +43,11 @@ class DatasetSource:
         return getattr(method, "__func__", method) is not Task.load_validation_dataset
 
     @property
+    def has_stored_split(self) -> bool:
+        """Whether `load_dataset` stores a random split. Only the load of an epoch above 0 detects that."""
+        return self.is_split_random and not self._is_validation_random
+
+    @property
     def has_shared_task(self) -> bool:
         """Whether other simulated clients call the same instance of the Task."""
         return len(self.engine.client_indices) > 1

@@ -100,7 +100,7 @@ class _PassChecksums:
 
 class ClientEngine:
     def __init__(self, settings: RunSettings, device: torch.device, cache: PassCache | None = None) -> None:
-        self._settings = settings
+        self.settings = settings
         self.training = settings.training
         self.departure_timeout_s = settings.cluster.departure_timeout_s
         self.has_independent_seeds = settings.has_independent_seeds
@@ -198,7 +198,7 @@ class ClientEngine:
         check_auxiliary_losses(self._model, self.task, run_pass, inputs)
         check_backward_independence(run_pass, self._parameters, inputs, other_inputs)
         if list_model_parts(self._model):
-            check_split_model(self._settings, other_inputs)
+            check_split_model(self.settings, other_inputs)
         self.is_model_checked = True
         if self.device.type == "cpu" and self._parameters:  # An accelerator has less memory and more speed.
             self._probe_graph(inputs, other_inputs)

@@ -7,6 +7,7 @@ import numpy as np
 from gpsl.client.boundary_samples import BorrowedSamples, complete_tail_rows
 from gpsl.client.chunks import preload_tail, split_positions
 from gpsl.client.content_probes import probe_content, probe_recurring_magnitude
+from gpsl.client.former_runs import check_former_split
 from gpsl.client.open_epochs import EpochData, OpenEpochs
 from gpsl.client.row_reader import RowReader
 from gpsl.client.sample_list import (
@@ -50,6 +51,8 @@ class InventoryTaker:
         # A slow load can outlast its connection, and the request is then repeated.
         is_repeated = request.request_id == self._request_id and request.epoch in epochs.data_by_epoch
         data = epochs.data_by_epoch[request.epoch] if is_repeated else epochs.load_epoch(request.epoch)
+        if previous_allocation and (previous_allocation.epoch < data.epoch or previous_allocation.head_count):
+            check_former_split(self._source, previous_allocation)
         previous_count = previous_allocation.sample_count if previous_allocation else 0
         # The epoch after the last one only lends samples to the last step, so it may be empty.
         is_empty = not epochs.select_epoch(data).loader.row_count and request.epoch < training.epochs

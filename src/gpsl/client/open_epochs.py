@@ -23,6 +23,7 @@ from torch.utils.data import Dataset
 from gpsl.client.content_probes import is_other_content, probe_content
 from gpsl.client.dataset_layers import copy_wrappers, has_row_numbers_as_ids
 from gpsl.client.dataset_source import DatasetSource
+from gpsl.client.former_runs import check_former_call_order, check_former_split
 from gpsl.client.pass_cache import ChunkKey
 from gpsl.client.sample_list import (
     MISSING_ROW,
@@ -128,6 +129,8 @@ class OpenEpochs:
 
     def load_epoch(self, epoch: int) -> EpochData:
         """Load `epoch`, which is not necessarily selected afterwards."""
+        if not self.data_by_epoch:
+            check_former_call_order(self.source)
         started_at = time.monotonic()
         with _convert_load_errors():
             dataset = self.splits.load_training_dataset(epoch)
@@ -249,6 +252,7 @@ class OpenEpochs:
                 )
 
     def _apply_allocation(self, data: EpochData, allocation: Allocation) -> None:
+        check_former_split(self.source, allocation)
         samples = self.resolve_list(data, data.current_list, allocation)
         use_log = self._open_use_log(allocation) if data.needs_use_log else None
         order = data.order if data.allocation == allocation else self.build_order(allocation)

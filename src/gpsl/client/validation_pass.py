@@ -14,9 +14,11 @@ from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.inputs import check_finite
 from gpsl.client.sample_keys import describe_row
 from gpsl.client.sample_loader import SampleLoader
+from gpsl.client.sample_search import compute_fingerprints, compute_signature, has_other_samples
 from gpsl.client.split_store import SplitStore
 from gpsl.client.validation_filter import ValidationFilter
 from gpsl.data.pixel_digests import PixelCollector
+from gpsl.errors import DataError
 from gpsl.model.loading import convert_task_errors
 from gpsl.model.tensors import encode_tensor
 from gpsl.protocol import client_messages as wire
@@ -29,6 +31,9 @@ class ValidationPass:
     def __init__(self, source: DatasetSource, splits: SplitStore) -> None:
         self._source, self._engine, self._splits = source, source.engine, splits
         self._filter: ValidationFilter | None = None
+        self._fingerprints: dict[int, bytes] = {}
+        self._ids: list[str] = []
+        self._load_count = 0
 
     def check_dataset(self) -> None:
         """Raise if it does not load. A loaded one is kept, so a repeated offer repeats no slow load."""
@@ -50,6 +55,7 @@ class ValidationPass:
             row_filter = self._filter
             with loader.prefetch_rows(row_filter.predict_rows(rows)):
                 for start in range(0, len(rows), loader.chunk_size):
+                    self._check_order(loader)
                     chunk_rows = rows[start : start + loader.chunk_size]
                     if batch := _load_untrained_rows(loader, row_filter, chunk_rows, skipped_rows):
                         with convert_task_errors("the client model's validation pass"):
@@ -86,7 +92,26 @@ class ValidationPass:
             return None
         with convert_task_errors("load_validation_dataset"):
             dataset = self._source.load_validation_dataset()
-            return None if dataset is None else SampleLoader(dataset, self._engine)
+            if dataset is None:
+                return None
+            loader = SampleLoader(dataset, self._engine)
+        self._fingerprints, self._ids = compute_signature(loader).fingerprints, self._list_ids(loader)
+        self._load_count = self._engine.load_count
+        return loader
+
+    def _check_order(self, loader: SampleLoader) -> None:
+        """Raise if a `load_dataset` call during the evaluation has put other samples into its rows."""
+        if self._load_count != self._engine.load_count:
+            current = compute_fingerprints(loader, list(self._fingerprints))
+            if has_other_samples(self._fingerprints, current) or self._list_ids(loader) != self._ids:
+                raise DataError("load_dataset reordered the validation samples in place; shuffle a copy")
+            self._load_count = self._engine.load_count
+
+    def _list_ids(self, loader: SampleLoader) -> list[str]:
+        with contextlib.suppress(Exception):  # The method need only support the training dataset.
+            if (ids := self._source.get_sample_ids(loader.dataset)) is not None:
+                return list(map(str, ids))
+        return []
 
 
 def _load_untrained_rows(
