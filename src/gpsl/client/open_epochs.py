@@ -143,6 +143,7 @@ class OpenEpochs:
         data.split_listings[data.current_list.digest] = self.splits.list_split(
             data.loader.dataset if data.current_list.ids is None else dataset
         )
+        self.source.engine.server_values.check_violation()  # The listing ignores errors of validation.
         self._check_ids(data)
         adjacent = {index: other for index, other in self.data_by_epoch.items() if abs(index - epoch) == 1}
         self.data_by_epoch = adjacent | {epoch: data}

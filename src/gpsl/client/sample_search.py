@@ -80,11 +80,9 @@ def has_other_samples(former: Mapping[int, bytes], current: Mapping[int, bytes])
     )
 
 
-def compute_input_digests(
-    reader: RowReader, rows: Sequence[int], timeout_s: float = math.inf
-) -> dict[int, bytes]:
+def compute_input_digests(reader: RowReader, rows: Sequence[int]) -> dict[int, bytes]:
     """Like `compute_fingerprints`, but without the labels, which a client may correct."""
-    return {row: value[:HASH_BYTES] for row, value in _iterate_fingerprints(reader, rows, timeout_s)}
+    return {row: value[:HASH_BYTES] for row, value in compute_fingerprints(reader, rows).items()}
 
 
 def draw_rows(rows: range, max_count: int) -> list[int]:
@@ -93,10 +91,7 @@ def draw_rows(rows: range, max_count: int) -> list[int]:
 
 
 def find_samples(
-    fingerprints: Mapping[int, bytes],
-    reader: RowReader,
-    other_rows: Iterable[int] = (),
-    timeout_s: float = math.inf,
+    fingerprints: Mapping[int, bytes], reader: RowReader, other_rows: Iterable[int]
 ) -> dict[int, int]:
     """Map the former row of each sample that is found to its row in `reader`.
 
@@ -112,7 +107,7 @@ def find_samples(
             missing_rows.setdefault(fingerprint[compared], []).append(row)
     if missing_rows:
         rows = [row for row in dict.fromkeys([*current, *other_rows]) if row not in found_rows]
-        for row, fingerprint in _iterate_fingerprints(reader, rows, timeout_s):
+        for row, fingerprint in _iterate_fingerprints(reader, rows, math.inf):
             if former_rows := missing_rows.get(fingerprint[compared]):
                 found_rows[former_rows.pop()] = row
                 if len(found_rows) == len(fingerprints):
