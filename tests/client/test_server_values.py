@@ -209,7 +209,7 @@ def test_refusal_names_the_expression(tmp_path, change, read, expression):
         ("random.Random(0)", "self.mean.random()", "self.mean.random()"),
         ("logging.getLogger('task')", "self.mean.info('loaded')", "self.mean.info('step')"),
         ("[]", "self.mean.append('loaded')", "self.mean.append('step')"),
-        ("None", "self.data = torch.ones(4)", "labels.data"),
+        ("None", "self.data = torch.ones(4)", "self.step_count += 1; labels.data"),
         ("dict()", "self.mean['sample_count'] = 4", "self.mean['loss'] = 0"),
         ("None", "self.classes = self.config.get('classes', 2)", "self.config['classes']"),
     ],

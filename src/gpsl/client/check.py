@@ -47,7 +47,7 @@ class DatasetScan:
     @classmethod
     def from_dataset(cls, dataset: Dataset[Any], engine: ClientEngine) -> "DatasetScan":
         loader = SampleLoader(dataset, engine)
-        with convert_task_errors("get_sample_ids"):
+        with convert_task_errors("get_sample_ids"), engine.server_values.forbid_changes("get_sample_ids"):
             sample_ids = engine.task.get_sample_ids(dataset)
             SampleList.from_dataset(loader.row_count, sample_ids)  # Refuses missing and repeated ids.
         return cls(loader, None if sample_ids is None else list(map(str, sample_ids)))

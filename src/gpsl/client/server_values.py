@@ -17,6 +17,8 @@ _DATASET_METHODS = ("load_dataset", "load_validation_dataset", "get_sample_ids")
 _SERVER_METHODS = [
     name for name, value in vars(Task).items() if callable(value) and name not in _DATASET_METHODS
 ]
+_violations: dict[type, str] = {}
+"""By Task class. A later call may assign the same value again, so a violation lasts as long as the process."""
 
 
 class ServerValueGuard:
@@ -27,13 +29,14 @@ class ServerValueGuard:
             *(cls.__module__ for cls in type(task).__mro__ if cls not in Task.__mro__),
         }
         self._prepared_methods: set[str] = set()
-        self._violation = ""
-        """A repeated call may assign the same value again, so the first violation stays in effect."""
 
     @contextlib.contextmanager
     def forbid_changes(self, method_name: str) -> Iterator[None]:
         """Raise `TaskRuleError` if the block, which calls the dataset method `method_name`, changes one."""
         self.check_violation()
+        if getattr(getattr(self._task, method_name), "__func__", None) is getattr(Task, method_name):
+            yield
+            return
         if method_name not in self._prepared_methods:
             self._prepared_methods.add(method_name)
             self._fill_shared_caches(method_name)
@@ -42,7 +45,7 @@ class ServerValueGuard:
             yield
         finally:
             if expressions := self._take_snapshot().list_changes(earlier):
-                self._violation = (
+                _violations[type(self._task)] = (
                     f"{method_name} changed {', '.join(expressions)}, which the Task's builders, loss or "
                     f"metrics read. The replicas never call {method_name}, so they would train without that "
                     "change; set the value in __init__, for example from the [task] table"
@@ -50,8 +53,8 @@ class ServerValueGuard:
             self.check_violation()
 
     def check_violation(self) -> None:
-        if self._violation:
-            raise TaskRuleError(self._violation)
+        if violation := _violations.get(type(self._task)):
+            raise TaskRuleError(violation)
 
     def _take_snapshot(self) -> ValueSnapshot:
         return ValueSnapshot(self._task, _SERVER_METHODS, self._module_names)

@@ -78,7 +78,10 @@ def _iterate_access_paths(code: types.CodeType) -> Iterator[AccessPath]:
             path = path._replace(accesses=(*path.accesses, access))
             index += 2 if access.kind == "item" else 1
         following = [instruction.opname for instruction in instructions[index : index + 2]]
-        if following[:1] != ["STORE_ATTR"] and following != ["LOAD_CONST", "STORE_SUBSCR"]:
+        if following[:1] not in (["STORE_ATTR"], ["LOAD_SUPER_ATTR"]) and following != [
+            "LOAD_CONST",
+            "STORE_SUBSCR",
+        ]:
             yield path
 
 
@@ -104,4 +107,8 @@ def _parse_access(instructions: list[dis.Instruction]) -> Access | None:
 
 
 def _list_instructions(code: types.CodeType) -> list[dis.Instruction]:
-    return [instruction for instruction in dis.get_instructions(code) if instruction.opname != "EXTENDED_ARG"]
+    return [
+        instruction
+        for instruction in dis.get_instructions(code)
+        if instruction.opname not in ("EXTENDED_ARG", "COPY")
+    ]

@@ -123,9 +123,9 @@ class ValueSnapshot:
         name = str(access.key)
         if name in ("__class__", "__dict__") or (inspect.ismodule(owner) and not self._is_user_object(owner)):
             return owner
-        value: Any = inspect.getattr_static(owner, name, _MISSING)
         if name in getattr(owner, "__dict__", ()) and not isinstance(owner, type):
-            return value
+            return vars(owner)[name]
+        value: Any = inspect.getattr_static(owner, name, _MISSING)
         if value is _MISSING:
             return value if self._is_user_object(owner) and not hasattr(type(owner), "__getattr__") else owner
         if isinstance(owner, types.CellType) or (
@@ -231,9 +231,7 @@ class ValueSnapshot:
         if isinstance(value, _UNRECORDED_TYPES):
             return type(value)
         if isinstance(value, torch.Tensor | np.ndarray | bytes):
-            with contextlib.suppress(
-                RuntimeError, TypeError, ValueError
-            ):  # Its elements have no plain bytes.
+            with contextlib.suppress(RuntimeError, TypeError, ValueError):  # As for an array of objects.
                 return _hash_array(value)
         parts: Iterable[object]
         if inspect.ismethod(value):
