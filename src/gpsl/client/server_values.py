@@ -18,7 +18,7 @@ _SERVER_METHODS = [
     name for name, value in vars(Task).items() if callable(value) and name not in _DATASET_METHODS
 ]
 _violations: dict[type, str] = {}
-"""By Task class. A later call may assign the same value again, so a violation lasts as long as the process."""
+"""By Task class. A later call may assign the same value, so a violation lasts as long as the process."""
 
 
 class ServerValueGuard:
