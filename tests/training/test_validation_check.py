@@ -187,3 +187,22 @@ def test_trainer_releases_the_rows_of_an_unfinished_evaluation():
     store = run.trainer._evaluator._rows.store
     assert run.send_request(messages.EndEvaluation()) == [] and store._file.closed
     assert evaluate_first_batch(run).sample_count == len(run.batches[0][1])
+
+
+def test_validation_leaves_an_object_that_both_instances_hold_unchanged(monkeypatch):
+    def compute_loss(self, outputs, labels):
+        self.counts["calls"] += 1
+        return nn.functional.cross_entropy(outputs, labels)
+
+    def initialize_task(self):
+        ConfigurableTask.__init__(self)
+        self.counts = shared_counts
+
+    shared_counts = {"calls": 0}
+    monkeypatch.setattr(ValidatedTask, "__init__", initialize_task)
+    monkeypatch.setattr(ValidatedTask, "compute_loss", compute_loss)
+    run = train_first_step({})
+    run.train_server(run.batches[:2])
+    expected = dict(shared_counts)
+    evaluate_first_batch(run)
+    assert shared_counts == expected

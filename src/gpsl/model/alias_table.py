@@ -84,7 +84,7 @@ def list_aliases(arrays: Arrays) -> list[list[Alias]]:
 def read_alias_table(trees: dict[str, Any]) -> Any:
     """The client half is saved later. It has a table only if its update runs the Task's code."""
     table = trees["client"].get("aliases")
-    return trees["server"].get("aliases", ()) if table is None else table
+    return trees.get("task", {}).get("aliases", ()) if table is None else table
 
 
 def restore_aliases(groups: Iterable[Iterable[Sequence[Any]]], arrays: Arrays) -> None:

@@ -12,7 +12,6 @@ from torch.utils._pytree import tree_leaves
 from gpsl.errors import TaskError
 from gpsl.ledger.layout import Layout
 from gpsl.model.alias_table import (
-    Alias,
     Arrays,
     index_model_tensors,
     list_aliases,
@@ -168,9 +167,11 @@ class SplitModel:
             snapshot.add_tree("paired_client", tree)
 
     def save_server_state(self, snapshot: Snapshot) -> None:
-        task_tree = self.task_state.save_state()
-        self.server.save_state(snapshot, self._list_server_aliases)
-        snapshot.add_tree("task", task_tree)
+        self.server.save_state(snapshot)
+        tree = self.task_state.save_state()
+        if any(store.has_saved_arrays for name, store in self._list_all_stores() if name != "client"):
+            tree["aliases"] = list_aliases(self._index_arrays())
+        snapshot.add_tree("task", tree)
 
     def save_client_state(self, snapshot: Snapshot) -> None:
         if changes := self._client_values.list_changes():
@@ -178,17 +179,10 @@ class SplitModel:
                 f"the client model reads state that training has changed ({', '.join(changes)}), but the "
                 "clients receive only its state_dict; use that state only in the server model"
             )
-        self.client.save_state(snapshot, self._list_client_aliases)
-        snapshot.add_tree("task_changes", [] if self.is_pipelined else self.task_state.save_client_changes())
-
-    def _list_client_aliases(self) -> list[list[Alias]] | None:
-        return list_aliases(self._index_arrays()) if self._has_client_code else None
-
-    def _list_server_aliases(self) -> list[list[Alias]]:
-        has_arrays = any(
-            store.has_saved_arrays for name, store in self._list_all_stores() if name != "client"
+        self.client.save_state(
+            snapshot, list_aliases(self._index_arrays()) if self._has_client_code else None
         )
-        return list_aliases(self._index_arrays()) if has_arrays else []
+        snapshot.add_tree("task_changes", [] if self.is_pipelined else self.task_state.save_client_changes())
 
     def _list_all_stores(self) -> list[tuple[str, AttributeStore]]:
         halves = self.client, self.server

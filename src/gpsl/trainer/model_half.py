@@ -318,7 +318,7 @@ class ModelHalf:
             return read_optimizer_average(self.optimizer, self.model, self.parameters)
         return (self._average.tensors or get_state_tensors(self.model)) if self._has_moving_average else {}
 
-    def save_state(self, snapshot: Snapshot, get_aliases: Callable[[], list[list[Alias]] | None]) -> None:
+    def save_state(self, snapshot: Snapshot, aliases: list[list[Alias]] | None = None) -> None:
         """Add this half to `snapshot`. Raise `TaskError` if a weight or an optimizer value is not finite."""
         self._parameter_hooks.check_hooks(self._task if self.name == "server" else None)
         window, optimizer_state = self._updated_window, dict[str, Any](state={})
@@ -349,7 +349,7 @@ class ModelHalf:
             **self.other_attributes.save_attributes(),
             **(window.scheduler_tree if window else self._save_scheduler()),
         }
-        snapshot.add_tree(self.name, tree | {"aliases": get_aliases()})
+        snapshot.add_tree(self.name, tree | {"aliases": aliases})
 
     def _save_scheduler(self) -> dict[str, Any]:
         return {

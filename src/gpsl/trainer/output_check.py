@@ -157,6 +157,12 @@ def measure_error(actual: torch.Tensor, expected: torch.Tensor) -> float:
     return _measure_distance(actual, expected, non_finite_distance=torch.inf)
 
 
+def keeps_even_rows(actual: torch.Tensor, expected: torch.Tensor) -> bool:
+    """The odd rows have other samples but equal noise, so they give the distance between samples."""
+    distance = _measure_distance(actual[1::2], expected[1::2], non_finite_distance=0.0)
+    return measure_error(actual[::2], expected[::2]) <= _TOLERANCE * distance
+
+
 def _measure_distance(first: torch.Tensor, second: torch.Tensor, non_finite_distance: float) -> float:
     """Return the largest difference beyond the rounding of float32. Chunks bound the temporary memory."""
     distance = 0.0

@@ -103,11 +103,7 @@ class TaskCheck:
     def _check_validation(self, model: SplitModel, state: memoryview) -> None:
         evaluator = Evaluator(self.settings, model, self.device)
         batch_size = self.settings.training.batch_size
-        with (
-            model.task_state.preserve_state_dict(),
-            model.preserve_shared_state(),
-            convert_task_errors("validation on the first batch"),
-        ):
+        with convert_task_errors("validation on the first batch"):
             activations, labels = self._select_rows(0, batch_size)
             evaluator.load_state(state, self.layout)
             evaluator.add_rows(0, activations, labels)

@@ -13,7 +13,7 @@ from gpsl.model.task import Task
 from gpsl.model.tensors import decode_rows
 from gpsl.trainer.activation_store import ActivationStore
 from gpsl.trainer.evaluation_model import EvaluationModel, flatten_outputs
-from gpsl.trainer.output_check import OutputCheck, Outputs, measure_error
+from gpsl.trainer.output_check import OutputCheck, Outputs, keeps_even_rows, measure_error
 
 
 class Batch(NamedTuple):
@@ -134,7 +134,8 @@ class ValidationRows:
         for index, error in errors.items() if check.has_combinable_shapes else ():
             leaf = outputs.leaves[index]  # Random integers may be indices into the batch.
             if is_random := leaf.is_floating_point() and measure_error(reseeded.leaves[index], leaf) > 0:
-                error = max(measure_error(x.leaves[index][::2], y.leaves[index][::2]) for x, y in pairs)
+                is_kept = all(keeps_even_rows(x.leaves[index], y.leaves[index]) for x, y in pairs)
+                error = 0.0 if is_kept else math.inf
             check.record_error(index, error, is_random)
 
     def _check_first_rows(self, check: OutputCheck, samples: list[tuple[torch.Tensor, Batch]]) -> None:

@@ -166,7 +166,7 @@ class LocalRun:
 
     def _evaluate_checkpoint(self, step: int, metric: str) -> RecordEvaluation:
         state = self.engine.encode_state()
-        with self.engine.model.preserve_shared_state(), convert_task_errors("validation"):
+        with convert_task_errors("validation"):
             metrics = self._run_validation(state)
         non_finite_names = list({MetricGoal.parse(metric).name} - metrics.keys())
         return RecordEvaluation(step, 0, metrics, [], [], non_finite_metrics=non_finite_names, is_ranked=True)

@@ -1,0 +1,66 @@
+# Check every validation batch
+
+**Problem.** A pooled metric needs the outputs of all batches as if one pass had produced them. 0.4.0 inferred a row layout from the first
+batch, and compared attributes to guess what the loss had written. Each fix added a probe and left a residue: packed outputs were refused if
+the first lengths were equal, sorted ones gave wrong metrics, and a forward pass with state made them depend on the order of the replies.
+
+**Decision.** No layout is inferred. Outputs are concatenated only if every check pass shows one row for each sample, a constant or a scalar.
+Anything else gets one pass on the stored activations, or the Task's `select_metric_inputs`. Every pass starts from the committed state.
+
+| | 0.4.0 | Now |
+| --- | --- | --- |
+| 300 random sequence layouts and lengths | 103 refused | 300 right |
+| `test_metrics_equal_those_of_one_pass`: 14 layouts, 15 seeds each | 11 layouts wrong or refused | All right |
+
+## The check
+
+| Option | Result |
+| --- | --- |
+| Metrics for each client alone | Two clients with AUROCs of 0.63 and 0.64 pooled to 0.83. |
+| A forked trainer, to discard the writes | The child hung after the parent had used 3 threads. |
+| The prototype: each batch reversed between two extra rows, within 1e-4 of that batch's maximum | Right on the 300 layouts. Rejected by reasoning: another batch size may select another kernel, bfloat16 has steps of 4e-3, and a batch of one small logit has no scale. One false alarm fails a large evaluation. |
+| A cyclic permutation at the same size, within 1/16 of the evaluation's largest distance between samples | Chosen. ResNet-18, DenseNet-121 and ViT-Tiny passed, the first and last in bfloat16 too. |
+
+- The prototype ran the first rows of all batches together at the end. With 900 clients and 400 kB rows, every reply is one row, so that would be
+  all activations. Each batch's first row is now paired with its client's first row, and the clients' first rows meet at the end.
+- Those passes have another size, so they tolerate rounding, and flips of an argmax in up to a quarter of the values. They find ranks and batch statistics.
+- The prototype sent random outputs and parameters to the single pass. A variational head is an ordinary model, so both are still combined.
+  Under one seed, noise belongs to a row's index: even rows must not change when the odd ones get other samples.
+- A failure: the first version judged that by the distance between rows, which includes the noise. Noise of 100 times the signal hid a sort.
+  The scale is now the change of the odd rows.
+- A loss on all pairs is grouped by running the model on each group, so it no longer needs to know the layout.
+
+The tolerance is a limit: a misordered column that is 16 times smaller than another column of the same tensor passes.
+
+## The stored activations
+
+Whether the single pass is needed is known only at the end, so every evaluation stores its activations.
+
+| Option | Reason |
+| --- | --- |
+| Memory | Every large evaluation would add 4 GiB to the leader, where an exact ResNet step has 0.1 GiB in flight. Sharing the windows' budget would make the limit depend on timing. |
+| A file in the state directory | A crash would leave data that can be inverted to images. |
+| An unnamed file in `TMPDIR`, above 64 MiB | Chosen. AES-GCM with a key in memory makes its freed blocks useless. It yields to a free-space reserve, and its loss fails only an evaluation that needs it. |
+
+The trainer did not learn of an abandoned evaluation, so a former leader would have kept the file. `EndEvaluation` releases it.
+
+## Restoring the state
+
+Parameters and buffers are copied back without a comparison. Attributes use training's checkpoint code. Values above 64 KiB that training treats
+as constants are not copied, because a Task may hold a whole dataset: their checksums are compared once, and a change fails the evaluation.
+The code before the cut is traced in evaluation mode on the new model and on the loaded one, which finds a flag that only validation reads.
+
+## Cost
+
+CPU seconds of one evaluation on one thread, from single runs on a busy machine. The losses were bit-identical.
+
+| Server half | Clients × replies × rows | 0.4.0 | Now |
+| --- | --- | --- | --- |
+| Perceptron | 900 × 1 × 200 | 1.9 | 4.4 |
+| ResNet-18 | 3 × 1 × 30 | 4.1 | 8.8 |
+| ResNet-18 | 8 × 3 × 1 | 3.6 | 8.4 |
+| ResNet-18, bfloat16 | 3 × 2 × 7 | 2.8 | 3.6 |
+| DenseNet-121 | 4 × 3 × 1 | 4.5 | 10.8 |
+| ViT-Tiny, bfloat16 | 3 × 2 × 5 | 2.8 | 4.4 |
+
+A Task with `select_metric_inputs` runs no check pass and stores nothing.
