@@ -130,14 +130,11 @@ def test_revocation_applies_at_once_and_discards_the_inherited_windows(has_run_l
 
 
 @pytest.mark.parametrize(("max_steps", "is_repeatable"), [(12, False), (16, False), (17, True)])
-def test_refusal_advises_a_repetition_only_if_max_steps_exceeds_the_inherited_windows(
-    max_steps, is_repeatable
-):
+def test_refusal_advises_a_stop_unless_max_steps_exceeds_the_inherited_windows(max_steps, is_repeatable):
     run = RecordedRun([400, 400], batch_size=8).commit_windows(2)
     run.append(PauseRun(8))
     message = str(send_request(upgrade_recorded_run(run), api.ContinueRun(b"id", None, max_steps)))
-    assert ("repeat this command" in message) == is_repeatable
-    assert ("only if it trains to step 16" in message) != is_repeatable
+    assert "--pause-at 16" in message and ("`gpsl run stop`" in message) != is_repeatable
 
 
 def test_window_that_the_schedule_planned_without_a_backward_phase_keeps_its_samples():

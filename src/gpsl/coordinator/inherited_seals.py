@@ -43,17 +43,6 @@ def build_discard_error(run: RunState, change: str, alternative: str) -> GpslErr
     )
 
 
-def build_max_steps_error(run: RunState, max_steps: int, alternative: str) -> GpslError:
-    """Return the refusal of a `max_steps` that leaves no step after the inherited windows."""
-    last_step = get_last_sealed_step(run)
-    return GpslError(
-        f"gpsl 0.3.0 may have read the gradient sums of steps {run.step_count + 1} to {last_step}, so "
-        f"max_steps = {max_steps} would discard their samples; the run keeps them only if it trains to "
-        f"step {last_step}. To end it there, train with {_format_resume_command(run)}, wait for the pause, "
-        f"and use `gpsl run stop`. {alternative}"
-    )
-
-
 def _format_resume_command(run: RunState) -> str:
     command = f"`gpsl run resume --pause-at {get_last_sealed_step(run)}`"
     if run.is_finished:  # It has stopped early.

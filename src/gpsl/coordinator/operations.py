@@ -9,7 +9,6 @@ from msgspec.structs import replace
 from gpsl.coordinator.continuation import plan_continuation
 from gpsl.coordinator.inherited_seals import (
     build_discard_error,
-    build_max_steps_error,
     get_last_sealed_step,
     has_inherited_seals,
 )
@@ -164,7 +163,7 @@ def _propose_commands(
             if state.run and has_inherited_seals(state.run) and _changes_only_length(state.run, continuation):
                 alternative = "With another --lr-factor, it applies at once and discards them"
                 if continuation.max_steps and continuation.max_steps <= get_last_sealed_step(state.run):
-                    raise build_max_steps_error(state.run, continuation.max_steps, alternative)
+                    alternative += ". After those steps, `gpsl run stop` replaces this --max-steps"
                 raise build_discard_error(state.run, "another --epochs or --max-steps", alternative)
             _propose_row_change(continuation, operator, proposer, run_leader)
             exclude_revoked_clients(proposer, run_leader)

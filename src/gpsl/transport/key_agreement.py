@@ -15,19 +15,17 @@ from typing import Annotated, NamedTuple
 
 import msgspec
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives import hashes, serialization
-from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from cryptography.x509.oid import NameOID
 
 from gpsl.errors import ConfigurationError
+from gpsl.transport.signatures import Signer, has_valid_signature, load_issued_certificate
 from gpsl.transport.tls import Credentials
 
 KEY_FILE_NAME = "masking-key"
 _DOMAIN = b"gpsl masking key 1"
-_SIGNATURE_ALGORITHM = ec.ECDSA(hashes.SHA256())
 _PROBE_KEY = X25519PrivateKey.from_private_bytes(bytes(32))
 
 
@@ -47,11 +45,7 @@ class PairwiseKey(NamedTuple):
 
 class KeyAgreement:
     def __init__(self, credentials: Credentials, state_directory: Path) -> None:
-        self._authority = x509.load_pem_x509_certificate(credentials.ca_path.read_bytes())
-        self._subject = x509.load_pem_x509_certificate(credentials.certificate_path.read_bytes()).subject
-        signing_key = serialization.load_pem_private_key(credentials.key_path.read_bytes(), password=None)
-        assert isinstance(signing_key, ec.EllipticCurvePrivateKey)
-        self._signing_key = signing_key
+        self._signer = Signer(credentials)
         self._path = state_directory / KEY_FILE_NAME
         self._run_id: bytes
         self._private_key: X25519PrivateKey
@@ -59,12 +53,13 @@ class KeyAgreement:
     def begin_run(self, run_id: bytes) -> MaskingKey:
         self._run_id, self._private_key = run_id, self._load_private_key(run_id)
         public_key = self._private_key.public_key().public_bytes_raw()
-        signature = self._signing_key.sign(_DOMAIN + public_key + run_id, _SIGNATURE_ALGORITHM)
+        signature = self._signer.sign_content(_DOMAIN + public_key + run_id)
         return MaskingKey(public_key, signature)
 
     def derive_key(self, neighbor_key: MaskingKey) -> PairwiseKey:
         """The coordinator relays `neighbor_key`, and cannot substitute one of its own."""
-        shared_secret = self._private_key.exchange(_verify_key(neighbor_key, self._run_id, self._authority))
+        public_key = _verify_key(neighbor_key, self._run_id, self._signer.authority)
+        shared_secret = self._private_key.exchange(public_key)
         own_key, other_key = self._private_key.public_key().public_bytes_raw(), neighbor_key.public_key
         info = _DOMAIN + b"".join(sorted([own_key, other_key]))
         return PairwiseKey(HKDF(hashes.SHA256(), 16, None, info).derive(shared_secret), own_key < other_key)
@@ -74,7 +69,7 @@ class KeyAgreement:
         return hmac.digest(self._private_key.private_bytes_raw(), _DOMAIN + context, "sha256")
 
     def _load_private_key(self, run_id: bytes) -> X25519PrivateKey:
-        header = hashlib.sha256(_DOMAIN + self._subject.public_bytes() + run_id).digest()
+        header = hashlib.sha256(_DOMAIN + self._signer.certificate.subject.public_bytes() + run_id).digest()
         with contextlib.suppress(OSError, ValueError):
             if (content := self._path.read_bytes()).startswith(header):
                 return X25519PrivateKey.from_private_bytes(content.removeprefix(header))
@@ -88,28 +83,17 @@ class KeyAgreement:
 @functools.lru_cache(maxsize=2**14)
 def _verify_key(key: MaskingKey, run_id: bytes, authority: x509.Certificate) -> X25519PublicKey:
     """The check takes longer than the key agreement, and the clients of one process share its result."""
-    try:
-        certificate = x509.load_der_x509_certificate(key.certificate)
-        certificate.verify_directly_issued_by(authority)
-    except (ValueError, TypeError, InvalidSignature) as error:
-        raise ConfigurationError("a masking neighbor's certificate is not from the cluster's CA") from error
-    subject, verifying_key = certificate.subject, certificate.public_key()
+    if not (certificate := load_issued_certificate(key.certificate, authority)):
+        raise ConfigurationError("a masking neighbor's certificate is not from the cluster's CA")
+    subject = certificate.subject
     roles = [role.value for role in subject.get_attributes_for_oid(NameOID.ORGANIZATIONAL_UNIT_NAME)]
-    if roles != ["client"] or not isinstance(verifying_key, ec.EllipticCurvePublicKey):
+    if roles != ["client"]:
         raise ConfigurationError(f"a masking neighbor's certificate has the roles {roles}, expected 'client'")
-    if not _has_valid_signature(key, run_id, verifying_key):
+    if not has_valid_signature(_DOMAIN + key.public_key + run_id, key.signature, certificate):
         raise ConfigurationError(
             f"the masking key of neighbor {subject.rfc4514_string()!r} is not signed by it for this run"
         )
     return X25519PublicKey.from_public_bytes(key.public_key)
-
-
-def _has_valid_signature(key: MaskingKey, run_id: bytes, verifying_key: ec.EllipticCurvePublicKey) -> bool:
-    try:
-        verifying_key.verify(key.signature, _DOMAIN + key.public_key + run_id, _SIGNATURE_ALGORITHM)
-    except InvalidSignature:
-        return False
-    return True
 
 
 def is_valid_masking_key(key: MaskingKey, run_id: bytes) -> bool:
@@ -118,5 +102,5 @@ def is_valid_masking_key(key: MaskingKey, run_id: bytes) -> bool:
         _PROBE_KEY.exchange(X25519PublicKey.from_public_bytes(key.public_key))
     except ValueError:  # A point of small order.
         return False
-    signer = x509.load_der_x509_certificate(key.certificate).public_key()
-    return isinstance(signer, ec.EllipticCurvePublicKey) and _has_valid_signature(key, run_id, signer)
+    certificate = x509.load_der_x509_certificate(key.certificate)
+    return has_valid_signature(_DOMAIN + key.public_key + run_id, key.signature, certificate)
