@@ -123,13 +123,13 @@ class OutputCheck:
     def compare_permuted_rows(
         self, outputs: Outputs, permuted: Outputs, order: torch.Tensor
     ) -> dict[int, float]:
-        """Return the errors above the tolerance of this batch by leaf index, for `record_error`."""
+        """Return the nonzero errors by leaf index, for `record_error`."""
         errors = {}
         for index in self._list_row_indices():
             expected = outputs.leaves[index][order]
             distance = _measure_distance(outputs.leaves[index], expected, non_finite_distance=0.0)
             self._evidence[index].max_distance = max(self._evidence[index].max_distance, distance)
-            if (error := measure_error(permuted.leaves[index], expected)) > _TOLERANCE * distance:
+            if error := measure_error(permuted.leaves[index], expected):
                 errors[index] = error
         return errors
 
@@ -157,10 +157,10 @@ def measure_error(actual: torch.Tensor, expected: torch.Tensor) -> float:
     return _measure_distance(actual, expected, non_finite_distance=torch.inf)
 
 
-def keeps_even_rows(actual: torch.Tensor, expected: torch.Tensor) -> bool:
-    """The odd rows have other samples but equal noise, so they give the distance between samples."""
-    distance = _measure_distance(actual[1::2], expected[1::2], non_finite_distance=0.0)
-    return measure_error(actual[::2], expected[::2]) <= _TOLERANCE * distance
+def keeps_other_rows(actual: torch.Tensor, expected: torch.Tensor, is_replaced: torch.Tensor) -> bool:
+    """The replaced rows have other samples but equal noise, so they give the distance between samples."""
+    distance = _measure_distance(actual[is_replaced], expected[is_replaced], non_finite_distance=0.0)
+    return measure_error(actual[~is_replaced], expected[~is_replaced]) <= _TOLERANCE * distance
 
 
 def _measure_distance(first: torch.Tensor, second: torch.Tensor, non_finite_distance: float) -> float:
