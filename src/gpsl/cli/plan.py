@@ -60,9 +60,7 @@ def run_plan(
     skips_picture: Annotated[bool, typer.Option("--no-picture", help="Do not write that file.")] = False,
     skips_calibration: Annotated[
         bool,
-        typer.Option(
-            "--no-calibration", "--no-pilot", help="Skip the short run that predicts `gpsl simulate`."
-        ),
+        typer.Option("--no-calibration", help="Skip the short run that predicts `gpsl simulate`."),
     ] = False,
     as_json: JsonOption = False,
 ) -> None:
