@@ -37,11 +37,11 @@ def check_former_call_order(source: DatasetSource) -> None:
 def _load_fingerprints(source: DatasetSource, is_validation_first: bool) -> dict[int, bytes]:
     """Return those of some training rows, from a new instance of the Task."""
     engine = ClientEngine(source.engine.settings, source.engine.device)
-    # Both instances share their global variables. Training reports any other error.
-    with source.engine.server_values.forbid_changes("a dataset method"), contextlib.suppress(Exception):
+    other = DatasetSource(engine, source.context, source.client_index, on_load=source.on_load)
+    with contextlib.suppress(Exception):  # Training reports the error.
         if is_validation_first:
-            engine.task.load_validation_dataset(source.context)
-        other = DatasetSource(engine, source.context, source.client_index, on_load=source.on_load)
+            engine.loaded_clients.add(source.client_index)  # Otherwise `load_dataset` would precede it.
+            other.load_validation_dataset()
         reader = RowReader(other.load_training_dataset(0), engine)
         rows = draw_rows(range(reader.row_count), COMPARED_ROW_COUNT)
         return compute_fingerprints(reader, rows, reader.probe_timeout_s)

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 import torch
 from torch.utils._pytree import tree_leaves
-from torch.utils.data import Dataset
+from torch.utils.data import Dataset, TensorDataset
 
 from gpsl.client.dataset_layers import iterate_base_datasets
 from gpsl.client.engine import ClientEngine
@@ -62,7 +62,9 @@ class SampleLoader(RowReader):
         self.chunk_size = engine.training.client_chunk_size or 1
         self._sample_shapes: list[torch.Size] | None = None
         bases = iterate_base_datasets(dataset)
-        self._stores_samples = any(getattr(base, "stores_samples", True) for base in bases)
+        self._stores_samples = any(
+            getattr(base, "stores_samples", type(base) is not TensorDataset) for base in bases
+        )
         self._check_budget_s, self._check_duration_s, self._checked_row_count = INITIAL_CHECK_BUDGET_S, 0.0, 0
         self.raise_if_modified()
         row, error = self._probe_rows()
