@@ -64,3 +64,8 @@ CPU seconds of one evaluation on one thread, from single runs on a busy machine.
 | ViT-Tiny, bfloat16 | 3 × 2 × 5 | 2.8 | 4.4 |
 
 A Task with `select_metric_inputs` runs no check pass and stores nothing.
+
+The reference epoch evaluates 900 clients of 100 rows at most once a minute, on the trainer's thread. The check raised that from 1.1 s to 3.5 s,
+and `select_metric_inputs` in the synthetic Task lowered it to 1.6 s. A third of the rest saved and restored all of the evaluation's attributes around each request,
+which now covers only those that training may share. Nine runs of each on a busier machine then took 1.5 to 2.0 s (median 1.7) for 0.4.0, and
+1.6 to 2.2 s (median 1.9) now: 0.3% of a minute, for the restore before each pass.

@@ -40,7 +40,7 @@ from gpsl.training_hours import TrainingHours
 MIN_EVALUATION_INTERVAL_S = 60.0
 """Evaluations share the trainer with training, so checkpoints that come faster than this are passed over."""
 CLIENTS_PER_EVALUATION_INTERVAL = 2000
-"""More clients lengthen the interval: each costs the trainer 0.7 ms, however small its validation set."""
+"""More clients lengthen the interval: each takes the trainer 1-3 ms, however small its validation set."""
 FIRST_EVALUATION_DELAY_S = 5.0
 """Keeps an evaluation from delaying a new leader's first commit."""
 RESTART_MISMATCH = "a sample changed between its forward and its backward pass; the windows are repeated"

@@ -132,6 +132,12 @@ class SyntheticTask(Task):
         source = self._get_client_index(client)
         return SyntheticDataset(self.generator, source, VALIDATION_SAMPLES_PER_CLIENT, MAX_SAMPLES)
 
+    def select_metric_inputs(
+        self, outputs: torch.Tensor, labels: torch.Tensor
+    ) -> tuple[torch.Tensor, torch.Tensor]:
+        """The outputs have one row for each sample, so validation needs no check passes."""
+        return outputs, labels
+
     def _get_client_index(self, client: ClientContext) -> int:
         client_count = len(self.population.sample_counts)
         if not client.client_id.isdecimal() or int(client.client_id) >= client_count:

@@ -49,7 +49,8 @@ class EvaluationModel:
         self._halves: list[torch.nn.Module] = []
         self._parameter_groups: list[dict[str, Any]] = []
         self._variables_tree: dict[str, Any] = {}
-        self._namespaces: Namespaces = {}
+        self._shared_namespaces: Namespaces = {}
+        """Those that may hold an object of the trained Task."""
         self._constants: dict[AttributePath, tuple[object, int]] = {}
         """The large values that training does not copy either, with their checksums."""
         self._generators = PrivateGenerators(())
@@ -81,12 +82,12 @@ class EvaluationModel:
             self._trained.preserve_shared_state(),
             contextlib.ExitStack() as stack,
         ):
-            stack.callback(self._save_attributes(self._namespaces))
+            stack.callback(self._save_attributes(self._shared_namespaces))
             yield
 
     def load_state(self, state: bytes | memoryview, layout: Layout) -> tuple[memoryview, int | None]:
         """Return the client-side weights of `state`, and their version unless it is the newest."""
-        self._layout, self._namespaces, trees = layout, {}, decode_state(state)
+        self._layout, self._shared_namespaces, trees = layout, {}, decode_state(state)
         self._trained.remove_descriptors(trees)
         trees["server"]["model"] |= select_inference_weights(trees)[1]
         paired_client = trees.get("paired_client", {})
@@ -176,15 +177,26 @@ class EvaluationModel:
             arrays |= index_arrays("server.attributes", list_model_namespaces(model, task))
             restore_aliases(aliases, arrays | attributes.index_arrays("server"))
         model.eval()
-        self._generators, self._namespaces = PrivateGenerators((model, task)), self._list_namespaces()
+        self._generators, namespaces = PrivateGenerators((model, task)), self._list_namespaces()
         entries = [*tree.get("attributes", {}).values(), *tree.get("other_attributes", {}).values()]
         entries += self._variables_tree.get("variables", {}).values()
         saved_names = {name for values, *_ in entries for name in values} | list_declared_names(task)
         self._constants = {
             path: (value, zlib.crc32(content))
-            for path, value in flatten_namespaces(self._namespaces).items()
+            for path, value in flatten_namespaces(namespaces).items()
             if path[1] not in saved_names and is_plain_data(value)
             if len(content := try_encode(value) or b"") > MAX_COPIED_BYTES
+        }
+        trained_ids = {i for _, store in self._trained.stores for i in store.list_mutable_ids()}
+        own_ids = set(map(id, (*model.parameters(), *model.buffers())))
+        own_ids |= {
+            id(x) for x in flatten_namespaces(namespaces).values() if _has_no_content(x)
+        } - trained_ids
+        self._shared_namespaces = {
+            key: namespace
+            for key, namespace in namespaces.items()
+            if id(namespace.owner) in trained_ids
+            or any(id(x) not in own_ids for _, x in namespace.list_items())
         }
         self._restore_committed_state = self.save_state()
 
@@ -216,7 +228,7 @@ class EvaluationModel:
         copies = {
             path: content
             for path, value in flatten_namespaces(namespaces).items()
-            if not (_is_immutable(value) or id(value) in uncopied_ids)
+            if not (_has_no_content(value) or id(value) in uncopied_ids)
             if is_plain_data(value) and (content := try_encode(value))
         }
         return save_namespaces(namespaces, copies, self._device)
@@ -237,10 +249,13 @@ def flatten_outputs(outputs: object, source: str, row_count: int) -> Outputs:
     return Outputs(leaves, structure)
 
 
-def _is_immutable(value: object) -> bool:
-    if isinstance(value, tuple):
-        return all(map(_is_immutable, value))
-    return isinstance(value, int | float | str | None)
+def _has_no_content(value: object) -> bool:
+    """Return whether `value` is immutable, or an empty dict like those for a layer's hooks."""
+    if isinstance(value, dict):
+        return not value
+    return all(
+        isinstance(x, int | float | str | None) for x in (value if isinstance(value, tuple) else [value])
+    )
 
 
 def _is_writable(tensor: torch.Tensor) -> bool:
