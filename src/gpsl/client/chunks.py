@@ -148,7 +148,7 @@ def load_chunk(epochs: OpenEpochs, chunk: Chunk, images: dict[int, ImageSize]) -
     if (limit := data.allocation.max_label_magnitude) and label_magnitude > limit:
         raise InputOutlierError("labels", label_magnitude, limit)
     if data.use_log and not batch:
-        data.use_log.add_samples(loader, data.committed_list, chunk.indices.tolist())
+        data.use_log.add_samples(loader, data.committed_list, chunk.indices.tolist(), (inputs, labels))
     return inputs, labels
 
 

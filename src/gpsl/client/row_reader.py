@@ -60,10 +60,7 @@ class RowReader:
         """Return collated inputs and labels. `keys` determine the random state of augmentations."""
         if rows.min() < 0:
             raise LookupError("the sample is no longer in the dataset")
-        shares_seed = keys == ("probe",)  # The ledgers of stored runs hold content probes.
-        keys = (self.engine.training.seed, "dataset", *keys)
-        seed_generators(self.engine.device, *keys, shares_seed=shares_seed)
-        self._generators.seed_all(*keys)
+        self._seed_generators(keys)
         try:
             batch = self._load_batch(rows)
         except (SystemExit, asyncio.CancelledError) as error:
@@ -77,6 +74,18 @@ class RowReader:
     def encode_random_states(self) -> bytes:
         """Return a value that changes with each random number that the dataset draws."""
         return encode_generator_states() + self._generators.encode_states()
+
+    def has_drawn(self, *keys: int | str) -> bool:
+        """Return whether the last `load_rows`, which had `keys`, drew a random number."""
+        states = self.encode_random_states()
+        self._seed_generators(keys)
+        return states != self.encode_random_states()
+
+    def _seed_generators(self, keys: tuple[int | str, ...]) -> None:
+        shares_seed = keys == ("probe",)  # The ledgers of stored runs hold content probes.
+        keys = (self.engine.training.seed, "dataset", *keys)
+        seed_generators(self.engine.device, *keys, shares_seed=shares_seed)
+        self._generators.seed_all(*keys)
 
     def _load_batch(self, rows: Array) -> Any:
         dataset = self.dataset

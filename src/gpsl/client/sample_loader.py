@@ -60,6 +60,8 @@ class SampleLoader(RowReader):
         super().__init__(dataset, engine)
         self.layout: Layout | None = None
         self.chunk_size = engine.training.client_chunk_size or 1
+        self.is_random: bool | None = None
+        """Whether `load_checked_rows` has drawn a random number. It tests that only while this is False."""
         self._sample_shapes: list[torch.Size] | None = None
         bases = iterate_base_datasets(dataset)
         self._stores_samples = any(
@@ -95,14 +97,14 @@ class SampleLoader(RowReader):
         All rows of a fast dataset are compared. Of a slow one, as many are as the time budget permits.
         """
         if not self._stores_samples:
-            return self.load_rows(rows, *keys)
+            return self._load_and_detect_draws(rows, keys)
         self.raise_if_modified()
         self._check_budget_s += CHECK_BUDGET_PER_CHUNK_S + CHECK_BUDGET_PER_ROW_S * len(rows)
         row_duration_s = self._check_duration_s / max(self._checked_row_count, 1) or CHECK_BUDGET_PER_ROW_S
         row_count = max(int((self._check_budget_s - self._check_duration_s) / row_duration_s), 0)
         with self._forbid_modification(rows[:row_count]) if row_count else contextlib.nullcontext():
             started_at = time.monotonic()
-            batch = self.load_rows(rows, *keys)
+            batch = self._load_and_detect_draws(rows, keys)
             self._check_budget_s += CHECK_BUDGET_FRACTION * (time.monotonic() - started_at)
         return batch
 
@@ -169,6 +171,12 @@ class SampleLoader(RowReader):
                 range(len(rows) - 1), True, key=lambda i: self._try_load_rows(rows[: i + 1], keys) is not None
             )
         return (index, error) if self._try_load_rows(rows, keys) else None
+
+    def _load_and_detect_draws(self, rows: Array, keys: tuple[int | str, ...]) -> tuple[Any, torch.Tensor]:
+        batch = self.load_rows(rows, *keys)
+        if self.is_random is False:
+            self.is_random = self.has_drawn(*keys)
+        return batch
 
     def _try_load_rows(self, rows: Array, keys: tuple[int | str, ...]) -> Exception | None:
         try:

@@ -9,6 +9,7 @@ import math
 import random
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -23,6 +24,7 @@ from gpsl.model.tensors import encode_tensor
 MAX_SEARCHED_ROWS = 4096
 MIN_ROWS_BEFORE_TIMEOUT = 20
 SIGNATURE_GROUP_ROWS = 6
+COMPARED_BATCH_ROWS = 3
 HASH_BYTES = 8
 
 
@@ -49,22 +51,27 @@ def compute_fingerprints(
     return dict(_iterate_fingerprints(reader, rows, timeout_s, reports_load))
 
 
-def compute_batch_fingerprints(reader: RowReader, rows: list[int]) -> dict[int, bytes] | None:
-    """Like `compute_fingerprints`, with one load. Return None if that may give other values, or fails."""
-    sampled_rows = draw_rows(range(len(rows)), 3 if hasattr(reader.dataset, "load_batch") else 1)
-    expected = compute_fingerprints(reader, [rows[offset] for offset in sampled_rows], reports_load=False)
-    states = reader.encode_random_states()
-    try:
-        with reader.prefetch_rows(rows):
-            inputs, labels = map(hash_tensor_rows, reader.load_rows(np.array(rows), "fingerprint"))
-    except Exception:  # A sample is unreadable, or the inputs are not one tensor.
-        return None
+def compute_batch_fingerprints(
+    reader: RowReader, rows: list[int], batch: tuple[Any, torch.Tensor]
+) -> dict[int, bytes]:
+    """Return `compute_fingerprints` of `rows` from their `batch`, whose load drew no random number.
+
+    Return none unless the inputs are one tensor. `load_batch` may mix rows, so some are loaded alone too.
+    """
+    if not all(
+        torch.is_tensor(part) and part.is_cpu and part.layout is torch.strided and len(part) == len(rows)
+        for part in batch
+    ):
+        return {}
+    inputs, labels = map(hash_tensor_rows, batch)
     fingerprints = {
         row: inputs[start : start + HASH_BYTES] + labels[start : start + HASH_BYTES]
         for row, start in zip(rows, itertools.count(0, HASH_BYTES))
     }
-    is_valid = states == reader.encode_random_states() and expected.items() <= fingerprints.items()
-    return fingerprints if is_valid else None
+    if hasattr(reader.dataset, "load_batch"):
+        expected = compute_fingerprints(reader, rows[:COMPARED_BATCH_ROWS], reports_load=False)
+        return fingerprints if expected.items() <= fingerprints.items() else {}
+    return fingerprints
 
 
 def list_changed_inputs(former: Mapping[int, bytes], current: Mapping[int, bytes]) -> list[int]:

@@ -12,11 +12,14 @@ import hashlib
 import logging
 import os
 import struct
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import numpy as np
+import torch
 
 from gpsl.client.sample_list import SampleList, SampleListChangedError
 from gpsl.client.sample_loader import SampleLoader
@@ -37,7 +40,6 @@ logger = logging.getLogger(__name__)
 USE_LOGS_DIRECTORY_NAME = "used-samples"
 USE_LOG_FORMAT_VERSION = 1
 COMPARED_SAMPLE_COUNT = 16
-MIN_BATCH_ROWS = 12
 _ENTRY = struct.Struct(f"<BI{2 * HASH_BYTES}s")
 """The format version, an index in the sample list, and its fingerprint."""
 _RECORD_BYTES = RECORD_HEADER.size + _ENTRY.size
@@ -71,10 +73,9 @@ class UseLog:
         self.path, self._is_synced = path, is_synced
         self._entries = _read_entries(path)
         self._written_bytes = len(self._entries)
-        self._indices_by_input: dict[bytes, list[int]] = {}
+        self._indices_by_input: dict[bytes, tuple[int, ...]] = {}
         """Those to load again when the input recurs. Each is loaded once, so duplicates take linear time."""
         self._refused_indices: Sequence[int] = ()
-        self._is_batchable = True
 
     @property
     def is_empty(self) -> bool:
@@ -86,10 +87,9 @@ class UseLog:
         After a change of most inputs, such as a new normalization, no input would recur. The used samples
         must then have kept their labels, and are logged again.
         """
-        logged, self._indices_by_input = dict[int, bytes](), {}
-        for _, index, fingerprint in _ENTRY.iter_unpack(self._entries):
-            logged[index] = fingerprint
-            self._indices_by_input.setdefault(fingerprint[:HASH_BYTES], []).append(index)
+        loader.is_random = bool(loader.is_random)
+        entries = [entry[1:] for entry in _ENTRY.iter_unpack(self._entries)]
+        logged, self._indices_by_input = dict[int, bytes](entries), _group_by_input(entries)
         indices = list(logged)
         selection = [indices[offset] for offset in draw_rows(range(len(indices)), COMPARED_SAMPLE_COUNT)]
         current = self._compute_fingerprints(loader, samples, selection, reports_load=True)
@@ -103,10 +103,21 @@ class UseLog:
             self.add_samples(loader, samples, self._refused_indices)
             self._refused_indices = ()
 
-    def add_samples(self, loader: SampleLoader, samples: SampleList, indices: Sequence[int]) -> None:
-        """Log the readable ones of `indices`. Raise `SamplesMovedError` if one has had another index."""
+    def add_samples(
+        self,
+        loader: SampleLoader,
+        samples: SampleList,
+        indices: Sequence[int],
+        batch: tuple[Any, torch.Tensor] | None = None,
+    ) -> None:
+        """Log the readable ones of `indices`. Raise `SamplesMovedError` if one has had another index.
+
+        `batch` is their result of `load_checked_rows`, which may save a second load.
+        """
         try:
-            self._add_fingerprints(loader, samples, self._compute_fingerprints(loader, samples, indices))
+            self._add_fingerprints(
+                loader, samples, self._compute_fingerprints(loader, samples, indices, batch)
+            )
         except SamplesMovedError:
             self._refused_indices = indices
             raise
@@ -140,26 +151,36 @@ class UseLog:
             if loader.has_outage():
                 raise DataError("no sample of its dataset is readable")
             raise SamplesMovedError
-        self._indices_by_input.update((digest, []) for digest in inputs)
+        self._indices_by_input.update(_group_by_input(added.items()))
         for index, fingerprint in added.items():
-            self._indices_by_input[fingerprint[:HASH_BYTES]].append(index)
             if (index, fingerprint[:HASH_BYTES]) not in earlier:
                 self._entries += _ENTRY.pack(USE_LOG_FORMAT_VERSION, index, fingerprint)
 
     def _compute_fingerprints(
-        self, loader: SampleLoader, samples: SampleList, indices: Sequence[int], reports_load: bool = False
+        self,
+        loader: SampleLoader,
+        samples: SampleList,
+        indices: Sequence[int],
+        batch: tuple[Any, torch.Tensor] | None = None,
+        reports_load: bool = False,
     ) -> dict[int, bytes]:
         """Return them by index. An unreadable row is tried twice, in case its error is transient."""
         rows = samples.get_rows(np.array(indices, np.int64)).tolist()
-        by_row: dict[int, bytes] = {}
-        if self._is_batchable and len(rows) >= MIN_BATCH_ROWS and not reports_load:
-            for start in range(0, len(rows), size := max(loader.chunk_size, MIN_BATCH_ROWS)):
-                by_row |= compute_batch_fingerprints(loader, rows[start : start + size]) or {}
-            self._is_batchable = len(by_row) == len(rows)
+        by_row = (
+            compute_batch_fingerprints(loader, rows, batch) if batch and loader.is_random is False else {}
+        )
         for _ in range(2):
             if missing_rows := [row for row in rows if row not in by_row]:
                 by_row |= compute_fingerprints(loader, missing_rows, reports_load=reports_load)
         return {index: by_row[row] for index, row in zip(indices, rows, strict=True) if row in by_row}
+
+
+def _group_by_input(fingerprints: Iterable[tuple[int, bytes]]) -> dict[bytes, tuple[int, ...]]:
+    """Return the indices of each input digest as a tuple, which the garbage collector does not traverse."""
+    groups = defaultdict[bytes, list[int]](list)
+    for index, fingerprint in fingerprints:
+        groups[fingerprint[:HASH_BYTES]].append(index)
+    return {digest: tuple(indices) for digest, indices in groups.items()}
 
 
 def _read_entries(path: Path) -> bytearray:
