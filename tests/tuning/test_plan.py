@@ -173,7 +173,7 @@ def write_workload(directory, task_table, sample_count=640):
 
 
 class BusyTask(ConfigurableTask):
-    """A client spends `SAMPLE_CPU_S` on each sample, and the loss may fail in a replica only."""
+    """A client spends `SAMPLE_CPU_S` on each of a sample's 2 loads. The loss may fail in a replica only."""
 
     def load_dataset(self, client):
         def build_item(features, label):
@@ -195,8 +195,9 @@ def test_calibration_measures_the_cpu_time_of_the_clients(tmp_path):
     workload_path = write_workload(tmp_path, "", sample_count)
     plan = json.loads(run_gpsl("plan", workload_path, "--iterations", "0", "--json").stdout)
     request_s, sample_s = plan["machine"]["hosts"]
-    assert (request_s + 32 * sample_s) / 32 == pytest.approx(SAMPLE_CPU_S, rel=0.3)
-    assert plan["simulation_s"] > sample_count * SAMPLE_CPU_S
+    assert (request_s + 32 * sample_s) / 32 == pytest.approx(2 * SAMPLE_CPU_S, rel=0.3)
+    assert plan["costs"]["client_forward_s"] > 1.9 * SAMPLE_CPU_S
+    assert plan["simulation_s"] > 2 * sample_count * SAMPLE_CPU_S
 
 
 @pytest.mark.slow

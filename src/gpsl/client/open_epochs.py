@@ -12,7 +12,7 @@ variable or a file. The client does not search for such changes. Instead:
 import contextlib
 import dataclasses
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -225,11 +225,10 @@ class OpenEpochs:
     def _set_dataset(self, data: EpochData, dataset: Dataset[Any]) -> None:
         loader = SampleLoader(dataset, self.source.engine)
         loader.dataset, loader.on_load = copy_wrappers(dataset), self.source.on_load
-        has_fixed_order = getattr(dataset, "has_fixed_order", False)
         with convert_task_errors("get_sample_ids"):
             ids = self.source.get_sample_ids(dataset)
             samples = SampleList.from_dataset(loader.row_count, ids, self._salt)
-            data.needs_use_log = not has_fixed_order and (ids is None or has_row_numbers_as_ids(dataset, ids))
+            data.needs_use_log = needs_use_log(dataset, ids)
         data.dataset, data.loader, data.current_list = dataset, loader, samples
 
     def _has_changed(self, data: EpochData) -> bool:
@@ -285,3 +284,9 @@ def _convert_load_errors() -> Iterator[None]:
         if type(error) is not TaskError:
             raise
         raise DatasetLoadError(*error.args) from error.__cause__
+
+
+def needs_use_log(dataset: Dataset[Any], ids: Sequence[str] | None) -> bool:
+    """Return whether a client loads each sample of `dataset` a second time, to log its fingerprint."""
+    has_fixed_order = getattr(dataset, "has_fixed_order", False)
+    return not has_fixed_order and (ids is None or has_row_numbers_as_ids(dataset, ids))

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.engine import ClientEngine
+from gpsl.client.open_epochs import needs_use_log
 from gpsl.client.sample_loader import SampleLoader
 from gpsl.errors import DataError
 from gpsl.ledger.layout import Layout
@@ -158,8 +159,11 @@ def _measure_client(
     """Return one step's rows, and the seconds that one sample's forward and backward phases take."""
     batch_size, key = engine.training.batch_size, (0, 0, 0)
     rows = np.resize(distinct_rows, min(batch_size, loader.chunk_size))
+    loads_twice = needs_use_log(loader.dataset, engine.task.get_sample_ids(loader.dataset))
 
     def run_forward() -> tuple[Any, torch.Tensor, memoryview]:
+        if loads_twice:
+            loader.load_rows(rows, "probe")
         inputs, labels = loader.load_rows(rows, "probe")
         return inputs, labels, engine.run_forward(weights, inputs, key)
 
