@@ -197,6 +197,8 @@ def test_start_waits_for_the_previous_final_evaluation(deployment):
 
     def answer_request(request, reply_type):
         assert isinstance(request, api.GetStatus) or not statuses
+        if isinstance(request, api.ListRuns):
+            return api.RunList([])
         return statuses.pop(0) if statuses else api.Done()
 
     with (
@@ -254,7 +256,7 @@ def test_start_learns_the_replicas_that_its_bundle_lacks(deployment):
     async def get_statuses(operator):
         operator.replicas = ReplicaSet.from_addresses(addresses)
 
-    replies = [api.ReplicaStatus(0, "leader", 1, 0, "", 5, 1, None, None), api.Done()]
+    replies = [api.ReplicaStatus(0, "leader", 1, 0, "", 5, 1, None, None), api.Done(), api.RunList([])]
     with (
         mock.patch.object(Operator, "get_statuses", get_statuses),
         mock.patch.object(Operator, "call_leader", side_effect=replies),
