@@ -181,7 +181,13 @@ def wrap_subsets(has_ids):
     )
 
 
+def oversample_subset():
+    training, validation = wrap_subsets(has_ids=False)
+    return training + Subset(training, [0]), validation
+
+
 OVERLAPS = {
+    "oversampled subset": oversample_subset,
     "tensors": lambda: (create_tensors(range(100)), create_tensors(range(80, 120))),
     "ids in one": lambda: (create_samples(range(100)), NumberedSamples(range(80, 120))),
     "augmentation": lambda: (Augmented(create_samples(range(100)), 100), create_samples(range(80, 120))),
@@ -218,13 +224,17 @@ def test_ids_or_a_declaration_are_required_if_the_inputs_cannot_be_compared(tmp_
     training, validation = NumberedSamples(range(300)), NumberedSamples(range(300, 320))
     if cause == "random inputs":
         training = Augmented(training, 1)
+        training.subset.numbers[::16] = [None] * 19  # Unreadable rows must not hide the augmentation.
     else:
         monkeypatch.setattr(split_listing, "get_pass_timeout_s", lambda _: 0)
     clinic = Clinic(tmp_path)
-    assert clinic.run_epoch(training, validation) == [] and clinic.skipped_count == 20
+    clinic.open_epoch(training, validation)
+    assert clinic.run_evaluation(step=1) == [] and clinic.skipped_count == 20
     assert cause in clinic.reply.skip_reason and "sample_ids" in clinic.reply.skip_reason
     validation.is_held_out = True
-    assert clinic.run_evaluation() == clinic.run_epoch() == list(range(300, 320))
+    assert clinic.run_evaluation(step=1) == list(range(300, 320))
+    clinic.open_epoch()
+    assert clinic.run_evaluation(step=1) == list(range(300, 320))
 
 
 @pytest.mark.parametrize("kind", KINDS)

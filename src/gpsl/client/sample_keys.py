@@ -61,6 +61,10 @@ def find_base(dataset: Any) -> tuple[Any, Array]:
     rows = np.arange(len(dataset))
     while layer := _remove_layer(dataset):
         dataset, rows = layer[0], layer[1][rows]
+    if isinstance(dataset, ConcatDataset):  # Oversampling concatenates subsets of one base.
+        bases, part_rows = zip(*map(find_base, dataset.datasets), strict=True)
+        if all(base is bases[0] for base in bases):
+            return bases[0], np.concatenate(part_rows)[rows]
     return dataset, rows
 
 
@@ -124,6 +128,7 @@ def compute_input_keys(reader: RowReader, rows: Array) -> tuple[Array, bool]:
             return np.frombuffer(hash_tensor_rows(inputs), "<u8"), False  # The batch only stacks the rows.
     except Exception as error:  # The rows may be readable alone.
         raise_if_host_error(error)
+        is_random = any(_is_row_random(reader, row) for row in rows[:, None])
     finally:
         if reader.on_load:
             reader.on_load(time.monotonic() - started_at)
@@ -144,6 +149,12 @@ def iterate_chunks(row_count: int, timeout_s: float) -> Iterator[Array]:
         started_at = time.monotonic()
         yield np.arange(start, min(start + CHUNK_ROWS, row_count))
         durations_s.append(time.monotonic() - started_at)
+
+
+def _is_row_random(reader: RowReader, row: Array) -> bool:
+    with contextlib.suppress(Exception):
+        return len({hash_values(reader.load_rows(row, key, int(row[0]))[0]) for key in range(2)}) > 1
+    return False
 
 
 def _remove_layer(dataset: Any) -> tuple[Any, Array] | None:
