@@ -13,6 +13,7 @@ from torch import optim
 
 from gpsl.cli.simulate import DEMO_WORKLOAD
 from gpsl.coordinator.abandonment import plan_successor
+from gpsl.errors import ConfigurationError
 from gpsl.ledger.replica_files import ReplicaFiles
 from gpsl.settings import PipelineSettings
 from gpsl.simulation.directory import Manifest, SimulationDirectory
@@ -79,15 +80,10 @@ def test_stored_run_and_its_successor_keep_the_former_default(name, is_automatic
         assert directory.claim(load_workload(tmp_path / "workload.toml", overrides, None), None)
 
 
-def test_stored_demo_keeps_its_explicit_windows(tmp_path):
+def test_stored_demo_resumes_only_with_its_explicit_windows(tmp_path):
     workload = load_workload(DEMO_WORKLOAD, ["training.window_steps=16", "training.pipeline_depth=8"], None)
     (tmp_path / "simulation.json").write_bytes(msgspec.json.encode(Manifest(2, workload, None)))
     directory = SimulationDirectory(tmp_path)
-    assert directory.claim(load_workload(DEMO_WORKLOAD, directory.list_former_window_overrides(), None), None)
-
-
-def test_demo_takes_no_windows_from_the_failed_run_that_it_replaces(tmp_path):
-    workload = load_workload(DEMO_WORKLOAD, ["training.window_steps=16"], None)
-    manifest = Manifest(2, workload, None, is_replaceable=True)
-    (tmp_path / "simulation.json").write_bytes(msgspec.json.encode(manifest))
-    assert SimulationDirectory(tmp_path).list_former_window_overrides() == []
+    with pytest.raises(ConfigurationError, match="a different run"):
+        directory.claim(load_workload(DEMO_WORKLOAD, [], None), None)
+    assert directory.claim(workload, None)

@@ -6,6 +6,8 @@ from typing import Annotated, Any
 
 import typer
 
+from gpsl.cli.common import OverridesOption
+
 DEMO_WORKLOAD = Path(__file__).parents[1] / "simulation" / "demo.toml"
 
 
@@ -14,9 +16,7 @@ def run_simulate(
     workload_path: Annotated[
         Path | None, typer.Argument(metavar="[WORKLOAD.toml]", help="Default: a three-minute demo.")
     ] = None,
-    overrides: Annotated[
-        list[str] | None, typer.Option("--set", metavar="SECTION.KEY=VALUE", help="Override a setting.")
-    ] = None,
+    overrides: OverridesOption = None,
     data_dir: Annotated[
         Path | None, typer.Option(help="One subdirectory for each client, taken in sorted order.")
     ] = None,
@@ -29,12 +29,9 @@ def run_simulate(
 ) -> None:
     """Train a workload on a replicated cluster on this machine, and audit it."""
     launched_at = time.time()
-    from gpsl.simulation.directory import SimulationDirectory
     from gpsl.simulation.workload_files import list_data_directories, load_workload
 
     data_directories = list_data_directories(data_dir) if data_dir else None
-    if workload_path is None:  # The demo of release 0.3.0 had explicit windows.
-        overrides = SimulationDirectory(output_dir).list_former_window_overrides() + (overrides or [])
     workload = load_workload(workload_path or DEMO_WORKLOAD, overrides or [], data_directories)
 
     from gpsl.simulation.cluster import LaunchOptions

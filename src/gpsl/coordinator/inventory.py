@@ -176,7 +176,6 @@ def build_allocation(
 ) -> Allocation:
     if client in run.accepted_input_clients:
         input_limit = label_limit = None
-    magnitude = inventory.input_magnitude if inventory.probe_magnitude is None else inventory.probe_magnitude
     return Allocation(
         epoch,
         inventory.sample_count,
@@ -187,7 +186,7 @@ def build_allocation(
         input_limit,
         label_limit,
         is_reordered=inventory.is_reordered,
-        probe_magnitude=magnitude,
+        probe_magnitude=inventory.probe_magnitude,
     )
 
 

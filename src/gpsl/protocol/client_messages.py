@@ -127,8 +127,8 @@ class Inventory(Message):
     label_magnitude: Annotated[float, Meta(ge=0, le=1e300)] = 0.0
     is_reordered: bool = False
     """Whether samples without ids have other indices than in the request's `previous_allocation`."""
-    probe_magnitude: Annotated[float, Meta(ge=0, le=1e300)] | None = None
-    """The largest absolute input value behind `content_probes`. None stands for `input_magnitude`."""
+    probe_magnitude: Annotated[float, Meta(ge=0, le=1e300)] = 0.0
+    """The largest absolute input value behind `content_probes`."""
     split_summary: Annotated[bytes, Meta(max_length=1024)] = b""
     """See `gpsl.client.split_summary`."""
 

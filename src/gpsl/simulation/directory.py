@@ -108,16 +108,6 @@ class SimulationDirectory:
         self._write_manifest(manifest)
         return False
 
-    def list_former_window_overrides(self) -> list[str]:
-        """Return the explicit windows of a run that an earlier release stored here, as `--set` values."""
-        manifest = self._read_manifest() if self.root.is_dir() else None
-        if manifest is None or manifest.format_version >= 3:
-            return []
-        if manifest.is_replaceable and not self._has_logged_step():
-            return []
-        values = {key: getattr(manifest.workload.training, key) for key in ("window_steps", "pipeline_depth")}
-        return [f"training.{key}={value}" for key, value in values.items() if value]
-
     def mark_replaceable(self) -> None:
         if manifest := self._read_manifest():
             self._write_manifest(msgspec.structs.replace(manifest, is_replaceable=True))
