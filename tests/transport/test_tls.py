@@ -5,7 +5,7 @@ import socket
 import ssl
 import tracemalloc
 import weakref
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 
 import msgspec
 import pytest
@@ -29,7 +29,7 @@ def issue_credentials(tmp_path_factory):
     """Return a function that issues credentials which trust AUTHORITY, whoever signs them."""
 
     def issue(role, name, issuer=AUTHORITY, validity=None):
-        issued = issuer.issue_certificate(role, name, validity)
+        issued = issuer.issue_certificate(role, name, expires_at=validity and datetime.now(UTC) + validity)
         credentials = Credentials.from_directory(tmp_path_factory.mktemp("credentials"))
         credentials.ca_path.write_bytes(AUTHORITY.certificate_pem)
         credentials.certificate_path.write_bytes(issued.certificate_pem)

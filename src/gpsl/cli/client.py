@@ -4,7 +4,6 @@ import os
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
-import msgspec
 import typer
 
 from gpsl.cli.common import DEFAULT_TIMEOUT_S, exit_on_signals, print_lines
@@ -168,8 +167,7 @@ def _check_client(bundle: "Bundle", settings: "RunSettings", data_dir: Path | No
             listing = list_split(datasets, training_dataset, dataset)
         problems += validation.describe_overlap(listing)
         if layout and (other := validation.loader.layout) and other != layout:
-            has_same_activations = msgspec.structs.replace(other, label=layout.label) == layout
-            if not (has_same_activations and layout.accepts_validation_label(other.label)):
+            if not layout.accepts_validation_layout(other):
                 problems.append(f"validation samples have {other}, expected {layout}")
             else:
                 print_lines(f"note: validation labels have type {other.label}, which all clients must share")

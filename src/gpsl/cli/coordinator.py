@@ -41,7 +41,7 @@ def run_coordinator(
     if bundle is None or state_dir is None:
         context.fail(f"Missing option '{'--bundle' if bundle is None else '--state-dir'}'.")
     exit_on_signals()
-    from gpsl.deployment.bundle import load_bundle, read_bundle_file
+    from gpsl.deployment.bundle import load_bundle
     from gpsl.deployment.roster import check_first_start, check_state_directory, update_grown_bundle
     from gpsl.logs import configure_logging
     from gpsl.processes import raise_descriptor_limit, run_event_loop
@@ -52,7 +52,7 @@ def run_coordinator(
     if check_state_directory(state_dir, contents.clients):
         update_grown_bundle(state_dir, bundle, contents)
     elif not is_new_ledger:
-        check_first_start(state_dir, read_bundle_file(bundle))
+        check_first_start(state_dir, contents)
     configure_logging("coordinator")
     raise_descriptor_limit()
     config = ReplicaConfig(str(bundle), str(state_dir), device, listen_host, gateways, metrics_address)

@@ -12,6 +12,7 @@ from typing import Any
 import torch
 from torch.utils._pytree import tree_leaves, tree_map_only
 
+from gpsl.client.row_selection import is_string_batch
 from gpsl.errors import TaskError
 from gpsl.model.gradients import compute_gradient
 from gpsl.model.object_kinds import is_helper_class, is_installed_module, is_searched_module
@@ -240,19 +241,13 @@ def build_mutation_error(name: str) -> TaskError:
 
 
 def share_first_sample(inputs: Any, other_inputs: Any) -> bool:
-    leaves, other_leaves = (tree_leaves(batch, _is_string_batch) for batch in (inputs, other_inputs))
+    leaves, other_leaves = (tree_leaves(batch, is_string_batch) for batch in (inputs, other_inputs))
     return len(leaves) == len(other_leaves) and all(map(_share_first_row, leaves, other_leaves))
 
 
-def _is_string_batch(value: Any) -> bool:
-    return (
-        isinstance(value, list | tuple) and len(value) == 2 and all(isinstance(x, str | bytes) for x in value)
-    )
-
-
 def _share_first_row(leaf: Any, other_leaf: Any) -> bool:
-    if _is_string_batch(leaf) and _is_string_batch(other_leaf):
-        return bool(leaf[0] == other_leaf[0])
+    if is_string_batch(leaf) and is_string_batch(other_leaf):
+        return len(leaf) == len(other_leaf) == 2 and bool(leaf[0] == other_leaf[0])
     if not (isinstance(leaf, torch.Tensor) and isinstance(other_leaf, torch.Tensor)):
         return False
     is_batched = leaf.shape == other_leaf.shape and leaf.shape[:1] == (2,)

@@ -1,9 +1,8 @@
 """A bundle: the directory with one node's credentials and the cluster's addresses."""
 
-from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import msgspec
 
@@ -23,21 +22,6 @@ class ClientRegistration(msgspec.Struct, frozen=True):
     serial: int
 
 
-@dataclass(frozen=True)
-class Bundle:
-    """A loaded bundle. `clients` is the initial roster: empty for a client, and optional for the operator."""
-
-    identity: Identity
-    credentials: Credentials
-    expires_at: datetime
-    replicas: ReplicaSet
-    task: str
-    election_timeout_ms: int
-    clients: list[ClientRegistration]
-    settings: RunSettings | None = None
-    """The settings at provisioning, for `gpsl client --check`. A run brings its own."""
-
-
 class BundleFile(Table, frozen=True, kw_only=True):
     """The schema of `bundle.json`. `identity` and `expires_at` repeat the certificate, which peers verify."""
 
@@ -49,7 +33,9 @@ class BundleFile(Table, frozen=True, kw_only=True):
     task: str
     election_timeout_ms: int
     clients: list[ClientRegistration]
+    """The initial roster: empty for a client, and optional for the operator."""
     settings: RunSettings | None = None
+    """The settings at provisioning, for `gpsl client --check`. A run brings its own."""
     client_expiry: Annotated[datetime, msgspec.Meta(tz=True)] | None = None
     """Of the client certificates that were issued together with the CA. Formats 1 and 2 lack it."""
 
@@ -59,6 +45,13 @@ class BundleFile(Table, frozen=True, kw_only=True):
 
     def get_replicas(self) -> ReplicaSet:
         return ReplicaSet.from_addresses(self.replicas) if isinstance(self.replicas, list) else self.replicas
+
+
+class Bundle(BundleFile, frozen=True, kw_only=True):
+    """A complete and unexpired bundle: its `bundle.json`, and the paths of its PEM files."""
+
+    replicas: ReplicaSet
+    credentials: Credentials
 
 
 class _VersionField(msgspec.Struct):
@@ -87,16 +80,8 @@ def load_bundle(directory: Path, role: Role) -> Bundle:
         raise ConfigurationError(
             f"the certificate in {directory} expired on {contents.expires_at:%Y-%m-%d}; {remedy}"
         )
-    return Bundle(
-        identity,
-        credentials,
-        contents.expires_at,
-        contents.get_replicas(),
-        contents.task,
-        contents.election_timeout_ms,
-        contents.clients,
-        contents.settings,
-    )
+    fields: dict[str, Any] = msgspec.structs.asdict(contents) | {"replicas": contents.get_replicas()}
+    return Bundle(**fields, credentials=credentials)
 
 
 def read_bundle_file(directory: Path) -> BundleFile:

@@ -73,13 +73,11 @@ class CertificateAuthority:
         self,
         role: Role,
         name: str,
-        validity: timedelta | None = None,
         serial: int | None = None,
         expires_at: datetime | None = None,
     ) -> IssuedCertificate:
         """Return a new key and certificate. Only a replica's certificate can authenticate a TLS server."""
-        if validity is None:
-            validity = CLIENT_VALIDITY if role == "client" else CA_VALIDITY
+        validity = CLIENT_VALIDITY if role == "client" else CA_VALIDITY
         expires_at = min(expires_at or datetime.now(UTC) + validity, self._certificate.not_valid_after_utc)
         key = ec.generate_private_key(ec.SECP256R1())
         subject = x509.Name(

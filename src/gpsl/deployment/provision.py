@@ -152,7 +152,7 @@ def _load_writer(operator_dir: Path) -> "_BundleWriter":
         authority = CertificateAuthority.from_pem(certificate_pem, key_path.read_bytes())
     except (OSError, ValueError, TypeError) as error:
         raise ConfigurationError(f"cannot load the CA key {key_path}: {error}") from error
-    return _BundleWriter.from_template(authority, read_bundle_file(operator_dir))
+    return _BundleWriter.from_template(authority, operator)
 
 
 @dataclass(frozen=True)
@@ -185,14 +185,12 @@ class _BundleWriter:
             for client in clients:
                 client_dir = _create_private_directory(clients_dir / client.name)
                 self.write_bundle(client_dir, "client", client.name, (), client.serial, self.client_expiry)
-            self.write_replica_bundles(_create_private_directory(staging_dir / "replicas"), roster)
+            replicas_dir = _create_private_directory(staging_dir / "replicas")
+            for name in map(str, self.replicas.addresses):
+                self.write_bundle(_create_private_directory(replicas_dir / name), "replica", name, roster)
             operator_dir = _create_private_directory(staging_dir / "operator")
             self.write_bundle(operator_dir, "operator", "operator", roster)
             _write_private_file(operator_dir / CA_KEY_FILE_NAME, self.authority.key_pem)
-
-    def write_replica_bundles(self, directory: Path, roster: Sequence[ClientRegistration]) -> None:
-        for name in map(str, self.replicas.addresses):
-            self.write_bundle(_create_private_directory(directory / name), "replica", name, roster)
 
     def write_bundle(
         self,

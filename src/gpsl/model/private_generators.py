@@ -22,6 +22,7 @@ import torch
 
 from gpsl.model.object_kinds import UNSEARCHED_PACKAGES, is_installed_module, is_module_namespace
 from gpsl.model.randomness import derive_seed
+from gpsl.model.read_values import iterate_code_objects
 from gpsl.model.seed_recovery import has_explicit_seed
 
 MAX_VISITED_ITEMS = 10_000
@@ -162,10 +163,8 @@ def _list_function_children(function: types.FunctionType) -> Iterator[tuple[int 
 
 def iterate_code_names(code: types.CodeType) -> Iterator[str]:
     """Omit the names that instrumentation has inserted, such as `@pytest_ar` in an `assert`."""
-    yield from filter(str.isidentifier, code.co_names)
-    for constant in code.co_consts:
-        if isinstance(constant, types.CodeType):
-            yield from iterate_code_names(constant)
+    for nested in iterate_code_objects(code):
+        yield from filter(str.isidentifier, nested.co_names)
 
 
 def _is_library(module_name: object) -> bool:

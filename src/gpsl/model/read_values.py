@@ -37,8 +37,7 @@ class ReadValues:
             for path, module in modules.items()
             for name, parameter in module.named_parameters(recurse=False)
         }
-        self.reached_objects = self._find_namespaces(functions)
-        """By id."""
+        self._find_namespaces(functions)
         self._names -= self._excluded_names
         self._initial_values = self._describe_values()
 
@@ -64,7 +63,7 @@ class ReadValues:
             values[f"{path}.<hooks>"] = str([len(vars(module).get(name, ())) for name in _HOOK_NAMES])
         return values
 
-    def _find_namespaces(self, functions: Iterable[object]) -> dict[int, object]:
+    def _find_namespaces(self, functions: Iterable[object]) -> None:
         """Code obtains a value only through the names and the strings in its code objects."""
         visited: dict[int, object] = {id(module): module for module in self._modules.values()}
         tensors = [tensor for module in self._modules.values() for tensor in _list_state_tensors(module)]
@@ -86,7 +85,6 @@ class ReadValues:
                         self._excluded_names.add(name)
                     elif id(value) not in visited:
                         pending.append((f"{path}.{name}", value))
-        return visited
 
     def _visit_module(self, path: str, module: nn.Module) -> _Children:
         self._add_namespace(path, vars(module))
@@ -160,12 +158,17 @@ def describe_value(value: Any) -> str:
         return " ".join(f"{part.sum().item():.4g}" for part in (values.clamp(min=0), values.clamp(max=0)))
 
 
-def list_instructions(code: types.CodeType) -> Iterator[dis.Instruction]:
+def iterate_code_objects(code: object) -> Iterator[types.CodeType]:
+    """Yield `code` and the code objects of its nested functions, or nothing if it is no code object."""
+    if isinstance(code, types.CodeType):
+        yield code
+        for constant in code.co_consts:
+            yield from iterate_code_objects(constant)
+
+
+def list_instructions(code: types.CodeType) -> list[dis.Instruction]:
     """Include those of nested functions."""
-    yield from dis.get_instructions(code)
-    for constant in code.co_consts:
-        if isinstance(constant, types.CodeType):
-            yield from list_instructions(constant)
+    return [item for nested in iterate_code_objects(code) for item in dis.get_instructions(nested)]
 
 
 def _is_dense_tensor(value: object) -> bool:

@@ -7,12 +7,13 @@ import functools
 import inspect
 import sys
 import types
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import Any, NoReturn
 
 from gpsl.errors import TaskError
 from gpsl.model.namespaces import is_plain_data
 from gpsl.model.object_kinds import is_searched_module
+from gpsl.model.read_values import iterate_code_objects
 
 
 def encode_function(function: object, instance: object) -> dict[str, Any] | None:
@@ -56,11 +57,4 @@ def _find_codes(name: str) -> list[types.CodeType]:
     path = qualified_name.partition(".<locals>")[0].split(".")
     value = functools.reduce(lambda owner, key: getattr(owner, key, None), path, value)
     root = getattr(inspect.unwrap(getattr(value, "fget", value)), "__code__", None)
-    return [code for code in _iterate_codes(root) if code.co_qualname == qualified_name]
-
-
-def _iterate_codes(code: object) -> Iterator[types.CodeType]:
-    if isinstance(code, types.CodeType):
-        yield code
-        for constant in code.co_consts:
-            yield from _iterate_codes(constant)
+    return [code for code in iterate_code_objects(root) if code.co_qualname == qualified_name]

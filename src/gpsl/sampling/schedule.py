@@ -239,9 +239,9 @@ class EpochSchedule:
         self.positions, self.skipped_counts = self.positions + slot_counts, self.skipped_counts - slot_counts
         self._add_void_keys(_EMPTY, 0)
 
-    def can_readmit(self, client: int, cursor: Cursor | None = None) -> bool:
-        """Return whether the sequence after `cursor` may take back the slots that `client` has missed."""
-        cursor = cursor or self.cursor
+    def can_readmit(self, client: int) -> bool:
+        """Return whether the sequence after `self.cursor` may take back the missed slots of `client`."""
+        cursor = self.cursor
         slot_count = len(self.sequence) - (cursor.slot_offset - self.sequence.consumed_count)
         return int(cursor.skipped_counts[client]) <= MAX_RETURN_FRACTION * slot_count
 
