@@ -45,6 +45,7 @@ initialized ViT 0.99. On an overloaded machine, a ResNet's cut took 60 to 78 cor
 - If no linear fit works, noise chose the layout, and the network got 0.03 instead of 0.40. The input's aspect ratio now breaks such ties.
 - Ridge regression onto one-hot tokens recovered none of 8 ids from an embedding of width 4. Discriminant analysis recovers all, and so it does for 30,000 ids
   behind one random transformer layer.
+- With 4 threads at a load of 76 on 32 cores, the command had not finished after 10 minutes. The decoders now take further threads only for idle cores.
 
 ## Limits
 

@@ -2,6 +2,7 @@
 
 import functools
 import math
+import os
 import statistics
 from pathlib import Path
 from typing import NamedTuple
@@ -292,7 +293,8 @@ def _measure_cuts(loader: SampleLoader, iteration_count: int) -> tuple[list[Cut]
         inputs = loader.load_rows(rows, "probe")[0]
         halves = build_client_model(task, training.seed, cpu), build_server_model(task, training.seed, cpu)
         if count < max_count / 4:  # On smaller samples, threads cost more than they save.
-            torch.set_num_threads(min(count_usable_cores(), MAX_RECONSTRUCTION_THREADS))
+            idle_core_count = count_usable_cores() - int(os.getloadavg()[0])  # So they do on busy cores.
+            torch.set_num_threads(max(1, min(idle_core_count, MAX_RECONSTRUCTION_THREADS)))
         try:
             cuts, results = list_cuts(*halves, inputs, len(rows), iteration_count, training.activation_dtype)
         finally:
