@@ -20,6 +20,7 @@ _TOLERANCE = 1 / 16
 _FLOAT32_TOLERANCE = 1e-5
 _MAX_CHANGED_FRACTION = 1 / 4
 """The rounding for another batch size may change some values entirely, such as the result of an argmax."""
+_ZERO = torch.zeros((), device="cpu")
 
 
 class Outputs(NamedTuple):
@@ -50,10 +51,10 @@ class _Evidence:
     contents: set[object] = field(default_factory=set)
     is_scalar: bool = True
     is_random: bool = False
-    max_error: float = 0.0
-    """Between two rows of one sample, in batches of equal size."""
-    max_distance: float = 0.0
-    """Between the rows of two samples."""
+    max_errors: torch.Tensor = _ZERO
+    """For each column, between two rows of one sample in batches of equal size."""
+    max_distances: torch.Tensor = _ZERO
+    """For each column, between the rows of two samples."""
     changed_count: int = 0
     """Of the `compared_count` values that were computed again beside other samples."""
     compared_count: int = 0
@@ -63,10 +64,14 @@ class _Evidence:
         self.contents |= other.contents
         self.is_scalar &= other.is_scalar
         self.is_random |= other.is_random
-        self.max_error = max(self.max_error, other.max_error)
-        self.max_distance = max(self.max_distance, other.max_distance)
+        if len(self.row_shapes) == 1:
+            self.record_errors(other.max_errors, other.max_distances)
         self.changed_count += other.changed_count
         self.compared_count += other.compared_count
+
+    def record_errors(self, errors: torch.Tensor, distances: torch.Tensor) -> None:
+        self.max_errors = self.max_errors.maximum(errors)
+        self.max_distances = self.max_distances.maximum(distances)
 
     def classify_shape(self) -> OutputKind | None:
         if len(self.row_shapes) == 1 and None not in self.row_shapes:
@@ -77,7 +82,7 @@ class _Evidence:
 
     def follows_samples(self) -> bool:
         is_independent = self.is_random or self.changed_count <= _MAX_CHANGED_FRACTION * self.compared_count
-        return is_independent and self.max_error <= _TOLERANCE * self.max_distance
+        return is_independent and bool((self.max_errors <= _TOLERANCE * self.max_distances).all())
 
 
 class OutputCheck:
@@ -120,21 +125,37 @@ class OutputCheck:
             elif len(evidence.contents) < 2:
                 evidence.contents.add((leaf.shape, hashlib.sha256(encode_tensor(leaf)).digest()))
 
-    def compare_permuted_rows(
-        self, outputs: Outputs, permuted: Outputs, order: torch.Tensor
-    ) -> dict[int, float]:
-        """Return the nonzero errors by leaf index, for `record_error`."""
-        errors = {}
-        for index in self._list_row_indices():
-            expected = outputs.leaves[index][order]
-            distance = _measure_distance(outputs.leaves[index], expected, non_finite_distance=0.0)
-            self._evidence[index].max_distance = max(self._evidence[index].max_distance, distance)
-            if error := measure_error(permuted.leaves[index], expected):
-                errors[index] = error
-        return errors
+    def list_changed_leaves(self, first: Outputs, second: Outputs, order: torch.Tensor | slice) -> set[int]:
+        """Return the floating-point leaves that differ. Random integers may be indices into the batch."""
+        return {
+            index
+            for index in self._list_row_indices()
+            if (leaf := first.leaves[index]).is_floating_point()
+            and _measure_distances(leaf[order], second.leaves[index]).any()
+        }
 
-    def record_error(self, index: int, error: float, is_random: bool) -> None:
-        self._evidence[index].merge_evidence(_Evidence(is_random=is_random, max_error=error))
+    def compare_permuted_rows(
+        self, outputs: Outputs, permuted: Outputs, order: torch.Tensor, random_indices: set[int]
+    ) -> None:
+        """A wrong order changes at least two rows of a column. Rounding may change one, as in an argmax."""
+        for index in set(self._list_row_indices()) - random_indices:
+            expected = outputs.leaves[index][order]
+            self._evidence[index].record_errors(
+                _measure_distances(permuted.leaves[index], expected, rank=2),
+                _measure_distances(outputs.leaves[index], expected, non_finite_distance=0),
+            )
+
+    def compare_kept_rows(
+        self, outputs: Outputs, replaced: Outputs, is_replaced: torch.Tensor, random_indices: set[int]
+    ) -> None:
+        """The replaced rows have other samples but equal noise, so they give the distance between samples."""
+        for index in random_indices.intersection(self._list_row_indices()):
+            expected, actual, evidence = outputs.leaves[index], replaced.leaves[index], self._evidence[index]
+            evidence.is_random = True
+            evidence.record_errors(
+                _measure_distances(actual[~is_replaced], expected[~is_replaced]),
+                _measure_distances(actual[is_replaced], expected[is_replaced], non_finite_distance=0),
+            )
 
     def compare_first_rows(self, batches: list[Outputs], joint: Outputs) -> None:
         """`joint` is the result of one pass on the first sample of each of `batches`."""
@@ -153,23 +174,17 @@ class OutputCheck:
         return [index for index, x in self._evidence.items() if x.classify_shape() is OutputKind.ROWS]
 
 
-def measure_error(actual: torch.Tensor, expected: torch.Tensor) -> float:
-    return _measure_distance(actual, expected, non_finite_distance=torch.inf)
-
-
-def keeps_other_rows(actual: torch.Tensor, expected: torch.Tensor, is_replaced: torch.Tensor) -> bool:
-    """The replaced rows have other samples but equal noise, so they give the distance between samples."""
-    distance = _measure_distance(actual[is_replaced], expected[is_replaced], non_finite_distance=0.0)
-    return measure_error(actual[~is_replaced], expected[~is_replaced]) <= _TOLERANCE * distance
-
-
-def _measure_distance(first: torch.Tensor, second: torch.Tensor, non_finite_distance: float) -> float:
-    """Return the largest difference beyond the rounding of float32. Chunks bound the temporary memory."""
-    distance = 0.0
-    for pair in zip(first.flatten().split(2**20), second.flatten().split(2**20), strict=True):
-        if not torch.equal(*pair):
-            x, y = (values if values.is_complex() else values.double() for values in pair)
-            differences = (x - y).abs().nan_to_num(non_finite_distance, non_finite_distance)
-            is_close = torch.isclose(x, y, _FLOAT32_TOLERANCE, 0, equal_nan=True)
-            distance = max(distance, float(differences.masked_fill(is_close, 0).max()))
-    return distance
+def _measure_distances(
+    first: torch.Tensor, second: torch.Tensor, rank: int = 1, non_finite_distance: float = torch.inf
+) -> torch.Tensor:
+    """Return each column's `rank`-th largest difference beyond the rounding of float32."""
+    if torch.equal(first, second):
+        return _ZERO
+    distances, chunk_width = [], 1 + 2**20 // len(first)  # Chunks bound the temporary memory.
+    for pair in zip(*(x.reshape(len(x), -1).split(chunk_width, 1) for x in (first, second)), strict=True):
+        x, y = (values if values.is_complex() else values.double() for values in pair)
+        differences = (x - y).abs().nan_to_num(non_finite_distance, non_finite_distance)
+        scale = min(1.0, float(y.abs().nan_to_num().max()))  # A sum near 0 has the rounding of its terms.
+        is_close = torch.isclose(x, y, _FLOAT32_TOLERANCE, _FLOAT32_TOLERANCE * scale, equal_nan=True)
+        distances.append(differences.masked_fill(is_close, 0).topk(rank, 0).values[-1].float())
+    return torch.cat(distances)

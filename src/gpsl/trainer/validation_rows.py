@@ -13,7 +13,7 @@ from gpsl.model.task import Task
 from gpsl.model.tensors import decode_rows
 from gpsl.trainer.activation_store import ActivationStore
 from gpsl.trainer.evaluation_model import EvaluationModel, flatten_outputs
-from gpsl.trainer.output_check import OutputCheck, Outputs, keeps_other_rows, measure_error
+from gpsl.trainer.output_check import OutputCheck, Outputs
 
 
 class Batch(NamedTuple):
@@ -122,25 +122,16 @@ class ValidationRows:
         cycle = torch.randperm(len(rows), generator=torch.Generator().manual_seed(0), device="cpu")
         order = cycle.roll(1)[cycle.argsort()]
         permuted = self._run_check_pass(check, rows[order], key)
-        if not (errors := check.compare_permuted_rows(outputs, permuted, order)):
-            return
-        reseeded = self._run_check_pass(check, rows, f"other {key}")
-        random_indices = [  # Random integers may be indices into the batch.
-            index
-            for index in (errors if check.has_combinable_shapes else ())
-            if (leaf := outputs.leaves[index]).is_floating_point()
-            and measure_error(reseeded.leaves[index], leaf)
-        ]
-        for index in errors.keys() - random_indices:
-            check.record_error(index, errors[index], is_random=False)
+        if random_indices := check.list_changed_leaves(outputs, permuted, order):
+            reseeded = self._run_check_pass(check, rows, f"other {key}")
+            random_indices &= check.list_changed_leaves(outputs, reseeded, slice(None))
+        check.compare_permuted_rows(outputs, permuted, order, random_indices)
         # Noise belongs to a row's index. So the even rows must stay equal if they replace the odd ones.
         even_indices = torch.arange(len(rows), device="cpu") // 2 * 2
         for inputs, expected in ((rows, outputs), (rows[order], permuted)) if random_indices else ():
             actual = self._run_check_pass(check, inputs[even_indices], key)
             is_replaced = (inputs[even_indices] != inputs).reshape(len(rows), -1).any(1)
-            for index in random_indices if check.has_combinable_shapes else ():
-                is_kept = keeps_other_rows(actual.leaves[index], expected.leaves[index], is_replaced)
-                check.record_error(index, 0.0 if is_kept else math.inf, is_random=True)
+            check.compare_kept_rows(expected, actual, is_replaced, random_indices)
 
     def _check_first_rows(self, check: OutputCheck, samples: list[tuple[torch.Tensor, Batch]]) -> None:
         """Run the first rows of several batches together. All sort keys of one batch may be equal."""
