@@ -1,8 +1,10 @@
 """State that first changes after the leader's check, each beside a control that is refused."""
 
 import hashlib
+from operator import attrgetter
 
 import pytest
+from cryptography.hazmat.primitives import hashes
 from torch import nn
 
 import gpsl
@@ -38,6 +40,78 @@ def test_changing_extension_object_is_refused_or_restored(task_class):
         assert_same_weights(task_class)
     except TrainerFailedError as error:
         assert "'hasher'" in str(error)
+
+
+class UnpicklableTask(CountingTask):
+    """Its steps do not read `hasher`, like an OpenCV object that only the dataset uses."""
+
+    def __init__(self):
+        super().__init__()
+        self.hasher = hashes.Hash(hashes.SHA256())
+
+    def change_loss(self, loss):
+        return getattr(nn.functional, "RELU".lower())(loss) * getattr(self, "factor", 1)
+
+
+def scale_loss(loss, state):
+    state.update(b"step")
+    return loss * state.copy().finalize()[0] / 256
+
+
+class GetattrTask(UnpicklableTask):
+    def change_loss(self, loss):
+        return scale_loss(loss, getattr(self, "HASHER".lower()))
+
+
+class ConstantGetattrTask(UnpicklableTask):
+    def change_loss(self, loss):
+        return scale_loss(loss, getattr(self, "hasher", None))
+
+
+class VarsTask(UnpicklableTask):
+    def change_loss(self, loss):
+        return scale_loss(loss, (lambda task: vars(task)["HASHER".lower()])(self))
+
+
+class GetterTask(UnpicklableTask):
+    def get_hasher(self):
+        return self.hasher
+
+    def change_loss(self, loss):
+        return scale_loss(loss, self.get_hasher())
+
+
+class LoopTask(UnpicklableTask):
+    def change_loss(self, loss):
+        return sum(scale_loss(loss, state) for state in [self.hasher])
+
+
+class LibraryAccessTask(UnpicklableTask):
+    def change_loss(self, loss):
+        return scale_loss(loss, attrgetter("hasher")(self))
+
+
+@pytest.mark.parametrize(
+    "task_class",
+    [
+        GetattrTask,
+        ConstantGetattrTask,
+        VarsTask,
+        GetterTask,
+        LoopTask,
+        pytest.param(
+            LibraryAccessTask,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a library reads it"),
+        ),
+    ],
+)
+def test_unpicklable_object_that_is_read_indirectly_is_refused(task_class):
+    with pytest.raises((TrainerFailedError, TaskError), match=r"'hasher'.*not accessible"):
+        assert_same_weights(task_class)
+
+
+def test_unpicklable_object_that_no_step_reads_is_accepted():
+    assert_same_weights(UnpicklableTask)
 
 
 class FlagModel(nn.Module):

@@ -106,7 +106,7 @@ class ChangeGuard:
                 continue
             kind = f"is a {type(value).__name__}{' from which the steps read' if is_named else ''}"
             if (content := encode_hidden_state(value, members, self._task)) is None:
-                if is_named:
+                if is_named or "__dict__" in self._queries.get("self", ()):  # A computed name may be any.
                     self._refuse_change(path, f"{kind}, and its state is not accessible")
                 continue
             if previous is value and checksum != zlib.crc32(content):

@@ -193,6 +193,7 @@ def _parse_functions(file_name: str) -> dict[int, list[ast.AST]]:
 def _iterate_queries(function: ast.AST) -> Iterator[tuple[str, str]]:
     aliases: dict[str, str] = {}
     discarded: set[ast.AST] = set()
+    parameters = {node.arg for node in ast.walk(function) if isinstance(node, ast.arg)}
     uses: list[tuple[ast.expr, str]] = []
     for node in ast.walk(function):  # A node precedes its children.
         match node:
@@ -206,6 +207,16 @@ def _iterate_queries(function: ast.AST) -> Iterator[tuple[str, str]]:
                 uses.append((value, member))
             case ast.Subscript(value, _, ast.Load()) | ast.For(_, value) | ast.comprehension(_, value):
                 uses.append((value, _WHOLE_OBJECT))
+            case ast.Call(ast.Name("getattr"), [value, ast.Constant(str(member)), *items]):
+                uses += [(item, ARGUMENT) for item in (value, ast.Attribute(value, member), *items)]
+            case ast.Call(ast.Name("getattr" | "vars"), [ast.Name(name), *_]) if name in parameters:
+                uses += [(ast.Name(name), ARGUMENT), (ast.Name("self"), "__dict__")]
+            case ast.Return(ast.Attribute() as value):
+                uses.append((value, ARGUMENT))
+            case ast.Tuple(items, ast.Load()) | ast.List(items, ast.Load()) | ast.Dict(_, items):
+                uses += [(item, ARGUMENT) for item in items]
+            case ast.IfExp(_, first, second):
+                uses += [(first, ARGUMENT), (second, ARGUMENT)]
             case ast.Call(value, args, keywords):
                 member = _WHOLE_OBJECT if getattr(value, "id", None) in _QUERY_FUNCTIONS else ARGUMENT
                 arguments = [*args, *(keyword.value for keyword in keywords)]
