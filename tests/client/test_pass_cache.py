@@ -10,8 +10,8 @@ from torch.utils.checkpoint import checkpoint
 
 from gpsl.client import engine as client_engine
 from gpsl.client import pass_cache
-from gpsl.client.host_memory import can_grow_cache
 from gpsl.client.pass_cache import PassCache, RetainedGraph
+from gpsl.host_memory import can_grow_cache
 from gpsl.model.batch_norm import freeze_batch_norm
 from gpsl.model.tensors import WeightsCodec
 from tests.training import test_client_engine as models

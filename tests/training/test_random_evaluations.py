@@ -4,6 +4,7 @@ import contextlib
 import errno
 import os
 import random
+import resource
 import tempfile
 from pathlib import Path
 from unittest.mock import Mock
@@ -167,6 +168,23 @@ def test_sample_rows_and_selected_inputs_may_exceed_the_limit(layout, task_class
 def test_other_layouts_fail_above_the_limit(layout):
     with pytest.raises(RuntimeError, match=r"max_in_flight_bytes.*select_metric_inputs"):
         EvaluationDriver(layout).evaluate_replies(build_large_replies())
+
+
+@pytest.mark.parametrize("layout", ["padded", "time-major"])
+def test_metrics_above_the_available_memory_fail_without_omitting_a_client(monkeypatch, layout):
+    def allocate_memory(row_count):
+        return torch.empty(2**32 * (row_count > 8), dtype=torch.uint8)  # Its pages are never touched.
+
+    def run_model(scores, lengths, select_rows=LAYOUTS[layout]):
+        allocate_memory(len(scores))
+        return select_rows(scores, lengths)
+
+    monkeypatch.setitem(LAYOUTS, layout, run_model)
+    monkeypatch.setattr("gpsl.host_memory.measure_available_bytes", lambda: 2**30)
+    limits = resource.getrlimit(resource.RLIMIT_DATA)
+    with pytest.raises(RuntimeError, match=r"available memory.*select_metric_inputs"):
+        EvaluationDriver(layout).evaluate_replies(build_replies(random.Random(0), [[[3] * 12], [[3, 2]]]))
+    assert resource.getrlimit(resource.RLIMIT_DATA) == limits
 
 
 def test_selection_omits_a_batch_without_labels_but_not_a_divergence():

@@ -15,7 +15,7 @@ from typing import Any, Generic, NamedTuple, TypeVar
 import torch
 from torch.utils._pytree import tree_leaves
 
-from gpsl.client.host_memory import can_grow_cache
+from gpsl.host_memory import can_grow_cache
 
 GROWTH_BYTES = 512 * 2**20
 """The initial capacity, and each increase."""
