@@ -30,4 +30,5 @@ The best runs put the table at about 0.3 ms for the perceptron and 25 ms for Den
 
 **Extension objects** were watched only if the code named them, which a computed name escaped. Now every one's pickle is compared. The prototype
 also refused those without a pickle. A Task may hold such an object only for its dataset, so that refusal still needs the code to name it.
-One without a pickle that is read only under a computed name thus remains a documented limit, like an extension's static variables.
+`getattr`, `vars`, a getter and a list literal all escaped that, and a failover changed the weights by 2%. They now count, and a computed name counts for every attribute.
+An object that only a library's code reaches remains a known issue. A proxy that records each use would close it, but an extension's functions would reject the proxy as an argument.

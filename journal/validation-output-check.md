@@ -30,7 +30,33 @@ Anything else gets one pass on the stored activations, or the Task's `select_met
   The scale is now the change of the odd rows.
 - A loss on all pairs is grouped by running the model on each group, so it no longer needs to know the layout.
 
-The tolerance is a limit: a misordered column that is 16 times smaller than another column of the same tensor passes.
+### One scale for each column
+
+The first version had one scale for each tensor. Beside a column of scale 1,000, a sorted one passed: `gpsl simulate` reported 0.096 for a metric of 0.365.
+Each column now has its own maxima. The feared false alarms need rounding that depends on a row's index, so that was measured, for 2 to 37 rows on 1 and 3 CPU threads:
+
+| Model | Largest error under a permutation |
+| --- | --- |
+| ResNet-18, DenseNet-121 and ViT-Tiny, in float32 and bfloat16 | 0 |
+| Two perceptrons in bfloat16 | 0 |
+| The same in float32 | 2e-7, in up to 84% of the values |
+
+So the guess that bfloat16 is the risk was wrong. But float32's error can change an argmax, or a constant near 0, and either forced the single pass.
+A wrong order changes at least two rows of a column, so the second largest error now counts, and only above an absolute 1e-5 (less if all values are below 1).
+Comparing sorted columns was rejected by reasoning: the rounded copies of one sample exchange their values exactly.
+The X-ray example's three models were concatenated in all 36 evaluations: float32, and bfloat16 with qint4; classifier weights times 1,000, 1 and 0.01; replies of 1 to 11 rows. No GPU was tried.
+
+## The memory of the single pass
+
+`max_in_flight_bytes` bounds the activations, but not the model's tensors: 288 kB of activations needed tensors of 9 GiB.
+The kernel would kill the trainer, and the next leader would repeat the evaluation.
+
+| Option | Reason |
+| --- | --- |
+| Extrapolate the tensor sizes of smaller passes | Not built. A dispatch mode sees neither a fused kernel's workspace nor the metrics' NumPy arrays. |
+| Lower `RLIMIT_DATA` to the present size plus 80% of the available memory, while the metrics are computed | Chosen. The allocation raises, for concatenated outputs too. Another process can still take that memory meanwhile. |
+
+An allocation error used to start the search for clients with invalid labels, which would have omitted the largest clients. It now fails the evaluation.
 
 ## The stored activations
 
