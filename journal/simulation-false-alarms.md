@@ -11,3 +11,6 @@ A sweep of 11,000 fresh seeds flagged four. Three came from the simulation itsel
 
 **Open.** In seed 111010870, a leader resumed from a pause of 2 s and deferred a client during its handshake. The client had been silent for longer than the opt-in
 `deferral_timeout_s`, but a new leader would have granted it time to join. An exemption in the checker was undone, because an independent review showed that it was too wide.
+
+**Later.** That [was fixed](resumed-leader-defers-client.md). New ledger entries change a seed's faults, so each fix was reverted on 0.5.0 to see whether its seed
+still fails. 111002017, 111003119 and 111010870 do. 111010396 does not, and 111003119 alone now guards their common fix.

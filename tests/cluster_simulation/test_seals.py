@@ -6,6 +6,7 @@ import pytest
 
 from gpsl.coordinator.seals import Seals
 from gpsl.protocol import operator_messages as api
+from gpsl.sampling import build_sample_order
 from tests.cluster_simulation import model
 from tests.cluster_simulation.simulation import Simulation
 from tests.cluster_simulation.test_liveness import disable_logging  # noqa: F401
@@ -116,3 +117,49 @@ def test_sealed_window_with_other_activations_waits_until_they_are_restored(monk
     simulation = run_with_fault_at_seal(monkeypatch, change_activations, has_failover=True)
     assert "other activations or labels" in reasons[0]
     assert simulation.history.run.dropped_count == 0
+
+
+def test_status_gives_the_cause_of_a_sealed_window_beside_another_guarded_loss(monkeypatch):
+    """The drop guard holds client 0's report before client 1 reports an unreadable sealed sample."""
+    handle_status, statuses = Simulation._handle_status, []
+
+    def forbid_drops(faults, _):
+        faults._simulation.operator.submit_request(api.ChangeSettings({"max_drop_fraction": 0.0}))
+
+    def corrupt_samples(faults, _):
+        run = faults._cluster.get_leader().process.application.coordinator._proposer.proposed.run
+
+        def find_sealed_indices(client):
+            order = build_sample_order(
+                client.sample_count, run.settings.training.get_order_seed(), 0, client.index
+            )
+            return {
+                int(index)
+                for clients, positions, *_ in run.select_sealed_samples()
+                for index in order[positions[clients == client.index]]
+            }
+
+        first, second = faults._simulation.clients[:2]
+        first.unreadable_indices = set(range(first.sample_count)) - find_sealed_indices(first)
+        second.unreadable_indices = find_sealed_indices(second)
+        second.mark_disturbed()
+        second.kill(resets_connections=True)
+
+    def record_status(simulation, status):
+        if status.leader and (loss := status.leader.guarded_loss):
+            statuses.append(status.leader)
+            if not loss.sealed_attempt:
+                simulation.clients[1].start()
+                return
+            simulation.clients[0].unreadable_indices.clear()
+        handle_status(simulation, status)
+
+    monkeypatch.setattr(Simulation, "_handle_status", record_status)
+    simulation = run_with_fault_at_seal(
+        monkeypatch, corrupt_samples, has_failover=True, inject_earlier_fault=forbid_drops
+    )
+    assert statuses[0].guarded_loss == api.GuardedLoss(unreadable_clients=["0"])
+    status = next(leader for leader in statuses if leader.guarded_loss.sealed_attempt)
+    assert status.guarded_loss.unreadable_clients == ["0"]
+    assert "one is now unreadable" in status.blocked_reason
+    assert simulation.coverage[HOLD_EVENT] and simulation.coverage["entries: DiscardSealedWindows"] == 1

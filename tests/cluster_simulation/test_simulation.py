@@ -171,10 +171,6 @@ def test_storage_faults_detect_a_planted_bug(plant_bug, message, monkeypatch):
     planted_bugs.assert_detection(run_with_storage_faults, MAX_SEEDS_PER_BUG, SafetyViolation, message)
 
 
-def test_status_gives_the_cause_of_a_sealed_window_beside_another_guarded_loss():
-    assert run_seed(101006827).coverage["status replies with a sealed window"]
-
-
 @pytest.mark.parametrize("seed", [111002017, 111003119, 111010396])
 def test_rare_fault_sequences_break_no_promise(seed):
     assert run_seed(seed).coverage["entries: CommitWindow"]
