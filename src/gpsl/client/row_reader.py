@@ -8,7 +8,7 @@ from typing import Any
 
 import torch
 from torch.utils._pytree import tree_map_only
-from torch.utils.data import Dataset, Subset, default_collate
+from torch.utils.data import Dataset, Subset, TensorDataset, default_collate
 
 from gpsl.client.engine import ClientEngine
 from gpsl.errors import TaskError
@@ -90,8 +90,20 @@ class RowReader:
     def _load_batch(self, rows: Array) -> Any:
         dataset = self.dataset
         if not self._has_load_batch:
+            if type(dataset) is TensorDataset and all(map(_is_plain_tensor, dataset.tensors)):
+                return [tensor[torch.from_numpy(rows.astype("int64"))] for tensor in dataset.tensors]
             return default_collate([dataset[row] for row in rows.tolist()])
         return tree_map_only(torch.Tensor, torch.clone, dataset.load_batch(rows))  # It may reuse buffers.
+
+
+def _is_plain_tensor(tensor: torch.Tensor) -> bool:
+    """Return whether indexing `tensor` with many rows gives the same result as stacking them."""
+    return (
+        type(tensor) is torch.Tensor
+        and tensor.layout is torch.strided
+        and tensor.dim() <= 2
+        and tensor.is_contiguous()
+    )
 
 
 def convert_base_exception(error: SystemExit | asyncio.CancelledError) -> Exception:

@@ -164,8 +164,11 @@ def _iterate_fingerprints(
 
 def hash_tensor_rows(tensor: torch.Tensor) -> bytes:
     """Return the concatenated `hash_values` of each row, faster."""
-    rows = np.frombuffer(encode_tensor(tensor), np.uint8).reshape(len(tensor), -1)
-    return b"".join(hashlib.sha256(b"[]" + row.tobytes()).digest()[:HASH_BYTES] for row in rows)
+    data = bytes(encode_tensor(tensor))
+    size = len(data) // len(tensor)
+    rows = [data[row * size : (row + 1) * size] for row in range(len(tensor))]
+    digests = {row: hashlib.sha256(b"[]" + row).digest()[:HASH_BYTES] for row in set(rows)}
+    return b"".join(map(digests.__getitem__, rows))
 
 
 def hash_values(value: object) -> bytes:
