@@ -82,8 +82,9 @@ def train_windows(task_class, generator=None, failover_window=None, **config):
             np.frombuffer(words, np.uint8),
         )
         version = max(0, window + 1 - PIPELINE_DEPTH)
+        weights = run.versions[version]
         run.trainer.handle_request(
-            messages.TrainWindow(run.attempt, window, window * WINDOW_STEPS, span, version)
+            messages.TrainWindow(run.attempt, window, window * WINDOW_STEPS, span, version, weights=weights)
         )
 
     for window in range(WINDOW_COUNT):
@@ -103,6 +104,7 @@ def train_windows(task_class, generator=None, failover_window=None, **config):
         if isinstance(reply := run.replies[-1], messages.TrainerFailed):
             raise TrainerFailedError(reply.detail)
         run.state = memoryview(reply.state.content)
+        run.versions.append(memoryview(reply.weights.content))
         states.append(decode_state(run.state))
     return states, has_run_ahead
 
@@ -251,6 +253,29 @@ def test_steps_wait_for_an_update_that_runs_the_code_of_the_task(task_class):
 @pytest.mark.parametrize("task_class", [FactorLoggingTask, FactorDecayingTask])
 def test_hook_may_log_a_value_that_both_schedulers_assign(task_class):
     assert_independent_of_timing(task_class, False, hook="log_factor")
+
+
+class WeightReadingLossTask(CountingTask):
+    def build_client_model(self):
+        self.client_model = super().build_client_model()
+        return self.client_model
+
+    def change_loss(self, loss):
+        return loss * next(self.client_model.parameters()).detach().norm()
+
+
+def test_loss_that_reads_client_side_weights_after_the_checks_is_independent_of_timing():
+    assert_independent_of_timing(WeightReadingLossTask, True)
+
+
+class MomentReadingLossTask(ClientRateSettingTask):
+    def change_loss(self, loss):
+        return loss * sum(state["square_avg"].mean() for state in self.client_optimizer.state.values())
+
+
+def test_loss_that_reads_the_state_of_a_pipelined_optimizer_is_refused():
+    with pytest.raises(TrainerFailedError, match="read the client-side optimizer's state"):
+        train_windows(MomentReadingLossTask)
 
 
 class LateHookTask(ClientRateSettingTask):

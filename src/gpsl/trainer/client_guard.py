@@ -2,7 +2,11 @@
 
 If the server-side steps run ahead of the client-side updates (`client_rates.py`), they do so by a number of
 steps that depends on when the clients reply. So those steps must not change what an update reads or saves.
+They see the client-side weights that computed their activations, and none of that optimizer's state.
 """
+
+from collections.abc import Generator, Mapping
+from typing import Any, NoReturn, TypeVar
 
 import torch
 from torch.optim import Optimizer
@@ -12,6 +16,8 @@ from gpsl.model.model_part import list_model_parts
 from gpsl.model.tensors import WeightsCodec
 from gpsl.trainer.client_rates import has_task_code
 from gpsl.trainer.parameter_groups import list_optimized_tensors
+
+_Result = TypeVar("_Result")
 
 
 class ClientParameterError(TaskError):
@@ -49,6 +55,13 @@ class ClientGradientGuard:
                 )
 
 
+class _HiddenState(Mapping[Any, Any]):
+    def _refuse_access(self, *_: object) -> NoReturn:
+        raise _build_timing_error("read the client-side optimizer's state")
+
+    __getitem__ = __iter__ = __len__ = _refuse_access
+
+
 class ClientHalfGuard:
     def __init__(
         self, model: torch.nn.Module, optimizer: Optimizer | None, codec: WeightsCodec, is_pipelined: bool
@@ -57,7 +70,37 @@ class ClientHalfGuard:
         self._is_pipelined = is_pipelined
         self._tensors = self._list_tensors()
         self._optimized_ids = list(map(id, list_optimized_tensors(optimizer)))
+        self._window_weights: memoryview | None = None
+        """Those that the model has in place of the latest update's."""
         self.record_update()
+
+    def isolate_steps(
+        self, steps: Generator[None, None, _Result], weights: memoryview | None
+    ) -> Generator[None, None, _Result]:
+        """Run a window's server-side `steps`, whose activations come from the client-side `weights`."""
+        if not (self._is_pipelined and self._optimizer):
+            return (yield from steps)
+        attributes, hidden_state = vars(self._optimizer), _HiddenState()
+        while True:
+            if weights is not None and weights is not self._window_weights:
+                self._check_server_steps()
+                self._codec.load_weights(weights)
+                self._window_weights = weights
+            state, attributes["state"] = attributes["state"], hidden_state
+            try:
+                next(steps)
+            except StopIteration as end:
+                return end.value  # type: ignore[no-any-return]
+            finally:
+                attributes["state"] = state
+            yield
+
+    def begin_update(self) -> None:
+        """Call this before each client-side update."""
+        self._check_server_steps()
+        if self._window_weights is not None:
+            self._codec.load_weights(self._weights)
+            self._window_weights = None
 
     def record_update(self) -> None:
         """Call this after each client-side update."""
@@ -71,11 +114,10 @@ class ClientHalfGuard:
         if self._is_pipelined:
             self._weights = self._codec.encode_weights()
 
-    def check_server_steps(self) -> None:
-        """Call this before each client-side update."""
+    def _check_server_steps(self) -> None:
         if not self._is_pipelined:
             return
-        if key := self._codec.find_changed_tensor(self._weights):
+        if key := self._codec.find_changed_tensor(self._window_weights or self._weights):
             change = f"tensor {key!r}"
         elif list(map(id, list_optimized_tensors(self._optimizer))) != self._optimized_ids:
             change = "optimizer's parameters"
@@ -83,10 +125,7 @@ class ClientHalfGuard:
             change = "optimizer's hooks"
         else:
             return
-        raise TaskError(
-            f"a server-side step changed the client-side {change}, so the result would depend on timing; "
-            "change it in a hook that build_client_optimizer registers, or set training.window_steps = 1"
-        )
+        raise _build_timing_error(f"changed the client-side {change}")
 
     def _list_tensors(self) -> dict[str, torch.Tensor]:
         """Omit non-persistent buffers, which `ReadValues` watches."""
@@ -96,3 +135,10 @@ class ClientHalfGuard:
                 if key.rpartition(".")[2] not in module._non_persistent_buffers_set:
                     tensors[key] = buffer
         return tensors
+
+
+def _build_timing_error(action: str) -> TaskError:
+    return TaskError(
+        f"a server-side step {action}, so the result would depend on timing; "
+        "do that in a hook that build_client_optimizer registers, or set training.window_steps = 1"
+    )

@@ -96,6 +96,9 @@ class TrainingEngine:
         self, window: Window, batches: WindowBatches
     ) -> Generator[None, None, TrainedWindow]:
         """Run the window's server-side steps, and yield between them."""
+        return self._client_guard.isolate_steps(self._run_steps(window, batches), window.weights)
+
+    def _run_steps(self, window: Window, batches: WindowBatches) -> Generator[None, None, TrainedWindow]:
         delay_windows = window.number - window.weights_version
         self.model.seed_private_generators(window.number)
         steps = self.server_trainer.run_steps(
@@ -116,7 +119,7 @@ class TrainingEngine:
 
         `gradients` holds each parameter's mean over the window, or is None without a backward phase.
         """
-        self._client_guard.check_server_steps()
+        self._client_guard.begin_update()
         self._gradient_guard.check_gradients()
         with self.model.isolate_client_update(window.number):
             schedule = self.client_updater.apply_window(window, gradients)
