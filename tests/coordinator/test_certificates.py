@@ -50,31 +50,66 @@ def list_valid_serials(replica):
 
 
 def change_roster(seed, change_count):
-    """Return a replica after that many random changes, and every serial that has been valid."""
-    random, replica, serials, registered = Random(seed), Replica(), itertools.count(2), set()
+    """Return a replica after that many random changes."""
+    random, replica, serials, names = Random(seed), Replica(), itertools.count(2), {}
     for replica.now in range(change_count):
-        name, action = random.choice("abc"), random.choice(["add", "renew", "replace", "use", "revoke"])
+        name, action = random.choice("abc"), random.choice(["add", "add issued", "replace", "use", "revoke"])
         client = replica.state.get_client_indices().get(name)
         if action == "revoke":
             replica.send_request(api.RevokeClient(name))
+        elif action == "add issued" and names:
+            serial = random.choice(list(names))
+            replica.send_request(api.RegisterClients([(names[serial], serial)]))
         elif action != "use":
-            replica.send_request(api.RegisterClients([(name, next(serials))], action == "replace"))
+            names[serial := next(serials)] = name
+            replica.send_request(api.RegisterClients([(name, serial)], action == "replace"))
         elif client and (valid := replica.state.clients[client].serials):
             send_event(replica, local.CertificateInUse(client, random.choice(valid), EXPIRY))
-        registered |= list_valid_serials(replica)
-    return replica, registered
+    return replica
 
 
 @pytest.mark.parametrize("seed", range(40))
 def test_no_order_of_reports_leaves_a_revoked_certificate_valid(seed):
-    random, (latest, registered) = Random(seed), change_roster(seed, 30)
-    restored, _ = change_roster(seed, random.randrange(30))
-    still_valid = list_valid_serials(restored) & list_valid_serials(latest)
+    random, latest = Random(seed), change_roster(seed, 30)
+    restored = change_roster(seed, random.randrange(30))
+    revoked = {serial for revocation in latest.state.revocations for serial in revocation.serials}
+    never_revoked = list_valid_serials(restored) - revoked
     reports = [[revocation] for revocation in latest.state.revocations] + [latest.state.revocations]
     for report in random.sample(reports, len(reports)):
         send_event(restored, local.RevocationsReported(report))
-    assert still_valid <= list_valid_serials(restored) <= list_valid_serials(latest) < registered
+    assert revoked and never_revoked <= list_valid_serials(restored) <= list_valid_serials(latest)
     assert len(restored.state.revocations) == len(latest.state.revocations)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_current_copy_of_the_revocations_excludes_only_revoked_clients(seed):
+    latest, restored = change_roster(seed, 30), change_roster(seed, Random(seed).randrange(30))
+    still_valid = list_valid_serials(restored) & list_valid_serials(latest)
+    admitted_clients = [client for client, entry in enumerate(restored.state.clients) if entry.serials]
+    send_event(restored, local.RevocationsReported(latest.state.revocations))
+    assert still_valid <= list_valid_serials(restored) <= list_valid_serials(latest)
+    for client in admitted_clients:
+        assert bool(restored.state.clients[client].serials) == bool(latest.state.clients[client].serials)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_late_report_does_not_undo_a_revocation_after_the_restore(seed):
+    latest, restored = change_roster(seed, 30), change_roster(seed, 10)
+    send_event(restored, local.RevocationsReported(latest.state.revocations[:seed]))
+    for client in restored.state.clients:
+        restored.send_request(api.RevokeClient(client.name))
+    send_event(restored, local.RevocationsReported(latest.state.revocations))
+    assert not list_valid_serials(restored)
+
+
+def test_renewal_after_the_restore_replaces_a_certificate_from_a_late_report():
+    replica = Replica()
+    for serial in (2, 4):
+        replica.send_request(api.RegisterClients([("West", serial)]))
+    send_event(replica, local.RevocationsReported([Revocation(b"digest", (2,), (3,))]))
+    for serial in (3, 4):
+        send_event(replica, local.CertificateInUse(2, serial, EXPIRY))
+    assert replica.state.clients[2].serials == [4]
 
 
 def test_lost_revocation_departs_the_client_and_does_not_undo_a_later_readmission():

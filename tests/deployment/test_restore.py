@@ -41,7 +41,7 @@ def test_any_one_copy_of_the_revocations_keeps_them_in_effect(replica_count, tmp
     def read_logs():
         return "".join(map(deployment.read_log, range(replica_count)))
 
-    with Deployment(tmp_path, replica_count, ["North", "South", "West"]) as deployment:
+    with Deployment(tmp_path, replica_count, ["North", "South", "West", "East"]) as deployment:
         write_clinic(deployment.get_data_directory("North"), 8, 2, 0)
         start_replicas(deployment)
         deployment.wait_for_leader()
@@ -50,6 +50,8 @@ def test_any_one_copy_of_the_revocations_keeps_them_in_effect(replica_count, tmp
         changes = [("revoke", "South"), ("renew", "West", "--revoke-old"), ("renew", "North")]
         for arguments in Random(replica_count).sample(changes, len(changes)):
             deployment.run_operator("clients", *arguments, "--timeout", 120)
+        deployment.run_operator("clients", "revoke", "East")
+        deployment.run_operator("clients", "add", "East", "--issued", deployment.bundles / "clients" / "East")
         client_options = "--bundle", deployment.bundles / "clients" / "North@2"
         deployment.start_client("North", *client_options)
         wait_until(lambda: read_logs().count("uses a new certificate") == replica_count)
@@ -78,9 +80,9 @@ def test_any_one_copy_of_the_revocations_keeps_them_in_effect(replica_count, tmp
                 deployment.start_client("North", *client_options)
             elif source == "operator":
                 assert "revoked" in deployment.run_operator("clients", "list", "--timeout", 120).stdout
-            wait_until(lambda: read_logs().count("3 revocations that the ledger had lost") == replica_count)
-            names = "North", "North@2", "South", "West", "West@2"
-            assert [name for name in names if not is_refused(deployment, name)] == ["North@2", "West@2"]
+            wait_until(lambda: read_logs().count("revocations that the ledger had lost") == replica_count)
+            names = "North", "North@2", "South", "West", "West@2", "East"
+            assert [name for name in names if is_refused(deployment, name)] == ["North", "South", "West"]
             if source == "client":
                 deployment.terminate_nodes("North")
 

@@ -85,8 +85,6 @@ def renew_client(
     if client.state == "revoked":
         raise GpslError(f"client {client.name!r} is revoked; `gpsl clients add` readmits it")
     _register_certificate(operator, _issue_bundle(bundle, client.name, output_dir), "renew", revokes_old)
-    if revokes_old:
-        fetch_clients(operator)  # Any later request copies the revocation to the bundle.
     outcome = "are revoked" if revokes_old else "stay valid until it connects with the new one"
     print_lines(f"Renewed {client.name!r}. Its earlier certificates {outcome}.")
 
@@ -256,6 +254,8 @@ def _register_certificate(
             else f"run: {_format_register_command(issued.identity.name, directory)}"
         )
         raise GpslError(f"the registration is not confirmed ({error}); {remedy}") from error
+    if revokes_others or purpose == "admit":
+        fetch_clients(operator)  # Any later request copies the changed revocations to the bundle.
 
 
 def _format_register_command(name: str, directory: Path) -> str:

@@ -16,7 +16,7 @@ def check_registration(state: ClusterState, request: RegisterClients) -> None:
         if entry is None:
             if request.purpose == "renew":
                 raise GpslError(f"no client is named {name!r}; `gpsl clients list` shows the names")
-            if any(serial in revocation.serials for revocation in state.revocations):
+            if serial in state.find_replacements():
                 raise GpslError(f"it was revoked; `gpsl clients add` issues a new bundle for {name!r}")
         elif entry.name != name:
             raise GpslError(f"client {name!r} is already registered as {entry.name!r}")

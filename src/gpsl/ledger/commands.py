@@ -99,7 +99,10 @@ class RecordExpiry(_Command, frozen=True, tag="RecordExpiry"):
 
 
 class Revocation(msgspec.Struct, frozen=True, array_like=True):
-    """The effect of a ledger entry that has revoked certificates of one client."""
+    """The effect of a ledger entry that has revoked certificates of one client.
+
+    A readmission amends it with a copy that has the readmitted certificate as its `remaining_serials`.
+    """
 
     entry_digest: bytes
     """Distinguishes two revocations of a certificate that was registered again in between."""

@@ -26,6 +26,8 @@ class ClientEntry(msgspec.Struct):
     """The serial numbers of its valid certificates, oldest first; empty if it is revoked."""
     expiries: dict[int, datetime] = {}
     """By serial number."""
+    last_serial: int = 0
+    """That of the latest registration, even if it is revoked."""
 
     def get_expiry(self) -> datetime | None:
         """Return the expiry of the oldest valid certificate, which the use of a later one would revoke."""
@@ -83,8 +85,20 @@ class ClusterState(msgspec.Struct):
         return {client.name: index for index, client in enumerate(self.clients)}
 
     def find_unknown_revocations(self, reported: Iterable[commands.Revocation]) -> list[commands.Revocation]:
-        known = set(self.revocations)
-        return [revocation for revocation in reported if revocation not in known]
+        distinct = dict.fromkeys(reported)
+        known = set(self.revocations) if distinct else ()
+        return [revocation for revocation in distinct if revocation not in known]
+
+    def find_replacements(self) -> dict[int, list[int]]:
+        """Map each revoked serial number to those that remained, or with which its client was readmitted."""
+        merged: dict[tuple[bytes, tuple[int, ...]], list[int]] = {}
+        for item in self.revocations:
+            merged.setdefault((item.entry_digest, item.serials), []).extend(item.remaining_serials)
+        replacements: dict[int, list[int]] = {}
+        for (_, serials), remaining_serials in merged.items():
+            for serial in set(serials).difference(remaining_serials):
+                replacements.setdefault(serial, []).extend(remaining_serials)
+        return replacements
 
     def preview_clients(self, reported: Iterable[commands.Revocation]) -> list[ClientEntry]:
         """Return `clients` as it would be after those revocations in `reported` that this state lacks."""
@@ -137,20 +151,27 @@ class ClusterState(msgspec.Struct):
             self.revocations.append(commands.Revocation(digest, tuple(serials), tuple(entry.serials)))
 
     def _restore_revocations(self, revocations: list[commands.Revocation]) -> None:
-        """A client that loses a certificate gets those that had replaced it, unless they are revoked too."""
-        replacements: dict[int, list[int]] = {}
-        for revocation in revocations:
-            for serial in revocation.serials:
-                replacements.setdefault(serial, []).extend(revocation.remaining_serials)
+        """Replace each revoked certificate with those that had replaced it, unless they are revoked too."""
         self.revocations += revocations
-        revoked_serials = {serial for revocation in self.revocations for serial in revocation.serials}
+        replacements = self.find_replacements()
         for entry in self.clients:
-            serials = list(entry.serials)
-            for serial in serials:  # This also visits the appended ones.
-                serials += [new for new in dict.fromkeys(replacements.get(serial, ())) if new not in serials]
-            kept_serials = [serial for serial in entry.serials if serial not in replacements]
-            added_serials = [s for s in serials[len(entry.serials) :] if s not in revoked_serials]
-            entry.serials = kept_serials + added_serials
+            stack, visited_serials = entry.serials[::-1], []
+            while stack:  # Depth first, so that the oldest certificate stays first.
+                if (serial := stack.pop()) not in visited_serials:
+                    visited_serials.append(serial)
+                    stack += reversed(replacements.get(serial, []))
+            entry.serials = [serial for serial in visited_serials if serial not in replacements]
+
+    def _add_serial(self, entry: ClientEntry, serial: int) -> None:
+        """Amend the revocations that would otherwise undo this registration after a restore."""
+        serials = {serial} if entry.serials else {serial, entry.last_serial}
+        self.revocations += self.find_unknown_revocations(
+            commands.Revocation(revocation.entry_digest, revocation.serials, (serial,))
+            for revocation in self.revocations
+            if not serials.isdisjoint(revocation.serials)
+        )
+        entry.serials.append(serial)
+        entry.last_serial = serial
 
     def _register_clients(self, command: commands.RegisterClients, payload: bytes) -> None:
         indices, expires_at = self.get_client_indices(), command.expires_at
@@ -164,7 +185,7 @@ class ClusterState(msgspec.Struct):
             client = indices[name]
             entry = self.clients[client]
             if serial not in entry.serials:
-                entry.serials.append(serial)
+                self._add_serial(entry, serial)
             if expires_at:
                 entry.expiries[serial] = expires_at
             if command.revokes_others:
