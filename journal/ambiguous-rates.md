@@ -27,3 +27,9 @@ difference counts as one more assigned change, which covers 0.3.0 without emulat
 
 **Limits.** A multiplication of a rate of exactly 0 leaves no trace, and neither does an unrecorded change before a schedule that ends at 0.
 The records of 0.4.0 have no source, so one that fits the factor of the Task's `ReduceLROnPlateau` counts as its reduction.
+
+Neither limit can be removed: the first changes no value, and the second stores the same state as an ordinary decay to 0, which must continue.
+A Task without a scheduler keeps its rate, even one from the old `max_steps`. No rate is recomputed there, and a pause would also stop every reduction at a fixed step.
+
+**Second check.** 19 schedulers in 57 random histories of four entries and continuations, with and without a factor, and four schedules of 30,000 steps:
+none paused, and all rates equal a plain loop's to 1e-6.

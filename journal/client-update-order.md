@@ -26,8 +26,16 @@ The loss may now also step a `ReduceLROnPlateau` of the client half, which was r
 
 **Found on the way.** An update scales the rate by the window's length, and then restored it. That discarded a hook's `group["lr"] /= 10`. The change now stays.
 
-**Not closed.** A loss that first reads the client half's weights after step 4 still depends on timing. Waiting whenever the Task can reach
-them would slow every Task that keeps its model in an attribute.
+**A loss that reads the client half.** If it first did so after step 4, two simulations at 2 × 3, one with latency and a leader kill, still differed by 0.002.
+
+| Option | Result |
+| --- | --- |
+| Wait whenever the Task can reach those weights | Rejected on paper: it slows every Task that keeps its model in an attribute |
+| Fill them with NaN during the steps, or intercept reads with a tensor subclass | Rejected on paper: a log gets NaN, and a detached alias escapes the subclass |
+| **Load the weights that computed the window's activations, which the trainer has anyway** | Chosen. The two simulations are bit-identical. |
+
+The optimizer's state has no such copy, so a read of it pauses the run. The guard alone adds 0.08 ms of CPU to a window of 256 steps with 8,000 client-side
+parameters, and 2.2 ms with a million (medians of 200). Each update in the middle of a window repeats the copies.
 
 ## `--lr-factor`
 

@@ -35,3 +35,19 @@ Removed replicas and an earlier CA return only with restored *bundles*, which no
 
 **Tests.** tests/coordinator/test_certificates.py reports random histories in random order. tests/deployment/test_restore.py restores 1 and 3 real replicas,
 once for each kind of copy. **Cost.** None without revocations; otherwise about 30 bytes each, and one signature, in every `Hello`.
+
+## Readmissions
+
+The copies had a revocation, but not the `clients add` that ended it. On real processes, two of three clients were revoked and readmitted after a backup. After the
+restore both were revoked, and the next run trained without them. The random test had missed it, because it never registered a serial number twice.
+
+| Option | Result |
+| --- | --- |
+| Never register a revoked serial number again | Earlier ledgers have done so, and a client with a new bundle would still be excluded |
+| Copy every registration | A late copy would undo a revocation that followed the restore |
+| **A readmission amends the revocation, as one more remaining certificate** | Chosen. It only replaces a valid certificate, so no copy readmits a revoked client. |
+
+So a client stays revoked if the backup has it so, or if a copy from before the readmission arrives first. `gpsl clients list` shows that.
+
+Replacements were also appended as the newest certificates. After another renewal, the use of a restored one then revoked the client's current one.
+They now take the index of the revoked certificate.
