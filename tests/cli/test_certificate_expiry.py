@@ -70,7 +70,8 @@ def test_expiry_of_an_absent_client_survives_a_restart_of_the_leader(tmp_path):
         deployment.terminate_nodes("North", 0)
         deployment.start_replica(0)
         deployment.wait_for_leader()
-        assert fetch_expiry_metric(deployment) == expiry
+        assert datetime.fromisoformat(deployment.get_status()["certificate_expiry"]["first_client"]) == expiry
+        wait_until(lambda: fetch_expiry_metric(deployment) == expiry)  # The metrics follow at the next tick.
 
 
 def test_running_client_logs_that_its_certificate_has_expired(caplog, monkeypatch):
