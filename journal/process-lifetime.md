@@ -65,3 +65,6 @@ A simulation's hosts keep their process and their first import. They see at most
   and the load report, which a worker calls, gets the loop back.
 - The first version traded the leak for a small one. The replica kept one socket of each replaced trainer until a full garbage collection: 22 to 27 descriptors in 7 runs.
   Breaking the one visible reference cycle did not help, so the socket is now closed explicitly.
+- A client's directory stayed current after its block. A process that also builds models, as `plan`, `tune`, `simulate` and a client's check of `split_model` do, then called
+  a builder in a client's data directory, where a relative path to pretrained weights failed. Those callers now use `RestoringDirectory`. A deployed client does not restore after
+  each call, because a dataset's own threads may open relative paths between calls.

@@ -50,3 +50,21 @@ class WorkingDirectory:
         if self._is_entered:
             with contextlib.suppress(FileNotFoundError):
                 self.path = os.getcwd()
+
+
+class RestoringDirectory(WorkingDirectory):
+    """Starts at the present working directory, and restores the caller's after each block."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        with contextlib.suppress(FileNotFoundError):
+            self.path = os.getcwd()
+
+    def __enter__(self) -> None:
+        self._caller_path = RestoringDirectory().path
+        super().__enter__()
+
+    def __exit__(self, *_: object) -> None:
+        super().__exit__()
+        with contextlib.suppress(OSError):
+            os.chdir(self._caller_path)

@@ -30,8 +30,8 @@ def change_process(task, method_name):
 
 
 class RelativeDataset(torch.utils.data.Dataset):
-    def __init__(self, client_name):
-        self.client_name = client_name
+    def __init__(self, client_name, offset=0):
+        self.client_name, self.offset = client_name, offset
 
     def __len__(self):
         return SAMPLE_COUNT
@@ -39,7 +39,7 @@ class RelativeDataset(torch.utils.data.Dataset):
     def __getitem__(self, index):
         asyncio.run(asyncio.sleep(0))
         assert Path("client-name").read_text() == self.client_name
-        return torch.arange(4.0).add(index).sin(), index % 2
+        return torch.arange(4.0).add(index + self.offset).sin(), index % 2
 
 
 class ProcessTask(gpsl.Task):
@@ -48,7 +48,8 @@ class ProcessTask(gpsl.Task):
 
     def build_client_model(self):
         change_process(self, "build_client_model")
-        return torch.nn.Linear(4, 4)
+        assert Path.cwd().name == "resources"
+        return gpsl.split_model(torch.nn.Sequential(torch.nn.Linear(4, 4), torch.nn.Linear(4, 2)), "0")[0]
 
     def build_server_model(self):
         change_process(self, "build_server_model")
@@ -64,3 +65,12 @@ class ProcessTask(gpsl.Task):
         change_process(self, "load_dataset")
         os.chdir(client.data_dir)
         return RelativeDataset(client.data_dir.name)
+
+
+class ValidatedTask(ProcessTask):
+    def build_server_model(self):
+        assert Path.cwd().name == "resources"
+        return torch.nn.Linear(4, 2)
+
+    def load_validation_dataset(self, client):
+        return RelativeDataset(client.data_dir.name, offset=0.5)

@@ -51,8 +51,8 @@ def workload_directory(tmp_path):
     write_task(directory, SOURCE)
     write_client_data(directory / "data", generator.sample("abcdef", generator.randint(2, 4)))
     (directory / "workload.toml").write_text(
-        f'[training]\ntask = "{TASK_NAME}"\nbatch_size = 8\nepochs = 2\n[cluster]\nreplicas = 1\n'
-        f"[task]\nchange_seed = {generator.randrange(1000)}\n"
+        '[training]\ntask = "process_task:ValidatedTask"\nbatch_size = 8\nepochs = 2\n'
+        f"[cluster]\nreplicas = 1\n[task]\nchange_seed = {generator.randrange(1000)}\n"
     )
     return directory
 
@@ -63,6 +63,13 @@ def test_simulated_clients_keep_their_own_working_directories(workload_directory
     summary = json.loads((workload_directory / "output" / "summary.json").read_text())
     assert summary["audit_passed"] and summary["dropped_samples"] == 0
     assert "auditing" in output
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("command", ["plan --iterations 1 --no-calibration", "tune --seeds 2 --jobs 2"])
+def test_rehearsal_builds_models_outside_the_clients_directories(workload_directory, command):
+    output = run_command(workload_directory, *command.split(), "workload.toml", "--data-dir=data", "--json")
+    assert json.loads(output)
 
 
 @pytest.mark.slow

@@ -79,7 +79,7 @@ class _LoggingRunner(ClientRunner):
         had_link, next_report_at = False, 0.0
         while True:
             await asyncio.sleep(MIN_OUTAGE_LOG_INTERVAL_S)
-            if self._links:
+            if self._links or self._is_stopped:
                 next_report_at = 0.0
             elif not had_link and time.monotonic() >= next_report_at:
                 next_report_at = time.monotonic() + MAX_OUTAGE_LOG_INTERVAL_S

@@ -52,6 +52,7 @@ from gpsl.model.tensors import (
 )
 from gpsl.protocol.checksum import CHECKSUM_SLICE_BYTES, compute_checksum, split_bytes
 from gpsl.settings import RunSettings
+from gpsl.working_directory import RestoringDirectory
 
 MIN_RETAINED_PASS_S = 0.005
 """A forward pass of less CPU time is not worth the memory of its graph."""
@@ -132,6 +133,7 @@ class ClientEngine:
         self._checksums = _PassChecksums()
         self._committed_window_count = 0
         self._model = build_client_model(self.task, self.training.seed, device)
+        self._builder_directory = RestoringDirectory()
         self.unseeded_generator_paths += self.task_generators.add_new_generators(self.task)
         self._parameters = get_trainable_parameters(self._model)
         self._codec = WeightsCodec(self._model)
@@ -198,7 +200,8 @@ class ClientEngine:
         check_auxiliary_losses(self._model, self.task, run_pass, inputs)
         check_backward_independence(run_pass, self._parameters, inputs, other_inputs)
         if list_model_parts(self._model):
-            check_split_model(self.settings, other_inputs)
+            with self._builder_directory:
+                check_split_model(self.settings, other_inputs)
         self.is_model_checked = True
         if self.device.type == "cpu" and self._parameters:  # An accelerator has less memory and more speed.
             self._probe_graph(inputs, other_inputs)

@@ -7,6 +7,7 @@ from typing import cast
 from gpsl.errors import ConfigurationError
 from gpsl.settings import SYNTHETIC_TASK, RunSettings, load_toml
 from gpsl.simulation.workload import PartialWorkload, Workload
+from gpsl.working_directory import RestoringDirectory
 
 
 def list_data_directories(data_dir: Path) -> list[Path]:
@@ -55,7 +56,7 @@ def _count_samples(settings: RunSettings, data_directories: list[Path]) -> list[
         raise ConfigurationError("the synthetic task does not read --data-dir; set training.task")
     task, counts = load_task(settings), []
     for index, directory in enumerate(data_directories):
-        with convert_task_errors(f"load_dataset for {directory}"):
+        with convert_task_errors(f"load_dataset for {directory}"), RestoringDirectory():
             counts.append(len(cast(Sized, task.load_dataset(ClientContext(str(index), 0, directory)))))
     return counts
 

@@ -5,7 +5,7 @@ import statistics
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 import msgspec
 import numpy as np
@@ -16,6 +16,7 @@ from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.engine import ClientEngine
 from gpsl.client.open_epochs import needs_use_log
 from gpsl.client.sample_loader import SampleLoader
+from gpsl.client.task_scope import TaskScopeProxy
 from gpsl.errors import DataError
 from gpsl.ledger.layout import Layout
 from gpsl.model.loading import convert_task_errors, select_device
@@ -32,6 +33,7 @@ from gpsl.transport.compression import measure_compressed_bytes
 from gpsl.tuning.pooled_data import list_client_contexts
 from gpsl.tuning.readable_rows import select_probe_rows
 from gpsl.tuning.timing import Costs
+from gpsl.working_directory import RestoringDirectory
 
 MEASUREMENT_S = 1.0
 MAX_MEASUREMENT_S = 10.0
@@ -78,10 +80,11 @@ def open_dataset(request: CostRequest, epoch: int = 0) -> tuple[ClientEngine, Sa
     directories = list(map(Path, request.data_directories))
     contexts = list_client_contexts(sample_counts, directories)
     for index, context in sorted(enumerate(contexts), key=lambda item: -(item[1].sample_count or 0)):
-        with convert_task_errors("load_dataset"):
+        directory = RestoringDirectory()
+        with convert_task_errors("load_dataset"), directory:
             loader = SampleLoader(DatasetSource(engine, context, index).load_training_dataset(epoch), engine)
         if loader.layout:
-            return engine, loader
+            return engine, cast(SampleLoader, TaskScopeProxy(loader, directory))
     raise DataError("no client has a readable sample")
 
 

@@ -1,7 +1,6 @@
 """The samples of all clients of a workload in one process, in the batches that a cluster would draw."""
 
 import itertools
-import os
 import sys
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -26,7 +25,7 @@ from gpsl.sampling.draws import Array
 from gpsl.simulation.population import build_population
 from gpsl.simulation.workload import Workload
 from gpsl.tuning.readable_rows import Batch, load_readable_rows
-from gpsl.working_directory import WorkingDirectory
+from gpsl.working_directory import RestoringDirectory
 
 MAX_BLOCK_BYTES = 2**26
 """Consecutive batches load together, because a batch has only a few samples of each client."""
@@ -54,7 +53,7 @@ class PooledData:
         """The population's. Rehearsal data may have other clients and fewer samples."""
         contexts = list_client_contexts(self.sample_counts, data_directories)
         self._sources = [DatasetSource(engine, context, client) for client, context in enumerate(contexts)]
-        self._directories = [WorkingDirectory(os.getcwd()) for _ in contexts]
+        self._directories = [RestoringDirectory() for _ in contexts]
         """`load_dataset` may change to its client's data directory."""
         self._epoch_row_counts: dict[int, int] = {}
         self._newest_loaders: dict[int, list[SampleLoader]] = {}
@@ -90,11 +89,13 @@ class PooledData:
                     if (dataset := source.load_validation_dataset()) is None:
                         continue
                     loader = SampleLoader(dataset, self._engine)
-                    for start in range(0, loader.row_count, loader.chunk_size):
-                        rows = np.arange(start, min(start + loader.chunk_size, loader.row_count))
-                        if batch := load_readable_rows(loader, rows, "validation", start)[1]:
-                            loader.check_labels(batch[1])
-                            yield client, loader.layout or self._engine.measure_layout(*batch), batch
+                for start in range(0, loader.row_count, loader.chunk_size):
+                    rows = np.arange(start, min(start + loader.chunk_size, loader.row_count))
+                    with self._directories[client]:
+                        if not (batch := load_readable_rows(loader, rows, "validation", start)[1]):
+                            continue
+                        loader.check_labels(batch[1])
+                    yield client, loader.layout or self._engine.measure_layout(*batch), batch
 
     def _load_datasets(self, epoch: int) -> list[SampleLoader]:
         fingerprints: dict[SampleLoader, dict[int, bytes]] = {}
