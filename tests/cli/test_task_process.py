@@ -122,3 +122,19 @@ def test_each_run_starts_from_new_processes(tmp_path, monkeypatch):
         messages = [json.loads(line)["message"] for line in deployment.read_log("a").splitlines()]
         assert messages[-1] == "stopped without leaving the run"
         assert not any("refused" in message for message in messages)
+
+
+def test_exit_handler_that_breaks_the_trainers_main_thread_causes_no_traceback():
+    source = """
+import atexit, socket, threading
+from gpsl.trainer.process import _read_requests, _start_thread
+is_exiting = threading.Event()
+atexit.register(lambda: (is_exiting.set(), threading.main_thread().join(0.5)))
+stream, peer = socket.socketpair()
+peer.close()
+_start_thread("read a request", lambda: _read_requests(stream, None))
+is_exiting.wait()
+raise RuntimeError("an exit handler has released a resource of this thread")
+"""
+    result = subprocess.run([sys.executable, "-c", source], capture_output=True, text=True)
+    assert (result.returncode, result.stderr) == (0, "")

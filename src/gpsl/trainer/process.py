@@ -6,6 +6,7 @@ import logging
 import os
 import queue
 import socket
+import sys
 import threading
 import warnings
 from collections.abc import Callable
@@ -86,6 +87,8 @@ def _start_thread(description: str, function: Callable[[], None]) -> None:
             function()
         except (EOFError, ConnectionError):
             with _exit_lock:
+                # The exit handlers can make the main thread fail, for example while it imports torch.
+                sys.excepthook = lambda *_: _exit_lock.acquire()
                 release_process_resources()
                 os._exit(0)
         except BaseException:
