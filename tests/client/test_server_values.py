@@ -31,7 +31,22 @@ class Statistics:
     def get_mean(self):
         return self.mean
 
+    def __len__(self):
+        return self.mean
+
+class CountingDataset(list):
+    def __getitem__(self, index):
+        self.task.mean += 1
+        return torch.full((2,), float(index)), index
+
 MEAN, DATA = {value}, {value}
+
+@functools.cache
+def get_statistics():
+    return Statistics({value}, {value})
+
+def get_index(name):
+    return MEAN.setdefault(name, len(MEAN))
 
 def read_value(self):
     {helper}
@@ -61,6 +76,11 @@ class WeightedTask(BaseTask):
         if self._lazy_statistics is None:
             self._lazy_statistics = Statistics({value}, {value})
         return self._lazy_statistics
+
+    def get(self, name, labels=None):
+        if name not in self.mean:
+            self.mean[name] = [name, labels]
+        return self.mean[name]
 
     def build_client_model(self):
         return nn.Linear(2, 2)
@@ -190,11 +210,19 @@ def test_only_a_change_that_the_server_side_reads_is_refused(tmp_path, seed):
         ("self.cached_statistics = 2", "self.cached_statistics", "self.cached_statistics"),
         ("self.compute_loss = nn.MSELoss()", "pass", "self.compute_loss"),
         ("self.mean = 2; raise OSError", "self.mean", "self.mean"),
+        ("self.mean = 2", "outputs[labels] += self.mean", "self.mean"),
+        ("self.statistics.mean = 2", "len(self.statistics)", "Statistics.mean"),
+        ("get_statistics().mean = 2", "get_statistics().mean", "get_statistics()"),
+        ("self.mean['a'] = 2", "self.get('a')", "self.mean"),
+        ("self.get('a', [0, 1])", "self.get('a')", "self.mean"),
+        ("self.get('a').pop()", "self.get('a')", "self.mean"),
+        ("self.get('b')", "self.get('a'); len(self.mean)", "self.mean"),
+        ("get_index('b'); get_index('a')", "get_index('a')", "weighted_task.MEAN"),
     ],
 )
 def test_refusal_names_the_expression(tmp_path, change, read, expression):
     with (
-        open_worker(tmp_path, load_dataset=change, loss=read) as worker,
+        open_worker(tmp_path, "dict()", load_dataset=change, loss=read) as worker,
         pytest.raises(ConfigurationError) as error,
     ):
         open_epoch(worker, 0)
@@ -211,9 +239,23 @@ def test_refusal_names_the_expression(tmp_path, change, read, expression):
         ("[]", "self.mean.append('loaded')", "self.mean.append('step')"),
         ("None", "self.data = torch.ones(4)", "self.step_count += 1; labels.data"),
         ("dict()", "self.mean['sample_count'] = 4", "self.mean['loss'] = 0"),
+        ("0", "self.mean += 1", "self.mean += 1"),
+        ("collections.Counter()", "self.mean[client.epoch] += 1", "self.mean[labels] += 1"),
+        ("collections.defaultdict(list)", "self.mean['size'].append(4)", "self.mean[labels].append(1)"),
+        ("dict()", "self.get('a'); self.get('b')", "self.get('a')"),
+        ("1", "self.statistics.data = 2", "len(self.statistics)"),
         ("None", "self.classes = self.config.get('classes', 2)", "self.config['classes']"),
     ],
 )
 def test_equal_values_generators_and_logs_are_accepted(tmp_path, value, statement, read):
     with open_worker(tmp_path, value, load_dataset=statement, loss=read) as worker:
         assert open_epoch(worker, 0).sample_count == 4
+
+
+def test_change_by_a_sample_load_is_refused(tmp_path):
+    statement = "dataset = CountingDataset(range(4)); dataset.task = self; return dataset"
+    with (
+        open_worker(tmp_path, "0", load_dataset=statement, loss="self.mean") as worker,
+        pytest.raises(ConfigurationError, match=r"__getitem__ or load_batch changed self\.mean"),
+    ):
+        open_epoch(worker, 0)

@@ -1,12 +1,13 @@
 """Only clients with the run's Task code serve it, and results of different code are kept apart."""
 
 import os
+import random
 from unittest import mock
 
 import pytest
 
 from tests.cli.harness import Deployment, run_gpsl, wait_until
-from tests.training.task_files import install_files, write_files
+from tests.training.task_files import generate_project, install_files, reformat_source, write_files
 
 TASK_NAME = "clinic_task:ClinicTask"
 TASK_SOURCE = """
@@ -51,7 +52,7 @@ SETTINGS = [
 ]
 
 
-def start_node(deployment, node, sources):
+def start_node(deployment, node, sources, *options):
     """Each host has its own directory of Task files."""
     write_files(directory := deployment.directory / "code" / str(node), sources)
     with mock.patch.dict(os.environ, PYTHONPATH=str(directory)):
@@ -60,7 +61,7 @@ def start_node(deployment, node, sources):
         else:
             deployment.get_data_directory(node).mkdir(parents=True, exist_ok=True)
             deployment.start_client(
-                node, "--task", TASK_NAME, "--records-dir", deployment.directory / "records" / node
+                node, "--task", TASK_NAME, "--records-dir", deployment.directory / "records" / node, *options
             )
 
 
@@ -118,6 +119,41 @@ def test_other_code_is_refused_until_it_is_corrected_or_accepted(tmp_path):
             assert "has trained step 2" in run_operator(*arguments, "--step", 2, exit_code=1).stderr
             for option in ("--prefixed", "--allow-changed-task"):
                 run_operator(*arguments, "--step", 2, option)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", [0])
+def test_only_clients_with_an_edited_file_are_refused_and_they_can_leave(tmp_path, seed):
+    sources = generate_project(generator := random.Random(seed)) | SOURCES
+    sources["clinic_labels.py"] += "\nimport study.task\nVALUE = 1"
+    edited_files = dict(zip(generator.sample("abc", 2), generator.sample(list(sources), 2), strict=True))
+    with Deployment(tmp_path, 1, list("abc")) as deployment:
+        start_node(deployment, 0, sources)
+        for client in "abc":
+            copies = dict(sources)
+            if name := edited_files.get(client):
+                copies[name] = copies[name].replace("= 1", "= 2")
+            start_node(deployment, client, {key: reformat_source(copies[key], generator) for key in copies})
+        options = [f"--set={setting}" for setting in SETTINGS[:4]]
+        deployment.run_operator("run", "start", deployment.cluster_file, "--no-check", *options)
+
+        def find_decided_status():
+            status = deployment.get_status()
+            problems = status["leader"]["client_problems"] if status["leader"] else {}
+            return (len(problems) >= 2 or (status["run"] and status["run"]["committed_steps"])) and status
+
+        status = wait_until(find_decided_status)
+        assert status["run"]["committed_steps"] == 0, "clients with other code have trained"
+        assert status["leader"]["client_problems"] == {
+            client: f"its Task code differs from the run's: {name} is changed"
+            for client, name in edited_files.items()
+        }
+        deployment.terminate_nodes(*edited_files)
+        for client in edited_files:
+            start_node(deployment, client, {}, "--leave")
+        for client in edited_files:
+            assert deployment.processes[client].wait() == 0, deployment.read_log(client)
+        assert "finished, step 15" in deployment.run_operator("run", "wait").stdout
 
 
 def test_check_names_a_value_that_load_dataset_assigns_for_the_loss(tmp_path):

@@ -15,28 +15,7 @@ from gpsl.ledger.commands import Build
 from gpsl.model import task_code
 from gpsl.model.task_modules import TASK_MODULES
 from gpsl.source_code import describe_code_difference, remove_comments
-from tests.training.task_files import install_files, write_files
-
-MODULE_NAMES = [
-    "study.labels",
-    "study._losses",
-    "study.models.head",
-    "shared_names",
-    "_private",
-    "spaces.a.b",
-]
-IMPORT_FORMS = [
-    "import {name}",
-    "import {name} as module",
-    "from {name} import VALUE as OTHER",
-    "import importlib; importlib.import_module('{name}')",
-]
-BLOCKS = [
-    "{}",
-    "def load():\n    {}",
-    "class Loader:\n    def load(self):\n        {}",
-    "if VALUE < 0:\n    {}",
-]
+from tests.training.task_files import generate_project, install_files, reformat_source, write_files
 
 
 @contextlib.contextmanager
@@ -51,29 +30,10 @@ def read_code(directory, sources, module_name="study_task"):
         return TASK_MODULES.get_code(f"{module_name}:Task")
 
 
-def generate_project(generator):
-    """Return the sources of `study.task` and of modules that it imports, directly or not."""
-    sources = dict.fromkeys(["study.__init__", "study.task"], "VALUE = 1\n")
-    for name in generator.sample(MODULE_NAMES, generator.randint(1, len(MODULE_NAMES))):
-        importer, (parent, _, base) = generator.choice(list(sources)), name.rpartition(".")
-        forms = IMPORT_FORMS + [f"from {parent} import {base}"] * bool(parent)
-        if importer.startswith("study.") and name.startswith("study."):
-            forms += [f"from {'.' * importer.count('.')}{parent.partition('.')[2]} import {base}"] * 3
-        sources[importer] += generator.choice(BLOCKS).format(generator.choice(forms).format(name=name)) + "\n"
-        sources[name] = "VALUE = 1\nimport numpy, json\n"
-    return {name.replace(".", "/") + ".py": source for name, source in sources.items()}
-
-
-def reformat_source(source, generator):
-    source = "".join(line + generator.choice(["\n", "  # \u00e4\n", " \n\n"]) for line in source.splitlines())
-    source = generator.choice(["", "\ufeff"]) + source.rstrip("\n") + generator.choice(["", "\n", "\n    "])
-    return source.replace("\n", generator.choice(["\n", "\r\n", "\r"]))
-
-
 def build_distribution(name, sources, **metadata_files):
     files = {
         "RECORD": "".join(f"{path},,\n" for path in sources),
-        "METADATA": f"Name: {name}\n",
+        "METADATA": f"Name: {name}\nLicense: MIT\n",
     } | metadata_files
     return sources | {f"{name}-1.dist-info/{path}": content for path, content in files.items()}
 
@@ -115,7 +75,10 @@ def test_missing_file_is_named_and_its_arrival_is_a_change(tmp_path):
     ("metadata_files", "is_covered"),
     [
         ({}, False),
-        ({"METADATA": "Name: labels\nRequires-Dist: gpsl>=0.4\n"}, True),
+        ({"METADATA": "Name: labels\nProject-URL: Source, https://example.org\n"}, False),
+        ({"METADATA": "Name: labels\nLicense: UNKNOWN\n\nLicense: see the contract\n"}, True),
+        ({"METADATA": "Name: labels\nLicense: MIT\nClassifier: Private :: Do Not Upload\n"}, True),
+        ({"METADATA": "Name: labels\nLicense: MIT\nRequires-Dist: gpsl>=0.4\n"}, True),
         ({"direct_url.json": '{"dir_info": {}}', "INSTALLER": "pip\n"}, True),
         ({"direct_url.json": '{"dir_info": {}}', "INSTALLER": "conda"}, False),
     ],

@@ -4,7 +4,7 @@ A replica has its own instance of the Task and calls no dataset method, so it wo
 """
 
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from importlib import import_module
 
 from gpsl.errors import TaskRuleError
@@ -13,6 +13,8 @@ from gpsl.model.task import Task
 from gpsl.model.task_modules import TASK_MODULES
 from gpsl.model.value_snapshot import ValueSnapshot
 
+CHECKED_LOAD_COUNT = 8
+"""Each check takes two snapshots, which is too slow for every step."""
 _DATASET_METHODS = ("load_dataset", "load_validation_dataset", "get_sample_ids")
 _SERVER_METHODS = [
     name for name, value in vars(Task).items() if callable(value) and name not in _DATASET_METHODS
@@ -29,6 +31,7 @@ class ServerValueGuard:
             *(cls.__module__ for cls in type(task).__mro__ if cls not in Task.__mro__),
         }
         self._prepared_methods: set[str] = set()
+        self._load_count = 0
 
     @contextlib.contextmanager
     def forbid_changes(self, method_name: str) -> Iterator[None]:
@@ -40,17 +43,49 @@ class ServerValueGuard:
         if method_name not in self._prepared_methods:
             self._prepared_methods.add(method_name)
             self._fill_shared_caches(method_name)
+        try:
+            with self._record_violation(method_name):
+                yield
+        finally:
+            self.check_violation()
+
+    def watch_sample_load(self) -> contextlib.AbstractContextManager[None]:
+        """Check the first loads. `check_violation` raises later, so that no sample counts as unreadable."""
+        self._load_count += 1
+        if self._load_count > CHECKED_LOAD_COUNT:
+            return contextlib.nullcontext()
+        return self._record_violation("a dataset's __getitem__ or load_batch")
+
+    @contextlib.contextmanager
+    def _record_violation(self, method_name: str) -> Iterator[None]:
         earlier = self._take_snapshot()
+        caches = [(cache, getter, set(cache)) for cache, getter in earlier.list_caches()]
         try:
             yield
         finally:
-            if expressions := self._take_snapshot().list_changes(earlier):
+            with contextlib.ExitStack() as stack:
+                for cache, getter, keys in caches:
+                    entries = {key: cache.pop(key) for key in list(cache) if key not in keys}
+                    stack.callback(cache.update, entries)
+                    stack.callback(save_generators())
+                    if not all(self._is_reproducible(cache, getter, *entry) for entry in entries.items()):
+                        cache.update(entries)
+                expressions = self._take_snapshot().list_changes(earlier)
+            if expressions:
                 _violations[type(self._task)] = (
                     f"{method_name} changed {', '.join(expressions)}, which the Task's builders, loss or "
                     f"metrics read. The replicas never call {method_name}, so they would train without that "
                     "change; set the value in __init__, for example from the [task] table"
                 )
-            self.check_violation()
+
+    def _is_reproducible(
+        self, cache: dict[object, object], getter: Callable[..., object], key: object, value: object
+    ) -> bool:
+        """Return whether `getter` stores `value` in `cache` from `key` alone, as it would on a replica."""
+        with contextlib.suppress(Exception):
+            getter(*(key if isinstance(key, tuple) else [key]))
+            return ValueSnapshot(self._task, [], self._module_names).has_equal_content(cache.pop(key), value)
+        return False
 
     def check_violation(self) -> None:
         if violation := _violations.get(type(self._task)):

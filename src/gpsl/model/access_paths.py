@@ -2,6 +2,7 @@
 
 import dis
 import functools
+import re
 import types
 from collections.abc import Iterator
 from typing import Literal, NamedTuple
@@ -9,6 +10,12 @@ from typing import Literal, NamedTuple
 _LOCAL_LOADS = ("LOAD_FAST", "LOAD_DEREF", "STORE_FAST_LOAD_FAST")
 _ATTRIBUTE_LOADS = ("LOAD_ATTR", "LOAD_METHOD", "IMPORT_FROM")
 _CONSTANT_LOADS = ("LOAD_CONST", "LOAD_SMALL_INT")
+_WRITE_INSTRUCTIONS = re.compile(
+    r"STORE_ATTR |LOAD_SUPER_ATTR |COPY LOAD_ATTR "
+    r"|LOAD_(CONST|SMALL_INT|FAST|FAST_BORROW|DEREF) (LOAD_ATTR )*"
+    r"(STORE_SUBSCR|COPY COPY|BINARY_SUBSCR APPEND) "
+)
+"""What follows `x` in `x.a = 1`, `x[key] = 1`, their augmented forms and `x[key].append(1)`."""
 
 
 class Access(NamedTuple):
@@ -54,16 +61,15 @@ def list_imported_modules(code: types.CodeType) -> list[str]:
 @functools.lru_cache(4096)
 def has_assignment(code: types.CodeType) -> bool:
     """Return whether a function other than a constructor assigns an attribute, an item or a global."""
-    names = {instruction.opname for instruction in dis.get_instructions(code)}
-    return not (
-        code.co_name.startswith("__") or names.isdisjoint({"STORE_ATTR", "STORE_SUBSCR", "STORE_GLOBAL"})
-    )
+    names = {*code.co_names, *(instruction.opname for instruction in dis.get_instructions(code))}
+    assignments = names & {"STORE_ATTR", "STORE_SUBSCR", "STORE_GLOBAL", "setdefault"}
+    return bool(assignments) and not code.co_name.startswith("__")
 
 
 def _iterate_access_paths(code: types.CodeType) -> Iterator[AccessPath]:
     instructions, index = _list_instructions(code), 0
     while index < len(instructions):
-        instruction, path = instructions[index], AccessPath("unknown", "")
+        start, instruction, path = index, instructions[index], AccessPath("unknown", "")
         if instruction.opname in ("LOAD_GLOBAL", "LOAD_NAME"):
             path = AccessPath("global", instruction.argval)
         elif instruction.opname.startswith(_LOCAL_LOADS):
@@ -77,11 +83,10 @@ def _iterate_access_paths(code: types.CodeType) -> Iterator[AccessPath]:
         while access := _parse_access(instructions[index : index + 4]):
             path = path._replace(accesses=(*path.accesses, access))
             index += 2 if access.kind == "item" else 1
-        following = [instruction.opname for instruction in instructions[index : index + 2]]
-        if following[:1] not in (["STORE_ATTR"], ["LOAD_SUPER_ATTR"]) and following != [
-            "LOAD_CONST",
-            "STORE_SUBSCR",
-        ]:
+        following = "".join(f"{_get_operation(other)} " for other in instructions[index : index + 5])
+        if instructions[start - 1].argval == "len" and following.startswith(("PRECALL ", "CALL ")):
+            path = path._replace(accesses=(*path.accesses, Access("method", "__len__")))
+        if not (instruction.opname == "COPY" or _WRITE_INSTRUCTIONS.match(following)):
             yield path
 
 
@@ -100,15 +105,17 @@ def _parse_access(instructions: list[dis.Instruction]) -> Access | None:
             "method" if first.opname == "LOAD_METHOD" or "NULL" in first.argrepr else "attribute",
             first.argval,
         )
-    is_subscript = second.opname == "BINARY_SUBSCR" or (second.opname, second.argrepr) == ("BINARY_OP", "[]")
+    is_subscript = _get_operation(second) == "BINARY_SUBSCR"
     if first.opname in _CONSTANT_LOADS and is_subscript and isinstance(first.argval, str | int):
         return Access("item", first.argval)
     return None
 
 
+def _get_operation(instruction: dis.Instruction) -> str:
+    if instruction.opname in _ATTRIBUTE_LOADS and instruction.argval == "append":
+        return "APPEND"
+    return "BINARY_SUBSCR" if instruction.argrepr == "[]" else instruction.opname
+
+
 def _list_instructions(code: types.CodeType) -> list[dis.Instruction]:
-    return [
-        instruction
-        for instruction in dis.get_instructions(code)
-        if instruction.opname not in ("EXTENDED_ARG", "COPY")
-    ]
+    return [instruction for instruction in dis.get_instructions(code) if instruction.opname != "EXTENDED_ARG"]

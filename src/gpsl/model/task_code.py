@@ -22,7 +22,8 @@ from gpsl.source_code import remove_comment_tokens, remove_comments
 
 _LIBRARIES = frozenset({"gpsl", "numpy", "pandas", "scipy", "torch", "torchvision"})
 """These are never the user's code, even if they are built from a checkout."""
-_GPSL_REQUIREMENT = re.compile(r"^Requires-Dist: gpsl(?![\w.-])", re.MULTILINE)
+_PUBLICATION_FIELD = re.compile(r"^(License\b|Classifier: License|Home-page|Project-URL)(?!: UNKNOWN)", re.M)
+_PRIVATE_FIELD = re.compile(r"^(Requires-Dist: gpsl(?![\w.-])|Classifier: Private ::)", re.MULTILINE)
 _TOP_LEVEL_NAME = re.compile(r"^\w+(?=/|\.py,)", re.MULTILINE)
 
 
@@ -113,7 +114,8 @@ def is_task_file(module_name: str, path: str, task_module_name: str) -> bool:
 def _list_own_packages(task_package: str) -> set[str]:
     """Return the top-level modules of the user's installed distributions.
 
-    Such a distribution contains the Task, requires gpsl, or was installed from a project's directory.
+    Such a distribution contains the Task, requires gpsl, was installed from a project's directory, or is
+    unpublished: it has a `Private ::` classifier, or declares neither a license nor a URL.
     """
     own_packages = set()
     for distribution in importlib.metadata.distributions():
@@ -123,7 +125,9 @@ def _list_own_packages(task_package: str) -> set[str]:
         )
         packages = set(_TOP_LEVEL_NAME.findall(record))
         is_local = '"dir_info"' in origin and installer.strip() != "conda"  # That names its build directory.
-        if is_local or task_package in packages or _GPSL_REQUIREMENT.search(metadata):
+        fields = metadata.partition("\n\n")[0]
+        is_private = _PRIVATE_FIELD.search(fields) or not _PUBLICATION_FIELD.search(fields)
+        if is_local or is_private or task_package in packages:
             own_packages |= packages
     return own_packages
 

@@ -43,6 +43,8 @@ _UNRECORDED_TYPES = (
 """Each process has its own."""
 _MISSING = object()
 
+_Getter = Callable[..., object]
+
 
 class RecordedValue(NamedTuple):
     expression: str
@@ -61,6 +63,10 @@ class ValueSnapshot:
         self.values: dict[object, RecordedValue] = {}
         self.getters: dict[object, Callable[[], object]] = {}
         """The cached properties, and the functions without arguments that may fill a cache."""
+        self._dictionaries: dict[object, dict[Any, object]] = {}
+        """By the key of each path that ends at one."""
+        self._readers: dict[int, set[_Getter | None]] = {}
+        """By a dictionary's id. None stands for any code that fills no cache."""
         self._task, self._module_names, self._get_module = task, module_names, get_module
         self._unresolved_paths: dict[Sequence[Access], None] = {}
         """Each begins with an attribute whose owner is unknown."""
@@ -92,9 +98,24 @@ class ValueSnapshot:
             {min(new.expression, old.expression) for new, old in pairs if new.content != old.content}
         )
 
-    def _read_path(self, root: Any, accesses: Sequence[Access], root_name: str = "") -> None:
-        if (key := (id(root), *accesses)) in self.values:
-            return
+    def has_equal_content(self, value: object, other_value: object) -> bool:
+        return self._record_content(value) == self._record_content(other_value)
+
+    def list_caches(self) -> list[tuple[dict[Any, object], _Getter]]:
+        """Return each dictionary that only one function reads and may fill, with that function."""
+        caches = {id(value): value for value in self._dictionaries.values()}
+        readers = ((caches[key], *getters) for key, getters in self._readers.items())
+        return [(cache, getter) for cache, getter, *others in readers if getter and not others]
+
+    def _read_path(
+        self, root: Any, accesses: Sequence[Access], root_name: str = "", getter: _Getter | None = None
+    ) -> None:
+        if (key := (id(root), *accesses)) not in self.values:
+            self._record_path(key, root, accesses, root_name)
+        if key in self._dictionaries:
+            self._readers.setdefault(id(self._dictionaries[key]), set()).add(getter)
+
+    def _record_path(self, key: object, root: Any, accesses: Sequence[Access], root_name: str) -> None:
         self.values[key] = RecordedValue("", None)
         value, expression = root, root_name or self._get_name(root)
         for index, access in enumerate(accesses):
@@ -107,6 +128,8 @@ class ValueSnapshot:
                 break
             value, expression = child, expression + str(access) * (type(value) is not types.CellType)
         self.values[key] = RecordedValue(expression, self._record_content(value))
+        if isinstance(value, dict):
+            self._dictionaries[key] = value
 
     def _get_name(self, owner: object) -> str:
         if isinstance(owner, type | types.ModuleType):
@@ -116,6 +139,8 @@ class ValueSnapshot:
     def _read_child(self, owner: Any, access: Access) -> object:
         """Return `owner` itself if the access may read any part of it."""
         if access.kind == "item":
+            if self._is_user_object(owner):
+                self._read_path(owner, [Access("method", "get")])
             if isinstance(owner, dict):
                 return dict.get(owner, access.key, _MISSING)
             is_index = isinstance(owner, list | tuple) and access.key in range(len(owner))
@@ -154,25 +179,33 @@ class ValueSnapshot:
         is_wrapper = hasattr(function, "__wrapped__") and self._search_function(
             function.__wrapped__, receiver
         )
+        key, arguments = (function, id(receiver)), [] if receiver is _MISSING else [receiver]
+        is_cached = is_wrapper and isinstance(function, functools._lru_cache_wrapper)
+        if is_cached and len(inspect.signature(function).parameters) == len(arguments):
+            self.getters[key] = functools.partial(function, *arguments)
+            if function.cache_info().currsize:
+                content = self._record_content(function(*arguments))
+                self.values[key] = RecordedValue(f"{function.__name__}()", content)
         module_name = function.__globals__.get("__name__", "") if inspect.isfunction(function) else ""
         if module_name not in self._module_names:
             return is_wrapper
-        if (key := (function, id(receiver))) in self._visited_functions:
+        if key in self._visited_functions:
             return True
         self._visited_functions.add(key)
-        code, arguments = function.__code__, [] if receiver is _MISSING else [receiver]
+        code = function.__code__
         is_bound = not isinstance(receiver, type) or code.co_varnames[:1] == ("cls",)
-        if code.co_argcount == len(arguments) and is_bound and has_assignment(code):
-            self.getters[key] = functools.partial(function, *arguments)
+        getter = functools.partial(function, *arguments) if is_bound and has_assignment(code) else None
+        if getter and code.co_argcount == len(arguments):
+            self.getters[key] = getter
         module = sys.modules.get(module_name)
         cells = dict(zip(code.co_freevars, function.__closure__ or (), strict=True))
         for scope, variable, accesses in list_access_paths(code):
             if scope == "global":
-                self._read_path(module, [Access("attribute", variable), *accesses])
+                self._read_path(module, [Access("attribute", variable), *accesses], getter=getter)
             elif scope == "local" and variable in cells:
                 self._read_path(cells[variable], [Access("attribute", "cell_contents"), *accesses], variable)
             elif scope == "local" and arguments and code.co_argcount and variable == code.co_varnames[0]:
-                self._read_path(receiver, accesses)
+                self._read_path(receiver, accesses, getter=getter)
             else:
                 self._add_unresolved_paths(accesses)
         if not code.co_argcount:
