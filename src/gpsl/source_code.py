@@ -8,6 +8,7 @@ import tokenize
 from collections.abc import Mapping
 
 CODE_MISMATCH = "its Task code differs from the run's"
+SERVER_VALUE_CHANGE = "which the Task's builders, loss or metrics read"
 MAX_NAMED_FILES = 10
 
 

@@ -13,7 +13,7 @@ from gpsl.ledger.run_state import Checkpoint
 from gpsl.ledger.state import PastRun
 from gpsl.protocol import operator_messages as api
 from gpsl.settings import RunSettings
-from gpsl.source_code import CODE_MISMATCH
+from gpsl.source_code import CODE_MISMATCH, SERVER_VALUE_CHANGE
 
 LOSS = EpochLoss(0, [10] * 10, [1] * 10, 0)
 
@@ -54,18 +54,22 @@ def test_wait_reports_a_run_that_ended_before_the_next_one_started(capsys):
 
 
 @pytest.mark.parametrize(
-    ("problem", "blocked_reason", "is_final"),
+    ("problem", "blocked_reason", "step_count", "is_final"),
     [
-        (CODE_MISMATCH, "1 of 2 clients", True),
-        (CODE_MISMATCH, "", False),
-        ("OSError", "1 of 2 clients", False),
+        (CODE_MISMATCH, "1 of 2 clients", 1, True),
+        (CODE_MISMATCH, "", 0, True),
+        (f"load_dataset changed self.weight, {SERVER_VALUE_CHANGE}", "", 0, True),
+        ("FileNotFoundError", "", 0, False),
+        (CODE_MISMATCH, "", 1, False),
+        ("OSError", "1 of 2 clients", 1, False),
     ],
 )
-def test_wait_fails_once_other_task_code_blocks_the_run(problem, blocked_reason, is_final):
+def test_wait_fails_once_other_task_code_blocks_the_run(problem, blocked_reason, step_count, is_final):
     status, stopped_status = build_status("01"), build_status("01")
     status.leader = mock.Mock(
         client_problems={"a": problem}, blocked_reason=blocked_reason, awaited=[api.AwaitedClient("a", 0)]
     )
+    status.run.committed_steps, status.leader.outage_clients = step_count, []
     stopped_status.run.phase = "stopped"
     operator = build_operator([*[status] * 5, stopped_status], [])
     with pytest.raises(GpslError, match=f"client a blocks .*: {problem}" if is_final else "was stopped"):

@@ -137,6 +137,16 @@ def test_mismatched_join_is_refused_and_reported(gateway, events, join, cause):
     )
 
 
+def test_session_without_a_proof_of_code_can_only_leave(gateway, events):
+    peer = gateway.add_peer(Identity("client", "0", 1), b"certificate", EXPIRES_AT, RecordingChannel())
+    join = build_join(task_files={"labels.py": bytes(32)}, has_worker=False)
+    for message in (wire.HELLO, join, wire.Leave("announced")):
+        gateway.handle_peer_message(peer, message)
+    assert (peer.channel.state, events[-1]) == ("open", local.FromClient(0, wire.Leave("announced")))
+    gateway.handle_peer_message(peer, wire.Inventory(1, 4, bytes(32), (), LAYOUT))
+    assert peer.channel.state == "closed" and "can only leave" in peer.channel.messages[-1].detail
+
+
 @pytest.mark.parametrize("changes", [{"run_id": b"other"}, {"term": TERM - 1}], ids=["run_id", "term"])
 def test_join_of_another_run_or_term_opens_no_session(gateway, events, changes):
     """It may answer an earlier announcement, so the connection stays open for the next `Join`."""

@@ -21,7 +21,7 @@ from gpsl.cli.common import (
 from gpsl.cli.metrics import show_metrics
 from gpsl.cli.status import describe_loss, format_delay, format_epoch_losses, format_losses, format_progress
 from gpsl.errors import ConfigurationError, GpslError, TaskError
-from gpsl.source_code import CODE_MISMATCH
+from gpsl.source_code import CODE_MISMATCH, SERVER_VALUE_CHANGE
 
 if TYPE_CHECKING:
     from gpsl.deployment.bundle import Bundle
@@ -291,14 +291,11 @@ def _report_past_run(operator: "Operator", run_id: str, step: int | None) -> Non
 
 
 def _describe_blocking_refusal(step_count: int, leader: "LeaderStatus") -> str:
-    """Name a client whose defect prevents the first step, or whose Task code makes the drop guard block."""
-    for name, problem in leader.client_problems.items():
-        if problem.startswith(CODE_MISMATCH):
-            is_blocking = not step_count or bool(leader.blocked_reason)
-        else:
-            is_blocking = not step_count and name not in leader.outage_clients
-        if is_blocking and any(awaited.client == name for awaited in leader.awaited):
-            return f"client {name} blocks the run after step {step_count}: {problem}"
+    """Name a client that blocks the run, and that only other Task code can correct."""
+    for awaited in leader.awaited if leader.blocked_reason or not step_count else ():
+        problem = leader.client_problems.get(awaited.client, "")
+        if problem.startswith(CODE_MISMATCH) or SERVER_VALUE_CHANGE in problem:
+            return f"client {awaited.client} blocks the run until its Task is corrected: {problem}"
     return ""
 
 

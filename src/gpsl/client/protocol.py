@@ -178,6 +178,11 @@ class ClientProtocol:
                 self._environment.report_failure(
                     RefusedError(f"replica {replica} refused the client: {message.detail}")
                 )
+            elif replica == self.leader and isinstance(message, wire.Departed):
+                logger.warning("client %s has departed: %s", self.name, message.detail)
+                self.has_left = self._is_leaving
+            elif replica == self.leader and isinstance(message, wire.LeavePostponed):
+                self.leave_step = message.last_step
             elif replica == self.leader and self._worker:
                 self._handle_request(self._worker, message)
         except (GpslError, OSError) as error:
@@ -208,11 +213,17 @@ class ClientProtocol:
         self.announcement = announcement
         if self._worker is None:
             self._masker.begin_run(announcement.run_id)
-        self._worker = worker = self._worker or self._environment.open_worker(announcement)
-        self._link_count = worker.chain.get_link_count()
+        try:
+            self._worker = self._worker or self._environment.open_worker(announcement)
+        except ConfigurationError as error:
+            if not self._is_leaving:
+                raise
+            self._environment.report_failure(error)
+        worker = self._worker
+        self._link_count = worker.chain.get_link_count() if worker else 0
         self._chain_hash = (
             read_link(worker.chain, self._link_count - 1).chain_hash
-            if self._link_count
+            if worker and self._link_count
             else announcement.run_id
         )
         if announcement.link_count < self._link_count:
@@ -224,13 +235,14 @@ class ClientProtocol:
             wire.Join(
                 announcement.term,
                 announcement.run_id,
-                worker.fingerprint,
+                worker.fingerprint if worker else bytes(32),
                 self._link_count,
                 self._chain_hash,
                 self._masker.own_key,
                 self._process_id,
                 None if self._refused_at is None else self._environment.get_time() - self._refused_at,
                 self._environment.get_task_files(),
+                has_worker=worker is not None,
             )
         )
         if self._is_leaving:
@@ -240,11 +252,6 @@ class ClientProtocol:
         match message:
             case wire.ChainUpdate():
                 self._extend_chain(worker.chain, message)
-            case wire.Departed():
-                logger.warning("client %s has departed: %s", self.name, message.detail)
-                self.has_left = self._is_leaving
-            case wire.LeavePostponed():
-                self.leave_step = message.last_step
             case wire.RowsWithdrawn():
                 worker.record_withdrawal(message.withdrawal)
             case wire.ForwardRequest():

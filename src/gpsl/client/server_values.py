@@ -12,6 +12,7 @@ from gpsl.model.randomness import save_generators
 from gpsl.model.task import Task
 from gpsl.model.task_modules import TASK_MODULES
 from gpsl.model.value_snapshot import ValueSnapshot
+from gpsl.source_code import SERVER_VALUE_CHANGE
 
 CHECKED_LOAD_COUNT = 8
 """Each check takes two snapshots, which is too slow for every step."""
@@ -73,9 +74,9 @@ class ServerValueGuard:
                 expressions = self._take_snapshot().list_changes(earlier)
             if expressions:
                 _violations[type(self._task)] = (
-                    f"{method_name} changed {', '.join(expressions)}, which the Task's builders, loss or "
-                    f"metrics read. The replicas never call {method_name}, so they would train without that "
-                    "change; set the value in __init__, for example from the [task] table"
+                    f"{method_name} changed {', '.join(expressions)}, {SERVER_VALUE_CHANGE}. The replicas "
+                    "never call it, so they would train without that change; set the value in __init__, "
+                    "for example from the [task] table"
                 )
 
     def _is_reproducible(

@@ -146,6 +146,8 @@ class Gateway:
                 self._emit(local.FromClient(peer.client, message))
         elif self._sessions.get(peer.client) is peer:
             try:
+                if not (peer.has_worker or isinstance(message, wire.Leave | wire.Pong)):
+                    raise InvalidReplyError("a client that has not proved its Task code can only leave")
                 if peer.flow:
                     peer.flow.handle_message(message)
                 if isinstance(message, wire.WindowReply):
@@ -316,9 +318,10 @@ class Gateway:
             return
         previous = self._sessions.get(client)
         masking_key = msgspec.structs.replace(join.masking_key, certificate=peer.certificate)
-        if difference := describe_code_difference(join.task_files, leadership.task_files):
+        difference = describe_code_difference(join.task_files, leadership.task_files)
+        if join.has_worker and difference:
             self._refuse_peer(peer, difference)
-        elif join.fingerprint != leadership.fingerprint:
+        elif join.has_worker and join.fingerprint != leadership.fingerprint:
             self._refuse_peer(
                 peer, "the client's Task builds a different client model than the coordinator's"
             )
@@ -329,12 +332,14 @@ class Gateway:
         elif previous and previous.process_id != join.process_id and not previous.is_silent:
             self._refuse_peer(peer, wire.SECOND_PROCESS_DETAIL, is_reported=False)
             self._emit(local.SessionRefused(client))
-        elif previous is not peer:  # Two announcements of one term may both be answered after the second.
+        elif previous is peer:  # Two announcements of one term may both be answered after the second.
+            peer.has_worker = join.has_worker
+        else:
             if previous:
                 self._abort_peer(previous)
             self._sessions[client] = peer
             self._traffic.begin_session(client, peer.channel)
-            peer.process_id = join.process_id
+            peer.process_id, peer.has_worker = join.process_id, join.has_worker
             peer.window_digests.clear()
             peer.outstanding.clear()
             if peer.flow:

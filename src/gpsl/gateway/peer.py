@@ -47,6 +47,7 @@ class Peer:
     send_reply: Callable[[msgspec.Struct], None] | None = None
     """If set, it passes the coordinator's replies on to an operator."""
     process_id: int = 0
+    has_worker: bool = True
     has_sent_hello: bool = False
     has_sent_request: bool = False
     is_expiry_reported: bool = False

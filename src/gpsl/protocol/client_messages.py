@@ -110,6 +110,8 @@ class Join(Message):
     """The time since a leader last refused this process in favour of another one."""
     task_files: dict[str, bytes] = msgspec.field(default_factory=dict)
     """As in `Announcement`, for the code that this process runs."""
+    has_worker: bool = True
+    """False if the client cannot run the Task, and joins only to leave."""
 
 
 class Inventory(Message):
