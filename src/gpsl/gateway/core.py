@@ -332,9 +332,7 @@ class Gateway:
         elif previous and previous.process_id != join.process_id and not previous.is_silent:
             self._refuse_peer(peer, wire.SECOND_PROCESS_DETAIL, is_reported=False)
             self._emit(local.SessionRefused(client))
-        elif previous is peer:  # Two announcements of one term may both be answered after the second.
-            peer.has_worker = join.has_worker
-        else:
+        elif previous is not peer:  # Two announcements of one term may both be answered after the second.
             if previous:
                 self._abort_peer(previous)
             self._sessions[client] = peer

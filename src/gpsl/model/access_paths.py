@@ -84,7 +84,8 @@ def _iterate_access_paths(code: types.CodeType) -> Iterator[AccessPath]:
             path = path._replace(accesses=(*path.accesses, access))
             index += 2 if access.kind == "item" else 1
         following = "".join(f"{_get_operation(other)} " for other in instructions[index : index + 5])
-        if instructions[start - 1].argval == "len" and following.startswith(("PRECALL ", "CALL ")):
+        is_length = instructions[start - 1].argrepr in ("NULL + len", "len + NULL")
+        if is_length and following.startswith(("PRECALL ", "CALL ")):
             path = path._replace(accesses=(*path.accesses, Access("method", "__len__")))
         if not (instruction.opname == "COPY" or _WRITE_INSTRUCTIONS.match(following)):
             yield path

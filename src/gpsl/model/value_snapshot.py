@@ -63,8 +63,8 @@ class ValueSnapshot:
         self.values: dict[object, RecordedValue] = {}
         self.getters: dict[object, Callable[[], object]] = {}
         """The cached properties, and the functions without arguments that may fill a cache."""
-        self._dictionaries: dict[object, dict[Any, object]] = {}
-        """By the key of each path that ends at one."""
+        self._dictionaries: dict[object, list[dict[Any, object]]] = {}
+        """By a path's key, those on that path."""
         self._readers: dict[int, set[_Getter | None]] = {}
         """By a dictionary's id. None stands for any code that fills no cache."""
         self._task, self._module_names, self._get_module = task, module_names, get_module
@@ -103,7 +103,7 @@ class ValueSnapshot:
 
     def list_caches(self) -> list[tuple[dict[Any, object], _Getter]]:
         """Return each dictionary that only one function reads and may fill, with that function."""
-        caches = {id(value): value for value in self._dictionaries.values()}
+        caches = {id(value): value for values in self._dictionaries.values() for value in values}
         readers = ((caches[key], *getters) for key, getters in self._readers.items())
         return [(cache, getter) for cache, getter, *others in readers if getter and not others]
 
@@ -112,8 +112,8 @@ class ValueSnapshot:
     ) -> None:
         if (key := (id(root), *accesses)) not in self.values:
             self._record_path(key, root, accesses, root_name)
-        if key in self._dictionaries:
-            self._readers.setdefault(id(self._dictionaries[key]), set()).add(getter)
+        for dictionary in self._dictionaries.get(key, ()):
+            self._readers.setdefault(id(dictionary), set()).add(getter)
 
     def _record_path(self, key: object, root: Any, accesses: Sequence[Access], root_name: str) -> None:
         self.values[key] = RecordedValue("", None)
@@ -127,9 +127,9 @@ class ValueSnapshot:
             if child is value:
                 break
             value, expression = child, expression + str(access) * (type(value) is not types.CellType)
+            if isinstance(value, dict):
+                self._dictionaries.setdefault(key, []).append(value)
         self.values[key] = RecordedValue(expression, self._record_content(value))
-        if isinstance(value, dict):
-            self._dictionaries[key] = value
 
     def _get_name(self, owner: object) -> str:
         if isinstance(owner, type | types.ModuleType):
@@ -150,6 +150,10 @@ class ValueSnapshot:
             return owner
         if name in getattr(owner, "__dict__", ()) and not isinstance(owner, type):
             return vars(owner)[name]
+        if not self._is_user_object(owner):
+            with contextlib.suppress(Exception):  # A tokenizer's size does not depend on its other state.
+                if isinstance(scalar := len(owner) if name == "__len__" else getattr(owner, name), int | str):
+                    return scalar
         value: Any = inspect.getattr_static(owner, name, _MISSING)
         if value is _MISSING:
             return value if self._is_user_object(owner) and not hasattr(type(owner), "__getattr__") else owner
