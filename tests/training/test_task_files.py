@@ -12,7 +12,6 @@ import pytest
 
 from gpsl.errors import TaskRuleError
 from gpsl.ledger.commands import Build
-from gpsl.model import task_code
 from gpsl.model.task_modules import TASK_MODULES
 from gpsl.source_code import describe_code_difference, remove_comments
 from tests.training.task_files import generate_project, install_files, reformat_source, write_files
@@ -20,7 +19,6 @@ from tests.training.task_files import generate_project, install_files, reformat_
 
 @contextlib.contextmanager
 def import_task(directory, sources, module_name="study_task"):
-    task_code._list_own_packages.cache_clear()
     with install_files(directory, sources):
         yield TASK_MODULES.import_module(module_name)
 
@@ -83,9 +81,10 @@ def test_missing_file_is_named_and_its_arrival_is_a_change(tmp_path):
         ({"direct_url.json": '{"dir_info": {}}', "INSTALLER": "conda"}, False),
     ],
 )
-def test_distribution_of_the_user_is_covered(tmp_path, metadata_files, is_covered):
+@pytest.mark.parametrize("directory_name", ["site-packages", "pip-target"])
+def test_distribution_of_the_user_is_covered(tmp_path, directory_name, metadata_files, is_covered):
     with install_files(
-        tmp_path / "site-packages", build_distribution("labels", {"study_labels.py": ""}, **metadata_files)
+        tmp_path / directory_name, build_distribution("labels", {"study_labels.py": ""}, **metadata_files)
     ):
         code = read_code(tmp_path / "task", {"study_task.py": "import study_labels"})
     assert ("study_labels.py" in code.file_digests) is is_covered

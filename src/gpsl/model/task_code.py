@@ -105,20 +105,20 @@ def is_task_file(module_name: str, path: str, task_module_name: str) -> bool:
     package, task_package = _get_package(module_name), _get_package(task_module_name)
     if package in _LIBRARIES or package == "__main__" or not path.endswith(".py"):
         return False
-    return (
-        package == task_package or not is_installed_path(path) or package in _list_own_packages(task_package)
-    )
+    directory = SourceFile(module_name, Path(path), b"").root_directory
+    is_own = _classify_packages(directory, task_package).get(package, not is_installed_path(path))
+    return is_own or package == task_package
 
 
 @functools.cache
-def _list_own_packages(task_package: str) -> set[str]:
-    """Return the top-level modules of the user's installed distributions.
+def _classify_packages(directory: str, task_package: str) -> dict[str, bool]:
+    """Return, for each top-level module that is installed in `directory`, whether it is the user's.
 
-    Such a distribution contains the Task, requires gpsl, was installed from a project's directory, or is
+    The user's distribution contains the Task, requires gpsl, was installed from a project's directory, or is
     unpublished: it has a `Private ::` classifier, or declares neither a license nor a URL.
     """
-    own_packages = set()
-    for distribution in importlib.metadata.distributions():
+    is_own_by_package: dict[str, bool] = {}
+    for distribution in importlib.metadata.distributions(path=[directory]):
         record, metadata, origin, installer = (
             distribution.read_text(name) or ""
             for name in ("RECORD", "METADATA", "direct_url.json", "INSTALLER")
@@ -127,9 +127,9 @@ def _list_own_packages(task_package: str) -> set[str]:
         is_local = '"dir_info"' in origin and installer.strip() != "conda"  # That names its build directory.
         fields = metadata.partition("\n\n")[0]
         is_private = _PRIVATE_FIELD.search(fields) or not _PUBLICATION_FIELD.search(fields)
-        if is_local or is_private or task_package in packages:
-            own_packages |= packages
-    return own_packages
+        is_own = bool(is_local or is_private or task_package in packages)
+        is_own_by_package |= {name: is_own or is_own_by_package.get(name, False) for name in packages}
+    return is_own_by_package
 
 
 def _find_spec(module_name: str) -> ModuleSpec | None:
