@@ -12,8 +12,16 @@
 | The closure of the import statements, and what the Task's own import has run | Chosen. |
 
 The first two were rejected by reasoning, not built. Whether a module is the user's must not depend on how it is installed. The path alone fails for a
-wheel with two top-level modules, so the distributions' metadata decides for installed modules: 50 ms, once in a process. A helper in a separate wheel
-that does not require gpsl cannot be told from a library, and is not covered.
+wheel with two top-level modules, so the distributions' metadata decides for installed modules: 50 ms, once in a process.
+
+The first rule omitted a label table in a separate wheel that does not require gpsl, and counted a library from `pip install --target` as the user's.
+
+| Rule for a separate wheel | Result |
+| --- | --- |
+| Compare every imported distribution, or its version | Refuses a clinic with another Pillow. Not built. |
+| It was installed from a file (`direct_url.json`) | Depends on the host: an offline clinic installs every library so. Not built. |
+| It lacks a license or a URL | Misjudges 2 of the X-ray environment's 89 third-party distributions. |
+| It lacks both | Misjudges none. Chosen. A wheel with either field needs `Private :: Do Not Upload`, or must require gpsl. |
 
 ## The code that runs
 
@@ -41,6 +49,9 @@ line feed, and tokens inside an f-string are ignored. Of 20,000 generated files 
 ## Wrong guesses
 
 - A refused client makes the run wait, so `run start --wait` never returned. Ending it when the drop guard blocks took 300 s. Before the first step it now ends after `--timeout`.
+  At first any defect counted, but a corrected clinic keeps its problem until its dataset has loaded. Only a refusal of the code counts now.
+- A refused client could not `--leave`. A `Leave` without a session would need a second path for the confirmation, and would bypass the check for a second process.
+  So it joins without a worker, and the gateway accepts nothing else from it.
 - The proof seemed to replace the fingerprint of the client half. It replaces only the hash of the `forward` methods: equal code can read a layer's argument from the environment.
 
 **Tests.** tests/training/test_task_files.py, tests/deployment/test_task_versions.py.

@@ -212,13 +212,17 @@ def test_only_a_change_that_the_server_side_reads_is_refused(tmp_path, seed):
         ("self.mean = 2; raise OSError", "self.mean", "self.mean"),
         ("self.mean = 2", "outputs[labels] += self.mean", "self.mean"),
         ("self.statistics.mean = 2", "len(self.statistics)", "Statistics.mean"),
-        ("get_statistics().mean = 2", "print(get_statistics())", "get_statistics()"),
+        ("get_statistics().mean = 2", "print(get_statistics())", "Statistics.mean, get_statistics()"),
         ("self.mean['a'] = 2", "len(self.mean)", "self.mean.__len__"),
         ("self.mean['a'] = 2", "self.get('a')", "self.mean"),
         ("self.get('a', [0, 1])", "self.get('a')", "self.mean"),
         ("self.get('a').pop()", "self.get('a')", "self.mean"),
-        ("self.get('b')", "self.get('a'); len(self.mean)", "self.mean"),
-        ("get_index('b'); get_index('a')", "get_index('a')", "weighted_task.MEAN"),
+        ("self.get('b')", "self.get('a'); len(self.mean)", "self.mean, self.mean.__len__"),
+        (
+            "get_index('b'); get_index('a')",
+            "get_index('a')",
+            "weighted_task.MEAN, weighted_task.MEAN.__len__",
+        ),
     ],
 )
 def test_refusal_names_the_expression(tmp_path, change, read, expression):

@@ -104,8 +104,8 @@ class ValueSnapshot:
     def list_caches(self) -> list[tuple[dict[Any, object], _Getter]]:
         """Return each dictionary that only one function reads and may fill, with that function."""
         caches = {id(value): value for values in self._dictionaries.values() for value in values}
-        readers = ((caches[key], *getters) for key, getters in self._readers.items())
-        return [(cache, getter) for cache, getter, *others in readers if getter and not others]
+        readers = self._readers.items()
+        return [(caches[key], getter) for key, (getter, *others) in readers if getter and not others]
 
     def _read_path(
         self, root: Any, accesses: Sequence[Access], root_name: str = "", getter: _Getter | None = None
