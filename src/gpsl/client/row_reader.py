@@ -62,7 +62,8 @@ class RowReader:
             raise LookupError("the sample is no longer in the dataset")
         self._seed_generators(keys)
         try:
-            batch = self._load_batch(rows)
+            with self.engine.server_values.watch_sample_load():
+                batch = self._load_batch(rows)
         except (SystemExit, asyncio.CancelledError) as error:
             raise convert_base_exception(error) from error
         if not isinstance(batch, list | tuple) or len(batch) != 2 or not isinstance(batch[1], torch.Tensor):
