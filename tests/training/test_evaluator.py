@@ -1,5 +1,6 @@
 """The metrics are those of a plain validation loop, and validation leaves the trainer unchanged."""
 
+import itertools
 from unittest.mock import Mock, patch
 
 import pytest
@@ -215,6 +216,21 @@ def test_loss_starts_from_the_committed_state_dict(monkeypatch):
     monkeypatch.setattr(RegressionTask, "load_state_dict", load_state_dict)
     monkeypatch.setattr(RegressionTask, "compute_loss", lambda self, *_: self.counts.add_(1)[0])
     assert run_evaluation([[[1, 2, 3, 4], [1] * 4], [[5, 6], [1, 1]]]).metrics["loss"] == 1
+
+
+def test_loss_starts_from_the_committed_position_of_an_iterator(monkeypatch):
+    def load_state_dict(self, state):
+        self.counter, self.step = itertools.count(state["step"]), state["step"]
+
+    def compute_loss(self, *_):
+        self.step = next(self.counter) + 1
+        return torch.tensor(float(self.step))
+
+    monkeypatch.setattr(RegressionTask, "__init__", lambda self: load_state_dict(self, {"step": 3}))
+    monkeypatch.setattr(RegressionTask, "state_dict", lambda self: {"step": self.step})
+    monkeypatch.setattr(RegressionTask, "load_state_dict", load_state_dict)
+    monkeypatch.setattr(RegressionTask, "compute_loss", compute_loss)
+    assert run_evaluation([[[1, 2, 3, 4], [1] * 4], [[5, 6], [1, 1]]]).metrics["loss"] == 4
 
 
 def test_metric_that_is_none_is_omitted(monkeypatch):

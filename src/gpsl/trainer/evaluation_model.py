@@ -134,7 +134,7 @@ class EvaluationModel:
             for tensor, memory, content in copies:
                 tensor.data = memory.copy_(content)
             restore_attributes()
-            if state_dict and encode_tree(self.task.state_dict()) != state_dict:
+            if state_dict:  # Even an equal one, since `load_state_dict` may derive an iterator from it.
                 self.task.load_state_dict(decode_tree(state_dict))
 
         return restore_state
