@@ -24,7 +24,7 @@ The generator was written together with the check, so these rates say nothing ab
 **Cost** for each call of a dataset method, in CPU time: 1.2 ms for the synthetic Task, 4.7 ms for the X-ray example, and 110 ms if the Task holds a ResNet-18 that the server side reads.
 A step pays one dictionary lookup. The check has about 470 lines.
 
-**A second set of Tasks,** written after the check and aimed at its weak points, got 22 wrong verdicts in 45: 13 refusals and 9 misses. These rules leave 5 and 2:
+**A second set of Tasks,** written after the check and aimed at its weak points, got 22 wrong verdicts in 45: 13 refusals and 9 misses. These rules leave 5 and 1:
 
 | Finding | Rule |
 | --- | --- |
@@ -33,9 +33,10 @@ A step pays one dictionary lookup. The check has about 470 lines.
 | `len(tokenizer)` counted as a read of its cache | A length, or a library's scalar property, is recorded by itself. |
 | The user's own `get("key")` was taken for a dictionary's, and never searched | It is searched too. |
 | A change of the object that `functools.cache` returns was missed | That object is recorded, if the function has no argument. |
+| An environment variable was missed | It is recorded if the code names it. |
 | A change in `__getitem__` was missed | A process's first 8 loads are checked. Snapshots around the whole inventory would also see the client model's changes. |
 
 `ReadValues` stays: it runs in every step, where a snapshot would take too long.
 
-**Limits.** It remains an analysis of code. It misses computed attribute names, state in libraries, the environment and files, and a change that only a later sample makes.
+**Limits.** It remains an analysis of code. It misses computed attribute names, state in libraries and files, the entries of a `functools.cache` with arguments, and a change that only a later sample makes.
 It refuses a single cached value whose getter takes arguments, since these may be a client's data, and any change of a container that the server side reads whole.

@@ -1,7 +1,9 @@
 """A dataset method may change any value but those that the Task's server side reads."""
 
 import contextlib
+import os
 import random
+from unittest import mock
 
 import pytest
 import torch
@@ -17,7 +19,7 @@ from tests.training.task_files import install_files
 
 TASK_NAME = "weighted_task:WeightedTask"
 TEMPLATE = """
-import collections, dataclasses, functools, logging, random, types
+import collections, dataclasses, functools, logging, os, random, types
 import numpy as np
 import torch
 from torch import nn
@@ -44,6 +46,10 @@ MEAN, DATA = {value}, {value}
 @functools.cache
 def get_statistics():
     return Statistics({value}, {value})
+
+@functools.cache
+def get_table(name):
+    return []
 
 def get_index(name):
     return MEAN.setdefault(name, len(MEAN))
@@ -210,6 +216,7 @@ def test_only_a_change_that_the_server_side_reads_is_refused(tmp_path, seed):
         ("self.cached_statistics = 2", "self.cached_statistics", "self.cached_statistics"),
         ("self.compute_loss = nn.MSELoss()", "pass", "self.compute_loss"),
         ("self.mean = 2; raise OSError", "self.mean", "self.mean"),
+        ("os.environ['WEIGHT'] = '2'", "os.getenv('WEIGHT')", "os.environ['WEIGHT']"),
         ("self.mean = 2", "outputs[labels] += self.mean", "self.mean"),
         ("self.statistics.mean = 2", "len(self.statistics)", "Statistics.mean"),
         ("get_statistics().mean = 2", "print(get_statistics())", "Statistics.mean, get_statistics()"),
@@ -227,6 +234,7 @@ def test_only_a_change_that_the_server_side_reads_is_refused(tmp_path, seed):
 )
 def test_refusal_names_the_expression(tmp_path, change, read, expression):
     with (
+        mock.patch.dict(os.environ),
         open_worker(tmp_path, "dict()", load_dataset=change, loss=read) as worker,
         pytest.raises(ConfigurationError) as error,
     ):
@@ -263,5 +271,14 @@ def test_change_by_a_sample_load_is_refused(tmp_path):
     with (
         open_worker(tmp_path, "0", load_dataset=statement, loss="self.mean") as worker,
         pytest.raises(ConfigurationError, match=r"__getitem__ or load_batch changed self\.mean"),
+    ):
+        open_epoch(worker, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="functools.cache lists no entries")
+def test_change_of_a_cached_result_with_arguments_is_refused(tmp_path):
+    with (
+        open_worker(tmp_path, load_dataset="get_table('a').append(2)", loss="get_table('a')") as worker,
+        pytest.raises(ConfigurationError),
     ):
         open_epoch(worker, 0)

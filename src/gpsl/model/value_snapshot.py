@@ -10,6 +10,7 @@ import functools
 import importlib.util
 import inspect
 import logging
+import os
 import random
 import sys
 import types
@@ -220,14 +221,16 @@ class ValueSnapshot:
         return True
 
     def _search_indirect_reads(self, function: types.FunctionType, receiver: object) -> None:
-        """Follow `super()`, `getattr` with a constant name, and the import statements."""
+        """Follow `super()`, `getattr` and `os.environ` with a constant name, and the import statements."""
         code = function.__code__
         if "super" in code.co_names:
             for cls in (receiver if isinstance(receiver, type) else type(receiver)).__mro__:
                 for name in code.co_names:
                     self._search_function(vars(cls).get(name), receiver)
+        names = [constant for constant in code.co_consts if isinstance(constant, str)]
+        for name in names if {"environ", "getenv"}.intersection(code.co_names) else ():
+            self.values[name] = RecordedValue(f"os.environ[{name!r}]", os.environ.get(name))
         if _REFLECTION_NAMES.intersection(code.co_names):
-            names = (constant for constant in code.co_consts if isinstance(constant, str))
             self._unresolved_paths |= {(Access("attribute", name),): None for name in names}
         if "globals" in code.co_names:
             self._record_content(sys.modules.get(function.__module__))
