@@ -46,7 +46,8 @@ def test_skipped_samples_are_on_record_through_a_restart_and_a_replaced_host(tmp
         deployment.wait_for_leader()
         start = "start", deployment.cluster_file, "--set", "training.epochs=1"
         assert finish_run(*start) == (16, {"North": 3})
-        assert "It skips 3 samples of 1 clients" in deployment.run_operator("status").stdout
+        status = deployment.run_operator("status").stdout
+        assert "skips 3 samples of 1 clients" in status and "North skips 1 of 13 validation samples" in status
         assert "skips 3 validation samples" in deployment.read_log("North")
 
         deployment.terminate_nodes("South", 0)

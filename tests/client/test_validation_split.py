@@ -17,6 +17,8 @@ from torch.utils.data import ConcatDataset, Subset, TensorDataset, random_split
 import gpsl
 from gpsl.client import split_listing
 from gpsl.client.sample_list import SampleListChangedError
+from gpsl.errors import TaskError
+from gpsl.protocol.validation_skips import describe_skips
 from tests.client.split_clinic import Clinic
 from tests.client.test_sample_identity import Augmented, NumberedSamples
 
@@ -117,7 +119,9 @@ def split_parts(count):
 
 
 def split_duplicates(renamed_count):
-    samples = create_samples(range(150))
+    samples = create_tensors(range(150))
+    samples.tensors[0][100:] = 0
+    samples.sample_ids = create_samples(range(150)).sample_ids
     samples.sample_ids[:renamed_count] = create_samples(range(renamed_count), "archive/").sample_ids
     return gpsl.split_dataset(samples, 0.3)
 
@@ -214,9 +218,72 @@ def test_only_the_initial_overlap_is_skipped(tmp_path, name):
 
 def test_shift_among_equal_rows_is_skipped(tmp_path):
     clinic = Clinic(tmp_path)
-    for starts, expected in (((0, 1), range(1, 40, 2)), ((-1, 0), ())):
-        datasets = (NumberedSamples([*range(start, 40, 2), *[500] * 180]) for start in starts)
-        assert clinic.run_epoch(*datasets) == list(expected)
+    for start, expected in ((0, [*range(1, 40, 2), *[501] * 180]), (-1, [501] * 180)):
+        datasets = (NumberedSamples([*range(start + role, 40, 2), *[500 + role] * 180]) for role in (0, 1))
+        assert clinic.run_epoch(*datasets) == expected
+
+
+def describe_inventory_skips(clinic):
+    return describe_skips(clinic.summary, bytes([clinic.run_index] * 16))
+
+
+def test_categorical_table_requires_ids_instead_of_validating_only_its_rare_rows(tmp_path):
+    clinic = Clinic(tmp_path)
+    datasets = NumberedSamples([*range(10)] * 8), NumberedSamples(range(12))
+    assert clinic.run_epoch(*datasets) == [] and "have equal inputs" in describe_inventory_skips(clinic)
+    for name, dataset in zip(("training", "validation"), datasets, strict=True):
+        dataset.sample_ids = [f"{name}-{row}" for row in range(len(dataset))]
+    clinic.start_run()
+    clinic.open_epoch()
+    assert clinic.run_evaluation(step=1) == list(range(12)) and not describe_inventory_skips(clinic)
+
+
+@pytest.mark.parametrize("first_number", [70, 80])
+@pytest.mark.parametrize("template", ["{}", "row-{}"])
+def test_row_numbers_as_ids_are_replaced_by_inputs(tmp_path, template, first_number):
+    datasets = NumberedSamples(range(80)), NumberedSamples(range(first_number, 100))
+    for dataset in datasets:
+        dataset.sample_ids = list(map(template.format, range(len(dataset))))
+    assert Clinic(tmp_path).run_epoch(*datasets) == list(range(80, 100))
+
+
+def declare_held_out(dataset):
+    dataset.is_held_out = True
+    return dataset
+
+
+@pytest.mark.parametrize(
+    "build_training",
+    [
+        lambda held_out: held_out,
+        lambda held_out: NumberedSamples(range(50)) + held_out,
+        lambda held_out: Augmented(Subset(held_out, range(10)), 1),
+    ],
+)
+def test_training_on_a_held_out_dataset_is_refused(tmp_path, build_training):
+    validation = declare_held_out(NumberedSamples(range(100, 120)))
+    with pytest.raises(TaskError, match="is_held_out"):
+        Clinic(tmp_path).open_epoch(build_training(validation), validation)
+
+
+def test_held_out_part_does_not_cover_the_other_parts(tmp_path):
+    validation = declare_held_out(NumberedSamples(range(100, 120))) + NumberedSamples(range(5))
+    datasets = NumberedSamples(range(50)), Subset(validation, range(1, 25))
+    assert Clinic(tmp_path).run_epoch(*datasets) == list(range(101, 120))
+
+
+@pytest.mark.parametrize("has_ids", [False, True])
+def test_declaration_on_a_subset_of_the_training_base_covers_only_earlier_runs(tmp_path, has_ids):
+    clinic, base = Clinic(tmp_path), NumberedSamples(range(200, 300), has_ids)
+    clinic.run_epoch(*gpsl.split_dataset(NumberedSamples(range(100), has_ids), 0.2))
+    clinic.start_run(has_initial_weights=True)
+    clinic.open_epoch(Subset(base, range(80)), validation := Subset(base, range(80, 100)))
+    assert "skips 20 of 20" in (text := describe_inventory_skips(clinic)) and "to fine-tune" in text
+    declare_held_out(validation)
+    clinic.start_run(has_initial_weights=True)
+    assert not describe_inventory_skips(clinic)
+    assert clinic.run_epoch() == list(range(280, 300))
+    assert clinic.run_epoch(Subset(base, range(90)), validation) == list(range(290, 300))
 
 
 @pytest.mark.parametrize("cause", ["random inputs", "too slowly"])
@@ -230,6 +297,7 @@ def test_ids_or_a_declaration_are_required_if_the_inputs_cannot_be_compared(tmp_
     clinic = Clinic(tmp_path)
     clinic.open_epoch(training, validation)
     assert clinic.run_evaluation(step=1) == [] and clinic.skipped_count == 20
+    assert cause in describe_inventory_skips(clinic)
     assert cause in clinic.reply.skip_reason and "sample_ids" in clinic.reply.skip_reason
     validation.is_held_out = True
     assert clinic.run_evaluation(step=1) == list(range(300, 320))
@@ -298,6 +366,21 @@ def test_reused_id_costs_only_its_own_sample(tmp_path):
     clinic, validation = Clinic(tmp_path), range(1100, 1120)
     clinic.run_epoch(create_samples(range(80)), create_samples(validation))
     assert clinic.run_epoch(create_samples(range(79)), create_samples([*validation, 1079])) == [*validation]
+
+
+@pytest.mark.parametrize(("number", "admitted_numbers"), [(1023, [1023]), (23, [])])
+def test_independently_numbered_dataset_may_reuse_a_removed_id(tmp_path, number, admitted_numbers):
+    clinic, validation = Clinic(tmp_path), [*range(1000, 1020)]
+    assert clinic.run_epoch(create_samples(range(80)), create_samples(validation)) == validation
+    training = create_samples([*range(23), *range(24, 80)])
+    assert clinic.run_epoch(training, create_samples([*validation, number])) == validation + admitted_numbers
+
+
+def test_independently_numbered_parts_can_grow_and_shrink(tmp_path):
+    clinic = Clinic(tmp_path)
+    for count, validation in ((25, range(2000, 2020)), (23, range(2000, 2025))):
+        training = create_samples(range(count)) + create_samples(range(1000, 1000 + count))
+        assert clinic.run_epoch(training, create_samples(validation)) == list(validation)
 
 
 def test_uncommitted_inventory_has_no_effect(tmp_path):

@@ -1,11 +1,18 @@
 """Validation samples that a client skips are on record, and neither delay nor mislead early stopping."""
 
+from types import SimpleNamespace
+
+import msgspec
 from msgspec.structs import replace
 
+from gpsl.cli.status import format_losses
+from gpsl.client.split_summary import SplitSummary
+from gpsl.coordinator.status import build_run_status
 from gpsl.ledger.commands import ClientMetrics, RecordEvaluation
 from gpsl.ledger.early_stopping import EarlyStopping
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import trainer_messages as trainer
+from tests.cli.test_metrics import select_best_step
 from tests.coordinator.test_evaluation import begin_required_evaluation, finish_evaluation
 
 EMPTY = memoryview(b"")
@@ -34,12 +41,33 @@ def test_early_stopping_pauses_with_the_cause_if_no_sample_is_left():
     assert "all validation samples are skipped; for one client, it needs ids" in leader.run.error
 
 
-def add_result(stopping, step, losses, skipped_counts):
+def test_status_reports_the_skips_of_an_inventory_before_any_evaluation():
+    run = begin_required_evaluation()[0].run
+    state = SimpleNamespace(clients=[SimpleNamespace(name=f"clinic {index}") for index in range(100)])
+    summary = SplitSummary(1, run.run_id, 30, 28, "random_inputs", 0)
+    run.split_summaries = {0: b"invalid", 1: msgspec.msgpack.encode(summary)}
+    *_, title, line = format_losses(build_run_status(state, run, is_off_hours=False))
+    assert title.endswith("(1):") and "clinic 1 skips 28 of 30" in line and "is_held_out" in line
+
+
+def build_result(step, losses, skipped_counts):
     counts = [100 - count for count in skipped_counts]
     clients = [ClientMetrics(client, counts[client], {"loss": loss}) for client, loss in enumerate(losses)]
     result = RecordEvaluation(step, sum(counts), {"loss": sum(losses) / len(losses)}, clients, [])
     skipped = {client: count for client, count in enumerate(skipped_counts) if count}
-    assert not stopping.add_evaluation(replace(result, is_ranked=True, skipped_samples=skipped))
+    return replace(result, is_ranked=True, skipped_samples=skipped)
+
+
+def test_export_selects_the_best_step_of_early_stopping(capsys):
+    results = [build_result(1, [1], [0]), build_result(2, [5], [50]), build_result(3, [4], [50])]
+    stopping = EarlyStopping("loss", 2)
+    assert not any(map(stopping.add_evaluation, results))
+    assert select_best_step(results, [1, 2, 3]) == stopping.best_step == 3
+    assert "the results before step 2" in capsys.readouterr().err
+
+
+def add_result(stopping, step, losses, skipped_counts):
+    assert not stopping.add_evaluation(build_result(step, losses, skipped_counts))
     return stopping.best_step, stopping.unimproved_count
 
 

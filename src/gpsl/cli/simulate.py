@@ -73,5 +73,7 @@ def _format_summary(summary: dict[str, Any]) -> str:
         rows["Validation"] = ", ".join(f"{name} {metrics[name]:.4f}" for name in names)
     if isinstance(metrics.get("error"), str):  # A Task may also have a numeric metric of that name.
         rows["Validation"] = "FAILED: {validation[error]}"
+    if "skipped_samples" in metrics:
+        rows["Skipped"] = "{validation[skipped_samples]:,} validation samples that may have been trained on"
     rows["Audit"] = "passed" if summary["audit_passed"] else "FAILED"
     return "\n".join(f"{label + ':':<16}{template.format_map(summary)}" for label, template in rows.items())

@@ -182,6 +182,17 @@ def format_epoch_losses(epoch_losses: "list[EpochLoss]") -> Iterator[str]:
 def format_losses(run: "RunStatus") -> Iterator[str]:
     yield from format_epoch_losses(run.epoch_losses)
     yield from _format_items("Clients that report no training samples", run.empty_clients)
+    yield from format_validation_skips(run)
+
+
+def format_validation_skips(run: "RunStatus") -> Iterator[str]:
+    skips = [f"{name} {description}" for name, description in run.validation_skips.items()]
+    yield from _format_items("Clients with skipped validation samples", skips)
+    if run.evaluation and (counts := run.evaluation.skipped_samples):
+        yield (
+            f"The last evaluation skips {sum(counts.values()):,} samples of {len(counts):,} clients that may "
+            "have been trained on; see `gpsl run metrics`."
+        )
 
 
 def _format_slow_clients(leader: "LeaderStatus") -> Iterator[str]:
@@ -231,11 +242,6 @@ def _format_run(run: "RunStatus") -> Iterator[str]:
             yield (
                 f"  It omits {len(evaluation.missing_clients):,} clients and "
                 f"{sum(evaluation.unreadable_samples.values()):,} unreadable samples; see `gpsl run metrics`."
-            )
-        if counts := evaluation.skipped_samples:
-            yield (
-                f"  It skips {sum(counts.values()):,} samples of {len(counts):,} clients that may have been "
-                "trained on; see `gpsl run metrics`."
             )
 
 

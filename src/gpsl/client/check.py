@@ -21,6 +21,7 @@ from gpsl.deployment.bundle import Bundle
 from gpsl.errors import GpslError
 from gpsl.model.loading import convert_task_errors, describe_exception
 from gpsl.protocol import client_messages as wire
+from gpsl.protocol.validation_skips import REMEDY, SKIP_REASONS
 from gpsl.transport.dialing import Address, Connector
 from gpsl.transport.tls import build_client_context
 
@@ -67,13 +68,13 @@ class DatasetScan:
     def describe_overlap(self, listing: SplitListing) -> list[str]:
         """Return why an evaluation would skip samples of this validation dataset."""
         if listing.problem:
-            return [f"an evaluation would skip every validation sample: {listing.problem}"]
+            return [f"an evaluation would skip every validation sample: {SKIP_REASONS[listing.problem]}"]
         if not (rows := {*self.copied_rows, *listing.is_overlapping.nonzero()[0].tolist()}):
             return []
         name = describe_row(self.loader.dataset, min(rows))
         return [
             f"an evaluation would skip {len(rows):,} validation samples that have the id, the index, the "
-            f"group or the content of a training sample, such as {name}"
+            f"group or the content of a training sample, such as {name}; if they are other samples, {REMEDY}"
         ]
 
 

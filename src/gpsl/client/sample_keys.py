@@ -68,6 +68,17 @@ def find_base(dataset: Any) -> tuple[Any, Array]:
     return dataset, rows
 
 
+def is_held_out(dataset: object) -> bool:
+    return getattr(dataset, "is_held_out", False) is True
+
+
+def contains_held_out_dataset(dataset: Any) -> bool:
+    if isinstance(dataset, ConcatDataset) and any(map(contains_held_out_dataset, dataset.datasets)):
+        return True
+    layer = _remove_layer(dataset)
+    return is_held_out(dataset) or bool(layer and contains_held_out_dataset(layer[0]))
+
+
 def list_sample_ids(source: DatasetSource, dataset: Any, has_part_indices: bool) -> SampleIds | None:
     """Unlike `Task.get_sample_ids`, this follows wrappers and repeated rows, and adds an image's directory.
 

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from gpsl.client.sample_keys import INPUT_FORMAT, UNREADABLE_KEY, SampleIds
 from gpsl.client.split_listing import KeyKind, SplitListing
+from gpsl.protocol.validation_skips import SkipCause
 from gpsl.sampling.draws import Array
 
 MAX_REMOVED_INPUT_FRACTION = 0.1
@@ -34,7 +35,7 @@ class SplitHistory(msgspec.Struct, frozen=True):
     """The validation keys of the last generation."""
     kind: KeyKind | None = None
     """None until a listing has had validation samples."""
-    problem: str = ""
+    problem: SkipCause | None = None
     has_all_pixels: bool = True
     """Whether `TrainedImages` has covered all generations."""
 
@@ -88,7 +89,7 @@ class SplitHistory(msgspec.Struct, frozen=True):
             encoded_groups=np.union1d(self._trained_groups, listing.training_groups).tobytes(),
             encoded_listed_keys=keys.tobytes(),
             kind=listing.kind if listing.validation_reader else self.kind,
-            problem=listing.problem if listing.validation_reader else "",
+            problem=listing.problem if listing.validation_reader else None,
         )
 
     def add_past_admissions(self, keys: Array) -> Self:

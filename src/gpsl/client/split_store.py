@@ -30,6 +30,7 @@ from gpsl.client.trained_images import TrainedImages
 from gpsl.data.pixel_digests import PixelCollector
 from gpsl.model.loading import convert_task_errors
 from gpsl.protocol.client_messages import SplitContext
+from gpsl.protocol.validation_skips import describe_skips
 
 logger = logging.getLogger(__name__)
 
@@ -98,8 +99,8 @@ class SplitStore:
         digests = (*base.summary_digests, _hash_summary(summary))
         versions = replace(base, history=history, summary_digests=digests), base
         self._write_file(_RunFile(1, versions, epoch, self._source.is_split_random, stored.copied_keys))
-        if history.problem:
-            logger.warning("every validation sample of this client is skipped: %s", history.problem)
+        if description := describe_skips(summary, self._run_id):
+            logger.warning("from epoch %d, this client %s", epoch, description)
         return summary
 
     def record_reload(self, listing: SplitListing) -> None:
@@ -125,8 +126,8 @@ class SplitStore:
         """Extend the history by the data as it is now, without storing that: no step trains on it."""
         epoch = self._source.engine.last_loaded_epoch
         training = self.load_training_dataset(self._read_file().epoch if epoch is None else epoch)
-        listing = list_split(self._source, training, validation)
         stored = self._find_version(context)
+        listing = list_split(self._source, training, validation, stored.history.kind if stored else None)
         version = stored or self._begin_version(context, listing)
         step = context.step if stored else -1  # Without a history, the present data counts as trained.
         return self._add_listing(version, listing, step).history
@@ -148,8 +149,8 @@ class SplitStore:
     def _begin_version(self, context: SplitContext, listing: SplitListing) -> _Version:
         if version := self._restore_version(self._run_name, context, listing):
             return version
-        histories = []
-        for name in sorted(self._list_run_names(context)) if context.has_initial_weights else ():
+        histories, inherits_runs = [], context.has_initial_weights and not listing.is_held_out
+        for name in sorted(self._list_run_names(context)) if inherits_runs else ():
             version = self._find_version(context, name) or self._restore_version(name, context, listing)
             if version := version or next(iter(self._read_file(name).versions), None):
                 histories.append(self._add_past_admissions(name, version, listing))

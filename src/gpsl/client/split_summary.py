@@ -11,15 +11,16 @@ import hashlib
 import math
 import os
 from collections.abc import Collection
-from typing import Literal, Self
+from typing import Self
 
-import msgspec
 import numpy as np
 
 from gpsl.client.row_reader import RowReader
+from gpsl.client.sample_keys import UNREADABLE_KEY
 from gpsl.client.sample_search import compute_input_digests
 from gpsl.client.split_history import SplitHistory
 from gpsl.client.split_listing import SplitListing
+from gpsl.protocol.validation_skips import SummaryHeader
 from gpsl.sampling.draws import Array
 
 MAX_BUCKETS = 64
@@ -27,9 +28,7 @@ MIN_KEYS_PER_LARGE_BUCKET = 100
 _DIGEST_BYTES = 4
 
 
-class SplitSummary(msgspec.Struct, frozen=True, array_like=True):
-    format_version: Literal[1]
-    run_id: bytes
+class SplitSummary(SummaryHeader, frozen=True):
     step: int
     listing_digest: bytes = b""
     """It distinguishes two inventories of one `step`."""
@@ -49,14 +48,18 @@ class SplitSummary(msgspec.Struct, frozen=True, array_like=True):
     ) -> Self:
         """`listing` is the last generation of `history`."""
         keys, training = listing.validation.keys, listing.training
-        admitted_keys = np.setdiff1d(
-            keys[history.find_admitted(keys, math.inf)], np.fromiter(omitted_keys, np.uint64)
-        )
+        is_admitted = history.find_admitted(keys, math.inf)
+        skipped_count = int(np.count_nonzero(~is_admitted & (keys != UNREADABLE_KEY)))
+        main_cause = listing.overlap_cause if 2 * listing.is_overlapping.sum() >= skipped_count else "history"
+        admitted_keys = np.setdiff1d(keys[is_admitted], np.fromiter(omitted_keys, np.uint64))
         count = len(admitted_keys)
         large_count = count and max(count // MIN_KEYS_PER_LARGE_BUCKET, 1)
         return cls(
             1,
             run_id,
+            len(keys),
+            skipped_count,
+            main_cause if skipped_count else None,
             history.steps[-1],
             _hash_buckets(training.keys, salt, 2),
             _hash_training_keys(listing) if history.has_only_grown(training) and not omitted_keys else b"",

@@ -3,14 +3,21 @@
 import functools
 
 from gpsl.client.dataset_source import DatasetSource
-from gpsl.client.sample_keys import UNREADABLE_KEY, compute_input_keys, list_sample_ids
+from gpsl.client.sample_keys import (
+    UNREADABLE_KEY,
+    compute_input_keys,
+    find_base,
+    is_held_out,
+    list_sample_ids,
+)
 from gpsl.client.sample_loader import SampleLoader
 from gpsl.client.split_history import SplitHistory
-from gpsl.client.split_listing import ID_KINDS, REMEDY, is_held_out
+from gpsl.client.split_listing import BASE_KINDS, ID_KINDS
 from gpsl.client.split_store import SplitStore
 from gpsl.data.pixel_digests import ImageSize, PixelCollector
 from gpsl.model.loading import convert_task_errors
 from gpsl.protocol.client_messages import SplitContext
+from gpsl.protocol.validation_skips import REMEDY, SKIP_REASONS
 from gpsl.sampling.draws import Array
 
 _SKIP_REASON = (
@@ -29,13 +36,17 @@ class ValidationFilter:
         self._call_count = source.call_count
         self._history: SplitHistory | None = None
         self._id_keys: Array | None = None
-        if not is_held_out(loader.dataset):
+        is_declared = is_held_out(loader.dataset)
+        if not is_declared or find_base(loader.dataset)[0] is not loader.dataset:
             history = store.find_history(context)
-            self._set_history(history if history and history.kind not in (None, "declaration") else None)
+            kind = history and history.kind
+            is_applicable = kind in BASE_KINDS or (kind == "declaration") == is_declared
+            self._set_history(history if kind and is_applicable else None)
 
     @property
     def skip_reason(self) -> str:
-        return (self._history and self._history.problem) or _SKIP_REASON
+        problem = self._history.problem if self._history else None
+        return SKIP_REASONS[problem] if problem else _SKIP_REASON
 
     @functools.cached_property
     def trained_images(self) -> dict[int, ImageSize]:
@@ -84,6 +95,7 @@ class ValidationFilter:
             history = history or self._store.build_current_history(dataset, self._context)
             has_ids = history.kind in ID_KINDS
             ids = list_sample_ids(self._source, dataset, history.kind == "base_ids") if has_ids else None
-        self._history, self._id_keys = history, ids.keys if ids else None
+        self._history = None if history.kind == "declaration" else history
+        self._id_keys = ids.keys if ids else None
         self._is_history_current |= is_current
         self._call_count = self._source.call_count

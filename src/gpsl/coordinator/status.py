@@ -14,6 +14,7 @@ from gpsl.ledger.run_state import Checkpoint, RunState
 from gpsl.ledger.state import ClusterState, summarize_run
 from gpsl.protocol import client_messages as wire
 from gpsl.protocol import operator_messages as api
+from gpsl.protocol.validation_skips import describe_skips
 from gpsl.schedule.windows import RunLength
 
 MAX_LISTED_CLIENTS = 20
@@ -55,6 +56,11 @@ def build_run_status(state: ClusterState, run: RunState, is_off_hours: bool) -> 
         predecessor=run.predecessor,
         checkpoint_steps=[checkpoint.step for checkpoint in run.checkpoints],
         evaluation=run.evaluation and msgspec.structs.replace(run.evaluation, clients=[]),
+        validation_skips={
+            state.clients[client].name: description
+            for client, summary in run.split_summaries.items()
+            if (description := describe_skips(summary, run.run_id))
+        },
     )
 
 

@@ -79,6 +79,8 @@ class RunStatus(msgspec.Struct):
     """Those of `dropped_samples` that were in discarded sealed windows."""
     pause_step: int | None = None
     sample_order_seed: int = 0
+    validation_skips: dict[str, str] = {}
+    """For each client whose last inventory has validation samples to skip, their count and the remedy."""
 
 
 class GuardedLoss(msgspec.Struct):

@@ -90,6 +90,7 @@ class ProgressDisplay(logging.Handler):
             events += [
                 f"client {name} has unreadable samples; they are dropped" for name in run.unreadable_samples
             ]
+            events += [f"client {name} {description}" for name, description in run.validation_skips.items()]
         if leader := status.leader:
             events += [
                 f"client {name} cannot serve: {problem}" for name, problem in leader.client_problems.items()

@@ -81,6 +81,8 @@ def summarize_ledger(
                 ]
             case commands.RecordEvaluation():
                 evaluation = {"step": command.step, "sample_count": command.sample_count, **command.metrics}
+                if command.skipped_samples:
+                    evaluation["skipped_samples"] = sum(command.skipped_samples.values())
                 if command.error:
                     evaluation["error"] = command.error
     if finished_at:
