@@ -51,6 +51,21 @@ validation stays admitted, and a new key is admitted only if no training key has
 - Selecting a request's rows before loading them left a gap in which a `load_dataset` call could shuffle a shared base. Each chunk is now
   checked directly before it loads.
 
+## What runs on real processes changed
+
+| Observation | Options | Decision |
+| --- | --- | --- |
+| Separate augmented tables without ids trained to the end before any output but the client's log named the cause | Refuse the client; a field in the inventory, which a failover loses; a header in the committed summary | The header. A refusal would stop the unfinished runs of 0.4.0. |
+| A table of 8 binary columns kept 21 of 200 validation rows, its rare ones, and `gpsl simulate` printed an accuracy of 0.05 without a remark | Admit equal rows, which admits a real overlap too; skip and warn; require ids | Require ids above 1% of repeated inputs |
+| Row numbers as ids, which 0.4.0 documents, lost all 200 rows | Require other ids; compare the inputs | Compare the inputs, as without ids |
+| Training on `ConcatDataset([training, validation])` kept the declaration, and validated on trained rows | Ignore the declaration; refuse it | Refuse it, since it is false |
+| The declaration that fine-tuning needs also disabled the comparison of two `Subset`s of one base | | There it covers only the earlier runs |
+| `export --best` compared results that early stopping separates | | Both start a new ranking |
+
+Two leader kills, a wiped and a restored client disk, and a client kill changed neither the weights nor the final result of a run with copied images and shared patients.
+
+The pass over a table whose validation method returns None stays: without it, a validation file that arrives late could never be admitted.
+
 ## Cost
 
 CPU time for each synthetic client of the reference workload, in three alternating runs on a busy machine. Other changes of this release are included.

@@ -19,7 +19,14 @@ from gpsl.cli.common import (
     print_lines,
 )
 from gpsl.cli.metrics import show_metrics
-from gpsl.cli.status import describe_loss, format_delay, format_epoch_losses, format_losses, format_progress
+from gpsl.cli.status import (
+    describe_loss,
+    format_delay,
+    format_epoch_losses,
+    format_losses,
+    format_progress,
+    format_validation_skips,
+)
 from gpsl.errors import ConfigurationError, GpslError, TaskError
 from gpsl.source_code import CODE_MISMATCH, SERVER_VALUE_CHANGE
 
@@ -305,6 +312,7 @@ def _wait_for_run(operator: "Operator", run_id: str, step: int | None) -> None:
 
     unblocked_at = time.monotonic()
     next_progress_at = time.monotonic() + PROGRESS_INTERVAL_S
+    reported_skips: dict[str, str] = {}
     while True:
         status = call_leader(operator, api.GetStatus(), api.ReplicaStatus)
         run, leader = status.run, status.leader
@@ -330,6 +338,9 @@ def _wait_for_run(operator: "Operator", run_id: str, step: int | None) -> None:
                 if run.evaluation and run.evaluation.error:
                     print_lines(f"The final evaluation failed: {run.evaluation.error}", to_stderr=True)
                 break
+            if run.validation_skips != reported_skips:
+                reported_skips = run.validation_skips
+                print_lines(*format_validation_skips(run), to_stderr=True)
         if time.monotonic() >= next_progress_at:
             next_progress_at = time.monotonic() + PROGRESS_INTERVAL_S
             print_lines(format_progress(run) if run else "no run", *(format_delay(leader) if leader else ()))
