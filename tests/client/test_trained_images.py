@@ -60,6 +60,16 @@ def test_known_copy_stays_skipped_if_a_replaced_host_cannot_decode_all_images(tm
     assert len(clinic.run_evaluation()) >= 25
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the trained images' digests are lost")
+def test_unknown_copy_is_skipped_if_a_replaced_host_cannot_decode_all_images(tmp_path, monkeypatch):
+    monkeypatch.setattr(split_store, "get_pass_timeout_s", lambda _: 0)
+    clinic = Clinic(tmp_path)
+    clinic.open_epoch(NumberedImages(tmp_path / "a", range(100)), NumberedImages(tmp_path / "b", [99, 100]))
+    clinic.commit_step()
+    clinic.replace_host()
+    assert clinic.run_evaluation() == [100]
+
+
 def test_directories_may_reuse_file_names_and_be_mounted_elsewhere(tmp_path):
     def create_datasets(directory):
         return [NumberedImages(directory / str(n), range(n, n + 10), "{row}.png") for n in (0, 100)]

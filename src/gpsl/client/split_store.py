@@ -194,9 +194,15 @@ class SplitStore:
         if not self._has_restored_images and (listing.validation.formats > INPUT_FORMAT).any():
             # A wrong labels file may list validation images, and may never commit.
             is_included = ~np.isin(listing.training.keys, listing.validation.keys)
-            with PixelCollector() as digests, contextlib.suppress(SlowDatasetError):
-                for rows in iterate_chunks(reader.row_count, get_pass_timeout_s(reader)):
-                    compute_input_digests(reader, rows[is_included[rows]].tolist())
+            with PixelCollector() as digests:
+                try:
+                    for rows in iterate_chunks(reader.row_count, get_pass_timeout_s(reader)):
+                        compute_input_digests(reader, rows[is_included[rows]].tolist())
+                except SlowDatasetError:
+                    logger.warning(
+                        "decoding all training images would exceed departure_timeout_s, so evaluations may "
+                        "use copies of them for up to an epoch; `gpsl client --check` finds such copies"
+                    )
             self.trained_images.add_images(digests, attempt=0, completed_steps=-1)
             self._has_restored_images = True
 
