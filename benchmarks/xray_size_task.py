@@ -94,6 +94,8 @@ class ServerModel(nn.Module):
 
 
 class GeneratedDataset(torch.utils.data.Dataset):
+    has_fixed_order, stores_samples = True, False
+
     def __init__(self, client, channel_count, unreadable_fraction):
         draws = np.random.default_rng(int(client.client_id)).random(client.sample_count)
         self.is_unreadable, self.channel_count = draws < unreadable_fraction, channel_count

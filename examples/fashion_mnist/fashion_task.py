@@ -69,6 +69,8 @@ def partition_samples(labels: np.ndarray, client_weights: np.ndarray) -> list[np
 class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
     """Normalizes uint8 images as they are loaded."""
 
+    stores_samples = False  # Each load creates new tensors, so the client need not repeat it.
+
     def __init__(self, images: np.ndarray, labels: np.ndarray) -> None:
         self.images, self.labels = images, labels
 

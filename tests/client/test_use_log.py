@@ -1,6 +1,8 @@
 """Without ids, an epoch uses each sample once or the client departs, whatever happens to the order."""
 
+import contextlib
 import random
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -158,7 +160,16 @@ def test_corrected_input_and_label_are_no_reordering(tmp_path):
     assert get_numbers(request_rows(worker, allocation, range(ROW_COUNT)))[:2] == [-1, -2]
 
 
-@pytest.mark.parametrize(("id_format", "has_log"), [("{}", True), ("row-{:04}", True), ("{}.png", False)])
+@pytest.mark.parametrize(
+    ("id_format", "has_log"),
+    [
+        *(
+            (text, True)
+            for text in ("{}", "row-{:04}", "{}_train", "{}@site-3", "{:.1f}", "{}0", "({}, 2)", "a.csv:{}")
+        ),
+        *((text, False) for text in ("{}.png", "img_{:04}.JPEG", "{}.nii.gz", "1.2.840.{0}.{0}.1")),
+    ],
+)
 def test_row_numbers_are_recognized_below_wrappers(tmp_path, id_format, has_log):
     base = NumberedSamples(range(ROW_COUNT))
     base.sample_ids = list(map(id_format.format, range(ROW_COUNT)))
@@ -228,8 +239,7 @@ IN_PLACE_CHANGES = [
 
 
 @pytest.mark.parametrize("seed", range(12))
-def test_in_place_change_of_any_row_is_refused_until_a_restart(tmp_path, monkeypatch, seed):
-    monkeypatch.setattr("gpsl.client.sample_loader.INITIAL_CHECK_BUDGET_S", 3600, raising=False)
+def test_in_place_change_of_any_row_is_refused_until_a_restart(tmp_path, seed):
     changed_row, is_validation = random.Random(seed).randrange(12, ROW_COUNT), seed % 3 == 2
     stored = torch.stack([NumberedSamples(range(ROW_COUNT))[row][0] for row in range(ROW_COUNT)])
 
@@ -250,3 +260,53 @@ def test_in_place_change_of_any_row_is_refused_until_a_restart(tmp_path, monkeyp
             request_rows(worker, open_epoch(worker, 0), range(len(datasets[is_validation])))
             assert is_validation
             run_validation(worker)
+
+
+@pytest.mark.parametrize("change", IN_PLACE_CHANGES)
+def test_rare_in_place_change_is_refused_in_a_slow_cache(tmp_path, monkeypatch, change):
+    (path := tmp_path / "sample").write_text("1")
+    cache, loaded_rows = {}, []
+
+    class CachedSamples(NumberedSamples):
+        def __getitem__(self, index):
+            loaded_rows.append(index)
+            if index not in cache:
+                cache[index] = super().__getitem__(index)[0] * int(path.read_text())
+            return change(cache[index]) if index == 177 else cache[index], index
+
+    monkeypatch.setattr("time.monotonic", lambda: 0.1 * len(loaded_rows))
+    worker = start_worker(tmp_path, load_dataset=lambda _: CachedSamples(range(1000)))
+    with pytest.raises(TaskError, match="in-place augmentation"):
+        request_rows(worker, open_epoch(worker, 0), range(1000))
+
+
+@pytest.mark.skipif(not Path("/proc/thread-self/io").exists(), reason="needs Linux's I/O counters")
+@pytest.mark.parametrize(
+    "period",
+    [
+        0,
+        7,
+        pytest.param(
+            1000,
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="1 row in 64 is compared"
+            ),
+        ),
+    ],
+)
+def test_dataset_that_reads_files_is_compared_in_few_rows(tmp_path, period):
+    (path := tmp_path / "sample").write_text("1")
+    labels, loaded_rows = torch.ones(1000, 1), []
+
+    class FileSamples(NumberedSamples):
+        def __getitem__(self, index):
+            loaded_rows.append(index)
+            labels[index] *= 0.9 if period and index % period == 177 % period else 1
+            return super().__getitem__(index)[0] * int(path.read_text()), labels[index]
+
+    worker = start_worker(tmp_path, load_dataset=lambda _: FileSamples(range(1000)))
+    allocation = open_epoch(worker, 0)
+    loaded_rows.clear()
+    with pytest.raises(TaskError, match="in-place augmentation") if period else contextlib.nullcontext():
+        request_rows(worker, allocation, range(1000))
+    assert len(loaded_rows) < 1100

@@ -2,13 +2,17 @@
 
 import contextlib
 import copy
-import string
+import re
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from typing import Any
 
 import numpy as np
 import torch
 from torch.utils.data import ConcatDataset, Subset
+
+COMPARED_ID_COUNT = 256
+_FILE_SUFFIX = re.compile(r"\.[A-Za-z]\w{1,3}$")
 
 
 def copy_wrappers(dataset: Any) -> Any:
@@ -53,10 +57,12 @@ def has_row_numbers_as_ids(dataset: Any, sample_ids: Iterable[object]) -> bool:
 
 
 def _are_row_numbers(ids: Iterable[object]) -> bool:
-    """Return whether at least half of `ids` end in consecutive numbers, as `row-7` and `row-8` do."""
-    previous, pair_count, successor_count = "", -1, 0
-    for sample_id in map(str, ids):
-        digits = sample_id[len(sample_id.rstrip(string.digits)) :]
-        successor_count += bool(previous and digits and int(digits) == int(previous) + 1)
-        previous, pair_count = digits, pair_count + 1
-    return 2 * successor_count >= pair_count > 0
+    """Return whether most of `ids` are no file names, and differ from another one by a number below 100."""
+    patterns_by_id = [
+        {(text[: m.start()], int(m[0]) // 100, text[m.end() :]) for m in re.finditer(r"\d+", text)}
+        for text in sorted(map(str, ids))[:COMPARED_ID_COUNT]
+        if not _FILE_SUFFIX.search(text)
+    ]
+    counts = Counter(pattern for patterns in patterns_by_id for pattern in patterns)
+    numbered_count = sum(any(counts[pattern] > 1 for pattern in patterns) for patterns in patterns_by_id)
+    return 2 * numbered_count > len(patterns_by_id)

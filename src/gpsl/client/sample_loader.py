@@ -4,8 +4,8 @@ import bisect
 import contextlib
 import itertools
 import logging
-import time
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -29,17 +29,16 @@ logger = logging.getLogger(__name__)
 
 FURTHER_PAIR_COUNT = 4
 """Whether a model mixes two samples may depend on them, as on their lengths."""
-INITIAL_CHECK_BUDGET_S = 0.25
-CHECK_BUDGET_PER_CHUNK_S = 0.001
-CHECK_BUDGET_PER_ROW_S = 0.0001
-CHECK_BUDGET_FRACTION = 0.05
-"""Of the loading time. The sum of these budgets limits the comparisons of `load_checked_rows`."""
+FILE_ROWS_PER_COMPARED_ROW = 64
+"""A dataset that reads each sample from a file stores at most a part of it, and is slow to load again."""
 PROBE_ROW_COUNT = 32
 MIN_ROWS_FOR_OUTAGE = 4
 """If no probe of a dataset with this many rows is readable, the cause is taken to be the dataset."""
 MAX_LOGGED_ROWS = 10
 CHUNK_BYTES = 8 * 2**20
 MAX_CHUNK_ROWS = 1024
+_IO_COUNTERS_PATH = Path("/proc/thread-self/io")
+"""Its first field, `rchar`, counts the bytes that the thread has read, including those of this file."""
 
 
 class SampleShapeError(Exception):
@@ -61,13 +60,13 @@ class SampleLoader(RowReader):
         self.layout: Layout | None = None
         self.chunk_size = engine.training.client_chunk_size or 1
         self.is_random: bool | None = None
-        """Whether `load_checked_rows` has drawn a random number. It tests that only while this is False."""
+        """Whether `load_checked_rows` has drawn a random number. None until it has tested that."""
         self._sample_shapes: list[torch.Size] | None = None
         bases = iterate_base_datasets(dataset)
         self._stores_samples = any(
             getattr(base, "stores_samples", type(base) is not TensorDataset) for base in bases
         )
-        self._check_budget_s, self._check_duration_s, self._checked_row_count = INITIAL_CHECK_BUDGET_S, 0.0, 0
+        self._reads_files, self._rows_until_comparison = False, -PROBE_ROW_COUNT * FILE_ROWS_PER_COMPARED_ROW
         self.raise_if_modified()
         row, error = self._probe_rows()
         if error and not isinstance(error, FloatingPointError):
@@ -87,25 +86,23 @@ class SampleLoader(RowReader):
                     self._check_model(row, inputs)
             row_bytes = max(sum(map(len, _encode_tensors(inputs))) // 2, self.layout.activation.row_bytes)
             self._check_repeatability(np.full(min(max(CHUNK_BYTES // row_bytes, 2), PROBE_ROW_COUNT), row))
+            self._reads_files = self._stores_samples and self._detect_file_reads(row)
             input_bytes = inputs[0].nbytes if isinstance(inputs, torch.Tensor) else 0
             automatic_size = CHUNK_BYTES // max(input_bytes, self.layout.activation.row_bytes)
             self.chunk_size = engine.training.client_chunk_size or min(max(automatic_size, 1), MAX_CHUNK_ROWS)
 
     def load_checked_rows(self, rows: Array, *keys: int | str) -> tuple[Any, torch.Tensor]:
-        """Like `load_rows`, but raise `SampleModifiedError` if loading changes a stored sample.
-
-        All rows of a fast dataset are compared. Of a slow one, as many are as the time budget permits.
-        """
-        if not self._stores_samples:
-            return self._load_and_detect_draws(rows, keys)
+        """Like `load_rows`, but raise `SampleModifiedError` if loading changes a stored sample."""
         self.raise_if_modified()
-        self._check_budget_s += CHECK_BUDGET_PER_CHUNK_S + CHECK_BUDGET_PER_ROW_S * len(rows)
-        row_duration_s = self._check_duration_s / max(self._checked_row_count, 1) or CHECK_BUDGET_PER_ROW_S
-        row_count = max(int((self._check_budget_s - self._check_duration_s) / row_duration_s), 0)
-        with self._forbid_modification(rows[:row_count]) if row_count else contextlib.nullcontext():
-            started_at = time.monotonic()
-            batch = self._load_and_detect_draws(rows, keys)
-            self._check_budget_s += CHECK_BUDGET_FRACTION * (time.monotonic() - started_at)
+        batch = self.load_rows(rows, *keys)
+        is_compared = self._stores_samples and self._rows_until_comparison <= 0
+        if self._reads_files:
+            self._rows_until_comparison += len(rows) * (is_compared * FILE_ROWS_PER_COMPARED_ROW - 1)
+        if is_compared or self.is_random is False:
+            has_drawn = self.has_drawn(*keys)
+            self.is_random = self.is_random or has_drawn
+            if is_compared:
+                self._compare_loads(batch, rows, keys, has_drawn)
         return batch
 
     def raise_if_modified(self) -> None:
@@ -172,12 +169,6 @@ class SampleLoader(RowReader):
             )
         return (index, error) if self._try_load_rows(rows, keys) else None
 
-    def _load_and_detect_draws(self, rows: Array, keys: tuple[int | str, ...]) -> tuple[Any, torch.Tensor]:
-        batch = self.load_rows(rows, *keys)
-        if self.is_random is False:
-            self.is_random = self.has_drawn(*keys)
-        return batch
-
     def _try_load_rows(self, rows: Array, keys: tuple[int | str, ...]) -> Exception | None:
         try:
             check_finite(self.load_rows(rows, *keys))
@@ -222,43 +213,45 @@ class SampleLoader(RowReader):
             yield pair
 
     def _check_repeatability(self, rows: Array) -> None:
-        """`rows` repeats one row. An in-place augmentation shows only after loads with other draws."""
-        with convert_task_errors("loading a batch"), self._forbid_modification(rows[:1]):
-            if not self._is_batch_repeatable(rows):
-                self.engine.modified_dataset_types.add(type(self.dataset))
-
-    @contextlib.contextmanager
-    def _forbid_modification(self, rows: Array) -> Iterator[None]:
-        """Compare `rows` before and after the block. Two loads precede it, because two flips cancel out."""
-
-        def load_version() -> list[bytes] | None:
-            started_at, version = time.monotonic(), None
-            with contextlib.suppress(Exception):  # The block reports an unreadable sample.
-                version = self._encode_rows(rows)
-            self._check_duration_s += time.monotonic() - started_at
-            return version
-
-        self._checked_row_count += len(rows)
-        earlier_versions = load_version(), load_version()
-        yield
-        versions = filter(None, (*earlier_versions, load_version()))
-        if any(first != second for first, second in itertools.pairwise(versions)):
-            self.engine.modified_dataset_types.add(type(self.dataset))
-        self.raise_if_modified()
-
-    def _is_batch_repeatable(self, rows: Array) -> bool:
-        """Load many rows twice, because an augmentation may apply with a low probability."""
+        """`rows` repeats one row, because an augmentation may apply with a low probability."""
         try:
-            first, second = (self._encode_rows(rows, "repetition") for _ in range(2))
+            batch = self.load_rows(rows, "repetition")
         except Exception:  # The augmentation of this sample may fail for some draws.
-            return len(rows) == 1 or self._is_batch_repeatable(rows[: len(rows) // 2])
-        return first == second
+            next_count = len(rows) // 2
+        else:
+            self._compare_loads(batch, rows, ("repetition",), self.has_drawn("repetition"))
+            next_count = 1  # An even number of in-place flips has no effect.
+        if len(rows) > 1:
+            self._check_repeatability(rows[:next_count])
+
+    def _compare_loads(self, batch: Any, rows: Array, keys: tuple[int | str, ...], has_drawn: bool) -> None:
+        """Raise `SampleModifiedError` unless `batch`, the last result of `load_rows`, repeats.
+
+        An immediate repetition shows a cumulative change. An erasure shows only after other random draws.
+        """
+        expected, is_modified = list(map(bytes, _encode_tensors(batch))), False
+        with contextlib.suppress(Exception):  # An error may be transient, or depend on the draws.
+            is_modified = self._encode_rows(rows, *keys) != expected
+            if has_drawn and not is_modified:
+                self._try_load_rows(rows, (*keys, "other"))
+                is_modified = self._encode_rows(rows, *keys) != expected
+        if is_modified:
+            self.engine.modified_dataset_types.add(type(self.dataset))
+            raise SampleModifiedError
+
+    def _detect_file_reads(self, row: int) -> bool:
+        """Return whether loading `row` once more reads from a file, according to Linux's I/O counters."""
+        with contextlib.suppress(OSError):
+            before = _IO_COUNTERS_PATH.read_bytes()
+            self._try_load_rows(np.array([row]), ("probe",))
+            return int(_IO_COUNTERS_PATH.read_bytes().split()[1]) > int(before.split()[1]) + len(before)
+        return False
 
     def _check_weight_independence(self, rows: Array) -> None:
         try:
-            first, repeated = self._encode_rows(rows), self._encode_rows(rows)
+            first, repeated = self._encode_rows(rows, "probe"), self._encode_rows(rows, "probe")
             with self.engine.shift_parameters():
-                second = self._encode_rows(rows)
+                second = self._encode_rows(rows, "probe")
         except Exception:  # Training reports the sample.
             return
         if first == repeated != second:
@@ -267,8 +260,8 @@ class SampleLoader(RowReader):
                 "gradient from that use; move that computation into the client model, or use a copy of them"
             )
 
-    def _encode_rows(self, rows: Array, key: str = "probe") -> list[bytes]:
-        return list(map(bytes, _encode_tensors(self.load_rows(rows, key))))
+    def _encode_rows(self, rows: Array, *keys: int | str) -> list[bytes]:
+        return list(map(bytes, _encode_tensors(self.load_rows(rows, *keys))))
 
     def _probe_rows(self) -> tuple[int | None, Exception | None]:
         """Return the first readable one of a few evenly spaced rows, or else the last with its error."""
