@@ -13,7 +13,6 @@ from gpsl.cli.plan import write_picture
 from gpsl.cli.plan_report import format_plan
 from gpsl.simulation.workload_files import load_workload
 from gpsl.tuning import costs, reconstruction
-from gpsl.tuning import plan as plan_module
 from gpsl.tuning.cuts import list_cuts
 from gpsl.tuning.plan import PlanRequest, build_plan
 from tests.cli.harness import run_gpsl
@@ -22,7 +21,6 @@ from tests.cli.harness import run_gpsl
 @pytest.fixture(autouse=True)
 def reduce_work(monkeypatch):
     monkeypatch.setattr(costs, "MEASUREMENT_S", 0.0)
-    monkeypatch.setattr(plan_module, "MAX_RECONSTRUCTION_THREADS", 1)
     monkeypatch.setattr(reconstruction, "MAX_EXAMPLE_COUNT", 512)
 
 
@@ -38,7 +36,8 @@ class Function(nn.Module):
 def draw_images(count, size=32):
     """Their amplitude falls with the frequency, as that of a radiograph does."""
     frequencies = torch.hypot(torch.fft.fftfreq(size)[:, None], torch.fft.rfftfreq(size)).clamp(min=1 / size)
-    images = torch.fft.irfft2(torch.fft.rfft2(torch.randn(count, 1, size, size)) / frequencies**1.5)
+    spectra = torch.fft.rfft2(torch.randn(count, 1, size, size)) / frequencies**1.5
+    images = torch.fft.irfft2(spectra, (size, size))
     return images / images.std()
 
 
@@ -93,10 +92,11 @@ def test_integer_images_with_channels_last_are_images():
 
 @pytest.mark.parametrize("shape", [(1, 16, 16), (40,)])
 @pytest.mark.parametrize("dtype", [torch.float32, torch.int64])
-def test_decoder_gets_no_credit_for_memorizing_samples(shape, dtype):
+@pytest.mark.parametrize("copy_count", [1, 3])
+def test_decoder_gets_no_credit_for_memorizing_samples(shape, dtype, copy_count):
     """The activations identify each sample, but are a hash of it."""
     torch.manual_seed(0)
-    inputs = torch.randint(50, (64, *shape)).to(dtype)
+    inputs = torch.randint(50, (64, *shape)).to(dtype).repeat_interleave(copy_count, 0)
     weights, table = torch.randint(10**4, shape), torch.randn(10**4, 1024)
     model = Function(lambda batch: table[(batch.long() * weights).flatten(1).sum(1) % len(table)])
     assert measure_cut(model, inputs, 1).recoverable_at_least < 0.05
@@ -117,6 +117,46 @@ def test_correlated_columns_are_recovered_through_a_narrow_cut():
     torch.manual_seed(0)
     table = torch.randn(200, 5) @ torch.randn(5, 100) * torch.logspace(-2, 2, 100)
     assert measure_cut(nn.Linear(100, 8), table).recoverable_at_least > 0.95
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+@pytest.mark.parametrize(("channel_count", "channel_dimension"), [(1, 1), (3, 1), (3, 3)])
+def test_flattened_images_are_tested_as_images(channel_count, channel_dimension, seed):
+    torch.manual_seed(seed)
+    size = int(torch.randint(16, 33, ()))
+    images = draw_images(16, size).repeat(1, channel_count, 1, 1).movedim(1, channel_dimension)
+    model = nn.Sequential(nn.Flatten(), nn.Linear(images[0].numel(), 128), nn.ReLU())
+    [expected], [actual] = (measure_cut(model, batch, 1).recoveries for batch in (images, images.flatten(1)))
+    assert actual.kind == "image"
+    assert actual.recoverable_at_least == pytest.approx(expected.recoverable_at_least, abs=0.01)
+
+
+@pytest.mark.parametrize("change_rows", [torch.clone, lambda rows: rows.cumsum(1)], ids=["table", "signal"])
+def test_other_rows_with_a_square_length_are_no_images(change_rows):
+    torch.manual_seed(0)
+    assert measure_cut(nn.Linear(256, 8), change_rows(torch.randn(16, 256)), 1).recoveries[0].kind == "values"
+
+
+@pytest.mark.parametrize(("shape", "expected_kind"), [((10,), "values"), ((8, 8), "image")])
+def test_integer_measurements_are_recovered(shape, expected_kind):
+    torch.manual_seed(0)
+    inputs = torch.randint(10**4, (40, *shape))
+    model = Function(lambda batch, layer: layer(batch.flatten(1) / 10**4), nn.Linear(inputs[0].numel(), 128))
+    [recovery] = measure_cut(model, inputs, 1).recoveries
+    assert recovery.kind == expected_kind and recovery.recoverable_at_least > 0.95
+
+
+def test_later_cut_does_not_lower_the_result_of_any_input():
+    """Only the later cut has `inputs[0]` in a linear form, and only the current one has `inputs[1]`."""
+    torch.manual_seed(0)
+    client_model = Function(lambda batch: torch.cat([batch[0] ** 9, batch[1].sign()], 1).detach())
+    server_model = nn.Sequential(
+        Function(lambda rows: rows[:, :1] ** (1 / 9)), nn.Linear(1, 4), nn.Linear(4, 2)
+    )
+    inputs = torch.rand(256, 1) ** 0.5, torch.rand(256, 8) - 0.5
+    cuts, results = list_cuts(client_model, server_model, inputs, 256, 1)
+    assert [r.recoverable_at_least for r in cuts[0].recoveries] == pytest.approx([1, 0.75], abs=0.05)
+    assert [result.recovery for result in results] == cuts[0].recoveries
 
 
 def test_signal_is_recovered():

@@ -11,7 +11,8 @@ from gpsl.simulation.workload import Workload
 from gpsl.tuning.exposure import Exposure
 from gpsl.tuning.link_upgrades import UPGRADE_FACTOR
 from gpsl.tuning.plan import Plan
-from gpsl.tuning.privacy_statement import MIN_CONCLUSIVE_SHARE, format_share
+from gpsl.tuning.privacy_statement import format_share
+from gpsl.tuning.reconstruction import MIN_CONCLUSIVE_SHARE
 
 PARAGRAPH_WIDTH = 100
 

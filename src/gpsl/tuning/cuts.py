@@ -7,7 +7,6 @@ from typing import Any
 
 import msgspec
 import torch
-from msgspec.structs import replace
 from torch import nn
 from torch.utils._pytree import tree_map_only
 
@@ -53,7 +52,8 @@ def list_cuts(
         return _run_first_layers(server_model, layer_count - len(client_layers), client_model(batch))
 
     cuts, current_results = [], []
-    for count in range(1, len(layers)):
+    best_results: dict[str, Reconstruction] = {}
+    for count in reversed(range(1, len(layers))):
         is_current = count == len(client_layers)
         if not (is_current or any(parameter.ndim > 1 for parameter in layers[count].parameters())):
             continue
@@ -62,19 +62,22 @@ def list_cuts(
         weight_bytes = sum(tensor.nbytes for tensor in tensors.values())
         outputs = prefix(tree_map_only(torch.Tensor, torch.clone, inputs))
         if isinstance(outputs, torch.Tensor) and (is_current or weight_bytes):
-            results = reconstruct_inputs(prefix, inputs, sample_count, iteration_count, activation_dtype)
+            if activation_dtype in QUANTIZED_BITS:  # Otherwise, a later cut's activations follow from these.
+                best_results.clear()
+            for result in reconstruct_inputs(prefix, inputs, sample_count, iteration_count, activation_dtype):
+                name = result.recovery.input_name
+                best_results[name] = max(result, best_results.get(name, result), key=_get_share)
+            results = sorted(best_results.values(), key=_get_share, reverse=True)
             recoveries, shape = [result.recovery for result in results], tuple(outputs.shape[1:])
             share = recoveries[0].recoverable_at_least if recoveries else None
             cuts.append(Cut(names[count - 1], is_current, shape, weight_bytes, share, recoveries))
             if is_current:
                 current_results = results
-    if activation_dtype not in QUANTIZED_BITS:  # A later cut's activations then follow from an earlier one's.
-        for index in reversed(range(len(cuts) - 1)):
-            share = cuts[index + 1].recoverable_at_least
-            if share and share > (cuts[index].recoverable_at_least or 0):
-                recoveries = cuts[index + 1].recoveries
-                cuts[index] = replace(cuts[index], recoverable_at_least=share, recoveries=recoveries)
-    return cuts, current_results
+    return cuts[::-1], current_results
+
+
+def _get_share(result: Reconstruction) -> float:
+    return result.recovery.recoverable_at_least
 
 
 def _run_first_layers(model: nn.Module, layer_count: int, inputs: Any) -> Any:

@@ -1,5 +1,6 @@
 """The kinds of input tensors, and how a coordinator derives more examples of each from a few samples."""
 
+import math
 from collections.abc import Iterator
 from typing import Literal
 
@@ -21,6 +22,28 @@ def classify_input(batch: Tensor) -> InputKind:
         if short_side >= max(MIN_IMAGE_SIZE, long_side / MAX_ASPECT_RATIO):
             return "image"
     return "tokens" if batch.dtype in (torch.int64, torch.int32, torch.bool) else "values"
+
+
+def iterate_interpretations(batch: Tensor) -> Iterator[Tensor]:
+    """Yield `batch` as each kind that it can be. Integers are ids or measurements."""
+    if classify_input(batch) == "tokens":
+        yield batch
+        batch = batch.double()
+    yield _unflatten_images(batch)
+
+
+def _unflatten_images(batch: Tensor) -> Tensor:
+    """Restore square images, whose pixels differ less from those a row later than half a row later."""
+    if batch.ndim == 2:
+        rows = batch.float() - batch.float().mean(0)
+        for channel_count, pixel_stride in ((1, 1), (3, 1), (1, 3)):
+            size = math.isqrt(batch.shape[1] // (channel_count * pixel_stride))
+            shape = (channel_count, size, size) if pixel_stride == 1 else (size, size, pixel_stride)
+            if size >= MIN_IMAGE_SIZE and math.prod(shape) == batch.shape[1]:
+                variances = [(rows - rows.roll(lag * pixel_stride, 1)).var() for lag in (size, size // 2)]
+                if variances[0] < variances[1] / 2:
+                    return batch.reshape(-1, *shape)
+    return batch
 
 
 def is_channels_last(batch: Tensor) -> bool:

@@ -2,7 +2,6 @@
 
 import functools
 import math
-import os
 import statistics
 from pathlib import Path
 from typing import NamedTuple
@@ -16,7 +15,6 @@ from gpsl.client.inputs import iterate_tensors
 from gpsl.client.sample_loader import SampleLoader
 from gpsl.model.loading import build_client_model, build_server_model, convert_task_errors
 from gpsl.model.tensors import WeightsCodec
-from gpsl.processes import count_usable_cores
 from gpsl.schedule.forecast import forecast_windows
 from gpsl.schedule.limits import choose_pipeline_settings
 from gpsl.schedule.memory import TensorSizes, estimate_in_flight_bytes
@@ -42,7 +40,6 @@ from gpsl.tuning.timing import Costs, SharedMachine, estimate_timing
 PROBE_SAMPLE_COUNT = 16
 RECONSTRUCTION_VALUES = 2**21
 RECONSTRUCTION_SAMPLE_LIMITS = 48, 1024
-MAX_RECONSTRUCTION_THREADS = 4
 VARIATION_PASS_COUNT = 8
 CHANNEL_RANK_TOLERANCE = 1e-4
 MAX_CALIBRATION_WINDOW_BYTES = 2**31
@@ -285,20 +282,15 @@ def _has_varying_activations(request: PlanRequest, loader: SampleLoader) -> bool
 def _measure_cuts(loader: SampleLoader, iteration_count: int) -> tuple[list[Cut], list[str], bytes | None]:
     """Return the `cuts`, the `privacy_statement` and the `picture` of a `Plan`."""
     task, training, cpu = loader.engine.task, loader.engine.training, torch.device("cpu")
-    thread_count, (min_count, max_count) = torch.get_num_threads(), RECONSTRUCTION_SAMPLE_LIMITS
+    min_count, max_count = RECONSTRUCTION_SAMPLE_LIMITS
+    torch.set_num_threads(1)  # More threads change the rounding, and are far slower on busy cores.
     with convert_task_errors("reconstructing the inputs, which --iterations 0 skips"):
         sample = loader.load_rows(select_probe_rows(loader, 1), "probe")[0]
         count = RECONSTRUCTION_VALUES // max(1, sum(tensor.numel() for tensor in iterate_tensors(sample)))
         rows = select_probe_rows(loader, min(max(count, min_count), max_count) if iteration_count else 2)
         inputs = loader.load_rows(rows, "probe")[0]
         halves = build_client_model(task, training.seed, cpu), build_server_model(task, training.seed, cpu)
-        if count < max_count / 4:  # On smaller samples, threads cost more than they save.
-            idle_core_count = count_usable_cores() - int(os.getloadavg()[0])  # So they do on busy cores.
-            torch.set_num_threads(max(1, min(idle_core_count, MAX_RECONSTRUCTION_THREADS)))
-        try:
-            cuts, results = list_cuts(*halves, inputs, len(rows), iteration_count, training.activation_dtype)
-        finally:
-            torch.set_num_threads(thread_count)
-    recoveries = next((cut.recoveries for cut in cuts if cut.is_current), [])
+        cuts, results = list_cuts(*halves, inputs, len(rows), iteration_count, training.activation_dtype)
+    recoveries = [result.recovery for result in results]
     pictures = (draw_comparison(r.originals, r.estimates) for r in results if r.recovery.kind == "image")
     return cuts, build_privacy_statement(recoveries, len(rows), iteration_count), next(pictures, None)

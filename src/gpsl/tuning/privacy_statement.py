@@ -2,10 +2,9 @@
 
 import math
 
-from gpsl.tuning.reconstruction import MIN_SAMPLE_COUNT, Recovery
+from gpsl.tuning.reconstruction import MIN_CONCLUSIVE_SHARE, MIN_SAMPLE_COUNT, Recovery
 
 MAX_LISTED_INPUTS = 5
-MIN_CONCLUSIVE_SHARE = 0.5
 
 CONCLUSION = (
     "Protect the activations as you would protect the images or records themselves. They are not anonymous: "
@@ -28,7 +27,7 @@ def build_privacy_statement(recoveries: list[Recovery], sample_count: int, itera
     """Return paragraphs. `recoveries` are the current cut's results on `sample_count` samples."""
     if recoveries:
         return [CONCLUSION, *map(_describe_recovery, recoveries[:MAX_LISTED_INPUTS]), LIMITS]
-    cause = "it needs dense input tensors with a different row for each sample"
+    cause = f"it needs {MIN_SAMPLE_COUNT} different samples, in dense tensors with one row for each"
     if not iteration_count:
         cause = "--iterations is 0"
     elif sample_count < MIN_SAMPLE_COUNT:

@@ -19,7 +19,7 @@ from torch.utils._pytree import keystr, tree_leaves_with_path, tree_map, tree_ma
 
 from gpsl.client.row_selection import select_rows
 from gpsl.ledger.layout import ElementType, RowType
-from gpsl.model.tensors import decode_rows, encode_rows
+from gpsl.model.tensors import decode_rows, encode_rows, encode_tensor
 from gpsl.tuning import decoders
 from gpsl.tuning.input_kinds import (
     InputKind,
@@ -27,6 +27,7 @@ from gpsl.tuning.input_kinds import (
     convert_from_maps,
     convert_to_maps,
     iterate_augmentations,
+    iterate_interpretations,
 )
 
 MIN_SAMPLE_COUNT = 4
@@ -43,6 +44,7 @@ MAX_FULL_SEARCH_VALUES = 2**17
 """Larger held-out images get one search, with a quarter of the iterations."""
 ASPECT_BONUS = 0.05
 """If no linear fit is clearly better, the network gets the layout with the aspect ratio of the input."""
+MIN_CONCLUSIVE_SHARE = 0.5
 COMPLETE_SHARE = 0.99
 """From this result on, no further method is tried."""
 
@@ -73,10 +75,16 @@ def reconstruct_inputs(
     iteration_count: int,
     activation_dtype: ElementType,
 ) -> list[Reconstruction]:
-    """Return a result for each tensor in the batch `inputs` whose held-out samples differ, the best first."""
-    if not iteration_count or sample_count < MIN_SAMPLE_COUNT:
+    """Return a result for each interpretation of each tensor in `inputs` whose held-out samples differ."""
+    if not iteration_count:
+        return []
+    tensors = _select_dense_tensors(inputs, sample_count).values()
+    hashes = (hash(tuple(bytes(encode_tensor(t[row])) for t in tensors)) for row in range(sample_count))
+    distinct_rows = list({value: row for row, value in enumerate(hashes)}.values())
+    if len(distinct_rows) < MIN_SAMPLE_COUNT:
         return []
     try:
+        inputs, sample_count = select_rows(inputs, sample_count, distinct_rows), len(distinct_rows)
         model(select_rows(inputs, sample_count, [sample_count - 1, 1]))
     except Exception:  # `load_batch` may return tensors without a row for each sample, such as packed ones.
         return []
@@ -84,20 +92,31 @@ def reconstruct_inputs(
     def run_model(tensor: Tensor, rows: Tensor, replacement: Tensor) -> Tensor:
         """Run `rows` of `inputs`, with `replacement` for `tensor`. A layer may change its input in place."""
         others = tree_map_only(Tensor, lambda leaf: ... if leaf is tensor else leaf, inputs)
-        replacement = replacement.to(tensor.dtype, copy=True)
+        replacement = replacement.to(tensor.dtype, copy=True).reshape(-1, *tensor.shape[1:])
         batch = select_rows(others, sample_count, rows.tolist())
         return model(tree_map(lambda leaf: replacement if leaf is ... else leaf, batch))
 
     results = []
-    for path, leaf in tree_leaves_with_path(inputs):
-        is_dense = isinstance(leaf, Tensor) and leaf.layout is torch.strided and not leaf.is_complex()
-        if is_dense and leaf.shape[:1] == (sample_count,) and leaf.numel():
-            with torch.random.fork_rng(devices=[]):
-                torch.default_generator.manual_seed(0)
-                experiment = _Experiment(functools.partial(run_model, leaf), leaf, activation_dtype)
-                if (experiment.originals != experiment.originals[0]).any():
-                    results.append(experiment.reconstruct_input(keystr(path), iteration_count))
-    return sorted(results, key=lambda result: -result.recovery.recoverable_at_least)
+    for name, tensor in _select_dense_tensors(inputs, sample_count).items():
+        for samples in iterate_interpretations(tensor):
+            experiment = _Experiment(functools.partial(run_model, tensor), samples, activation_dtype)
+            if (experiment.originals != experiment.originals[0]).any():
+                with torch.random.fork_rng(devices=[]):
+                    torch.default_generator.manual_seed(0)
+                    results.append(experiment.reconstruct_input(name, iteration_count))
+                if results[-1].recovery.recoverable_at_least >= MIN_CONCLUSIVE_SHARE:
+                    break
+    return results
+
+
+def _select_dense_tensors(inputs: Any, sample_count: int) -> dict[str, Tensor]:
+    """Return the real, dense tensors of `inputs` that have a row for each sample, by their path."""
+    return {
+        keystr(path): leaf
+        for path, leaf in tree_leaves_with_path(inputs)
+        if isinstance(leaf, Tensor) and leaf.layout is torch.strided and not leaf.is_complex()
+        if leaf.shape[:1] == (sample_count,) and leaf.numel()
+    }
 
 
 def compute_recovered_share(originals: Tensor, estimates: Tensor) -> float:
