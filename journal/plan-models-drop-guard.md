@@ -32,6 +32,9 @@ and is within 12% of the full simulation in 18 combinations of outages, batch si
 The trainer reports the activation gradients, and then copies the server half's state, which is replicated during the backward phase. The model did both in sequence with that phase,
 and gave exact windows the 15 MB of the stale update's state too. For the X-ray example on the clients of `xray.toml`, with a step of 50 ms, a step falls from 2.91 to 2.54 s,
 and the epoch from 3.9 to 3.4 days. No run of that size was available to compare.
+With 4 million server-side parameters and round trips of 1 s, the plan gave 60.6 s and 0.4.0 gave 62.6 s. One run on a loaded machine took 63.3 s, which cannot distinguish the two.
+
+For a frozen client half on links of 4 Mbit/s, the plan gave 31.4 s for exact training, and 0.4.0 gave 133.5 s. One run took 32.0 s.
 
 ## The ledger's size
 

@@ -45,11 +45,20 @@ initialized ViT 0.99. On an overloaded machine, a ResNet's cut took 60 to 78 cor
 - If no linear fit works, noise chose the layout, and the network got 0.03 instead of 0.40. The input's aspect ratio now breaks such ties.
 - Ridge regression onto one-hot tokens recovered none of 8 ids from an embedding of width 4. Discriminant analysis recovers all, and so it does for 30,000 ids
   behind one random transformer layer.
-- With 4 threads at a load of 76 on 32 cores, the command had not finished after 10 minutes. The decoders now take further threads only for idle cores.
+- With 4 threads at a load of 76 on 32 cores, the command had not finished after 10 minutes. Threads for idle cores only made the figure depend on the load
+  (0.7574 with one, and 0.7579 with two). The decoders use one thread. The X-ray example's whole plan then took 139 core-seconds.
+- A later cut with a higher best result replaced all results of an earlier one. Of two input tensors, one was then stated as 0% at the current cut, where its test gave 75%.
+  Each tensor now keeps its own best result, and the picture shows that result.
+- Copies of a sample were on both sides of the test, and a hash of the input scored 0.34 for images and 1.0 for rows. Without copies, both are 0.
+  With four shifted images of each patient, shared patients gave 0.89 and separate ones 0.81. That error overstates the risk, so it is only documented.
+- Integer measurements and `int64` images were tested only as tokens, and scored 0. As numbers, they score 1.0 and 0.79.
+- Flattened radiographs behind `Linear(4096, 256)` scored 0.33 and had no picture. Kernel ridge regression gave 0.42, and the variations of images give 0.74.
+  A row is a square image if its differences at a lag of one side have less than half the variance of those at half that lag. That ratio was 0.08 for
+  radiographs, 0.16 to 0.28 for Fashion-MNIST, and at least 0.74 for 200 random tables. On 1,024 Fashion-MNIST rows, the plan gives 0.81 and the kernel method 0.83.
 
 ## Limits
 
-The test is weak where the order is lost or mixed, as after an `EmbeddingBag` or a GRU's last state (0%), and for images that the dataset flattens (32%).
-Those results print as inconclusive. With few held-out values, chance raises the figure.
+The test is weak where the order is lost or mixed, as after an `EmbeddingBag` or a GRU's last state (0 to 9%), and for flattened images that are not square.
+Orthogonal matching pursuit found all words of such a bag, 10 of 500 at a width of 128. Those results print as inconclusive. With few held-out values, chance raises the figure.
 
 **Test.** `tests/tuning/test_reconstruction.py`. On the inputs of its seeded layout test, which requires 0.8, release 0.4.0 gives 0.15 to 0.52.
