@@ -10,11 +10,14 @@ import torch
 from torch.utils.data import ConcatDataset, Subset, TensorDataset
 
 from gpsl.client.dataset_layers import copy_wrappers
+from gpsl.client.row_mapping import record_order
 from gpsl.client.sample_list import SampleListChangedError
+from gpsl.protocol import client_messages as wire
 from tests.client.test_sample_identity import (
     IMAGE_SIZE,
     NumberedSamples,
     SharedRows,
+    get_numbers,
     open_epoch,
     read_boundary_tail,
     request_rows,
@@ -87,8 +90,10 @@ def test_shuffled_columns_keep_their_order_and_labels(tmp_path, build_dataset):
         return build_dataset(*columns)
 
     worker = start_worker(tmp_path, epochs=2, load_dataset=load_dataset)
-    expected, activations = read_boundary_tail(worker, open_epoch(worker, 0))
-    assert activations == expected
+    first = open_epoch(worker, 0)
+    expected = read_epoch(worker, first)
+    open_epoch(worker, 1, first, [0])
+    assert read_epoch(worker, first) == expected
 
 
 @pytest.mark.parametrize("label_container", [list, deque])
@@ -129,7 +134,7 @@ def test_small_subset_copies_no_list_of_its_shared_base():
     dataset = Subset(Subset(Table(numbers, numbers), numbers), range(100))
     tracemalloc.start()
     try:
-        copy_wrappers(dataset)
+        record_order(copy_wrappers(dataset))()
         peak_bytes = tracemalloc.get_traced_memory()[1]
     finally:
         tracemalloc.stop()
@@ -216,3 +221,24 @@ def test_opaque_shuffle_beside_a_new_transform_keeps_the_tail_and_refuses_other_
     assert activations == expected
     with pytest.raises(SampleListChangedError):
         request_rows(worker, first, range(5))
+
+
+def test_unreadable_tail_sample_keeps_both_epochs_of_a_shuffled_cache(tmp_path):
+    class DefectiveSamples(NumberedSamples):
+        def __getitem__(self, index):
+            assert self.numbers[index] not in unreadable_numbers
+            return super().__getitem__(index)
+
+    def load_dataset(_):
+        random.shuffle(dataset.numbers)
+        return dataset
+
+    dataset, unreadable_numbers = DefectiveSamples(range(100)), []
+    worker = start_worker(tmp_path, 2, load_dataset=load_dataset, load_validation_dataset=lambda _: None)
+    numbers = get_numbers(request_rows(worker, first := open_epoch(worker, 0), range(100)))
+    unreadable_numbers.append(numbers[99])
+    second = open_epoch(worker, 1, first, range(95, 100))
+    assert isinstance(request_rows(worker, first, range(95, 100)), wire.UnreadableSamples)
+    assert get_numbers(request_rows(worker, first, range(95, 99))) == numbers[95:99]
+    unreadable_numbers.clear()
+    assert sorted(get_numbers(request_rows(worker, second, range(100)))) == list(range(100))

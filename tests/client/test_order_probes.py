@@ -112,11 +112,7 @@ def test_check_that_an_outage_interrupts_is_repeated(tmp_path, error_number, rev
         request_rows(worker, allocation, range(100))
     dataset.error_number, worker._engine.task.load_validation_dataset = None, lambda _: None
     dataset.numbers.sort(reverse=reverses_rows)
-    if reverses_rows and not has_ids:
-        with pytest.raises(SampleListChangedError):
-            request_rows(worker, allocation, range(100))
-    else:
-        assert get_numbers(request_rows(worker, allocation, range(100))) == expected
+    assert get_numbers(request_rows(worker, allocation, range(100))) == expected
 
 
 def test_task_without_validation_loads_no_sample_for_an_evaluation(tmp_path, monkeypatch):
@@ -146,7 +142,7 @@ def test_shuffle_during_an_outage_is_undone_or_refused(tmp_path, container, has_
         with pytest.raises(TaskError, match="no sample of the dataset is readable"):
             open_epoch(worker, 1, first, [99])
     dataset.error_number = None
-    if has_ids:
+    if has_ids or container is list:
         open_epoch(worker, 1, first, [99])
         assert get_numbers(request_rows(worker, first, range(100))) == expected
     else:

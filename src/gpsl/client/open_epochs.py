@@ -5,8 +5,8 @@ variable or a file. The client does not search for such changes. Instead:
 - An epoch's rows are read only while the Task's last `load_dataset` call is one for that epoch.
   `select_epoch` repeats the call if necessary, as a restart would.
 - With ids, the rows then come from the new dataset, whose ids are current.
-- Without ids, they come from the first dataset, because the data may have grown. The `UseLog` refuses a row
-  that has moved.
+- Without ids, they come from the first dataset, because the data may have grown. `record_order` undoes a
+  shuffle of its lists or arrays, and the `UseLog` refuses any other row that has moved.
 """
 
 import contextlib
@@ -25,6 +25,7 @@ from gpsl.client.dataset_layers import copy_wrappers, has_row_numbers_as_ids
 from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.former_runs import check_former_call_order, check_former_split
 from gpsl.client.pass_cache import ChunkKey
+from gpsl.client.row_mapping import record_order
 from gpsl.client.sample_list import (
     MISSING_ROW,
     SAMPLE_LISTS_DIRECTORY_NAME,
@@ -58,6 +59,8 @@ class EpochData:
     current_list: SampleList = dataclasses.field(init=False)
     """The list of the dataset as it was loaded."""
     needs_use_log: bool = False
+    build_ordered_view: Callable[[], Dataset[Any]] | None = None
+    """Without ids: returns the dataset in the order that it had after the epoch's first load."""
     initial_fingerprints: dict[int, bytes] = dataclasses.field(default_factory=dict)
     """Those of a few rows. There are none for a dataset with `has_fixed_order`."""
     call_count: int = 0
@@ -136,7 +139,8 @@ class OpenEpochs:
             dataset = self.splits.load_training_dataset(epoch)
             data = EpochData(epoch, self.source.bind_load(epoch))
             self._set_dataset(data, dataset)
-        data.record_fingerprints()
+        if data.current_list.ids is not None:
+            data.record_fingerprints()
         now = time.monotonic()
         data.reload_at = now + max(MIN_RELOAD_INTERVAL_S, RELOAD_INTERVAL_FACTOR * (now - started_at))
         data.call_count = self.source.call_count
@@ -145,6 +149,12 @@ class OpenEpochs:
         )
         self.source.engine.server_values.check_violation()  # The listing ignores errors of validation.
         self._check_ids(data)
+        if data.needs_use_log and data.current_list.ids is None:  # The listing holds for the present order.
+            data.record_fingerprints()
+            data.build_ordered_view, data.call_count = (
+                record_order(data.loader.dataset),
+                self.source.call_count,
+            )
         adjacent = {index: other for index, other in self.data_by_epoch.items() if abs(index - epoch) == 1}
         self.data_by_epoch = adjacent | {epoch: data}
         return data
@@ -161,6 +171,10 @@ class OpenEpochs:
                 dataset = data.repeat_load()
                 if data.current_list.ids is not None:
                     self._set_dataset(data, dataset)
+                elif data.build_ordered_view:
+                    former_view, data.loader.dataset = data.loader.dataset, data.build_ordered_view()
+                    if self._has_changed(data):  # A list of labels alone gives a wrong mapping.
+                        data.loader.dataset = former_view
             data.record_fingerprints()
             data.content_probes = b""
             if data.allocation:
@@ -234,6 +248,8 @@ class OpenEpochs:
     def _has_changed(self, data: EpochData) -> bool:
         """Return whether `load_validation_dataset` or another simulated client has changed `data`."""
         current = compute_fingerprints(data.loader, list(data.initial_fingerprints))
+        if data.initial_fingerprints and not current and data.loader.has_outage():
+            raise DataError("no sample of its dataset is readable")
         return self._has_new_ids(data) or not current.items() <= data.initial_fingerprints.items()
 
     def _has_new_ids(self, data: EpochData) -> bool:
