@@ -137,6 +137,34 @@ def test_noise_of_a_replaced_step_is_no_cost_of_the_window(monkeypatch):
     assert measured.window_s + measured.stale_update_s + measured.snapshot_s < 0.001
 
 
+class ClockedLoadTask(ConfigurableTask):
+    def load_dataset(self, client):
+        def build_item(features, label):
+            advance_clock(1)
+            return features, label
+
+        dataset = ClientDataset(0, client.sample_count, build_item, False, ())
+        vars(dataset).update(self.config)
+        return dataset
+
+
+@pytest.mark.usefixtures("short_measurements")
+@pytest.mark.parametrize(
+    ("attributes", "load_count"),
+    [
+        ({"stores_samples": False}, 1),
+        ({"stores_samples": False, "is_random": True}, 2),
+        ({"has_fixed_order": True}, 2),
+    ],
+)
+def test_forward_phase_counts_the_loads_of_a_client(monkeypatch, attributes, load_count):
+    monkeypatch.setattr(time, "perf_counter", advance_clock)
+    request = build_request(f"{__name__}:ClockedLoadTask")
+    workload = msgspec.structs.replace(request.workload, task=attributes)
+    measured = costs.measure_task(msgspec.structs.replace(request, workload=workload)).costs
+    assert measured.client_forward_s == pytest.approx(load_count, abs=0.01)
+
+
 class FrozenSyntheticTask(SyntheticTask):
     def build_client_model(self):
         return super().build_client_model().requires_grad_(False)

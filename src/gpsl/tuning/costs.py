@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.engine import ClientEngine
 from gpsl.client.open_epochs import needs_use_log
-from gpsl.client.sample_loader import SampleLoader
+from gpsl.client.sample_loader import PROBE_ROW_COUNT, SampleLoader
 from gpsl.client.task_scope import TaskScopeProxy
 from gpsl.errors import DataError
 from gpsl.ledger.layout import Layout
@@ -162,12 +162,16 @@ def _measure_client(
     """Return one step's rows, and the seconds that one sample's forward and backward phases take."""
     batch_size, key = engine.training.batch_size, (0, 0, 0)
     rows = np.resize(distinct_rows, min(batch_size, loader.chunk_size))
-    loads_twice = needs_use_log(loader.dataset, engine.task.get_sample_ids(loader.dataset))
+    has_use_log = needs_use_log(loader.dataset, engine.task.get_sample_ids(loader.dataset))
+    is_tensor = torch.is_tensor(loader.load_rows(rows, "probe")[0])
+    reloads_for_use_log = has_use_log and (loader.has_drawn("probe") or not is_tensor)
+    for _ in range(PROBE_ROW_COUNT // len(rows)):  # A client loads its first rows twice.
+        loader.load_checked_rows(rows, "probe")
 
     def run_forward() -> tuple[Any, torch.Tensor, memoryview]:
-        if loads_twice:
+        inputs, labels = loader.load_checked_rows(rows, "probe")
+        if reloads_for_use_log:
             loader.load_rows(rows, "probe")
-        inputs, labels = loader.load_rows(rows, "probe")
         return inputs, labels, engine.run_forward(weights, inputs, key)
 
     inputs, labels, activations = run_forward()
