@@ -34,8 +34,12 @@ def record_last_argument(monkeypatch, cls, method_name):
 
 
 def test_client_weights_lack_the_updates_of_the_windows_in_flight(monkeypatch):
+    class ClientCodec(WeightsCodec):
+        """The trainer also loads client-side weights."""
+
+    monkeypatch.setattr("gpsl.tuning.rehearsal.WeightsCodec", ClientCodec)
     run = build_run()
-    loaded_weights = record_last_argument(monkeypatch, WeightsCodec, "load_weights")
+    loaded_weights = record_last_argument(monkeypatch, ClientCodec, "load_weights")
     versions = [run.engine.model.encode_client_weights()]
     versions += [run.engine.model.encode_client_weights() for _ in run.train_windows()]
     assert [versions.index(weights) for weights in loaded_weights] == [0, 0, 0, 1, 2, 3]
