@@ -249,7 +249,7 @@ class OpenEpochs:
         """Return whether `load_validation_dataset` or another simulated client has changed `data`."""
         current = compute_fingerprints(data.loader, list(data.initial_fingerprints))
         if data.initial_fingerprints and not current and data.loader.has_outage():
-            raise DataError("no sample of its dataset is readable")
+            raise DataError("no sample of the dataset is readable")
         return self._has_new_ids(data) or not current.items() <= data.initial_fingerprints.items()
 
     def _has_new_ids(self, data: EpochData) -> bool:
