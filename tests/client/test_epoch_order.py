@@ -242,3 +242,16 @@ def test_unreadable_tail_sample_keeps_both_epochs_of_a_shuffled_cache(tmp_path):
     assert get_numbers(request_rows(worker, first, range(95, 99))) == numbers[95:99]
     unreadable_numbers.clear()
     assert sorted(get_numbers(request_rows(worker, second, range(100)))) == list(range(100))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each call shuffles the previous call's order")
+def test_repeated_inventory_keeps_the_batches_of_a_shuffled_cache(tmp_path):
+    dataset = NumberedSamples(range(100))
+
+    def load_dataset(_):
+        random.shuffle(dataset.numbers)
+        return dataset
+
+    worker = start_worker(tmp_path, load_dataset=load_dataset, load_validation_dataset=lambda _: None)
+    first, second = (read_epoch(worker, open_epoch(worker, 0)) for _ in range(2))
+    assert first == second

@@ -91,11 +91,6 @@ class SampleLoader(RowReader):
             automatic_size = CHUNK_BYTES // max(input_bytes, self.layout.activation.row_bytes)
             self.chunk_size = engine.training.client_chunk_size or min(max(automatic_size, 1), MAX_CHUNK_ROWS)
 
-    @property
-    def compares_all_rows(self) -> bool:
-        """Whether `load_checked_rows` repeats every load."""
-        return self._stores_samples and not self._reads_files
-
     def load_checked_rows(self, rows: Array, *keys: int | str) -> tuple[Any, torch.Tensor]:
         """Like `load_rows`, but raise `SampleModifiedError` if loading changes a stored sample."""
         self.raise_if_modified()
