@@ -32,11 +32,11 @@ A step pays one dictionary lookup. The check has about 470 lines.
 | A cache with a key was refused | A new entry is accepted if the dictionary's only reader stores an equal one from the key alone. Exempting such dictionaries would hide a vocabulary. |
 | `len(tokenizer)` counted as a read of its cache | A length, or a library's scalar property, is recorded by itself. |
 | The user's own `get("key")` was taken for a dictionary's, and never searched | It is searched too. |
-| A change of the object that `functools.cache` returns was missed | That object is recorded, if the function has no argument. |
+| A change of the object that `functools.cache` returns was missed | Every entry is recorded. We first took entries with arguments for unlistable, but `gc.get_referents` exposes them on Python 3.11 and 3.14. An entry that the method creates is compared with a new call's result, unless two new calls differ. |
 | An environment variable was missed | It is recorded if the code names it. |
 | A change in `__getitem__` was missed | A process's first 8 loads are checked. Snapshots around the whole inventory would also see the client model's changes. |
 
 `ReadValues` stays: it runs in every step, where a snapshot would take too long.
 
-**Limits.** It remains an analysis of code. It misses computed attribute names, state in libraries and files, the entries of a `functools.cache` with arguments, and a change that only a later sample makes.
+**Limits.** It remains an analysis of code. It misses computed attribute names, state in libraries and files, a random cached result that one call both creates and changes, and a change that only a later sample makes.
 It refuses a single cached value whose getter takes arguments, since these may be a client's data, and any change of a container that the server side reads whole.

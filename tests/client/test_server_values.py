@@ -51,6 +51,14 @@ def get_statistics():
 def get_table(name):
     return []
 
+@functools.lru_cache(4, typed=True)
+def get_mapping(name, size=0):
+    return dict(name=name, size=size)
+
+@functools.cache
+def get_noise(size):
+    return torch.randn(size)
+
 def get_index(name):
     return MEAN.setdefault(name, len(MEAN))
 
@@ -256,6 +264,8 @@ def test_refusal_names_the_expression(tmp_path, change, read, expression):
         ("collections.Counter()", "self.mean[client.epoch] += 1", "self.mean[labels] += 1"),
         ("collections.defaultdict(list)", "self.mean['size'].append(4)", "self.mean[labels].append(1)"),
         ("dict()", "self.get('a'); self.get('b')", "self.get('a')"),
+        ("None", "get_mapping('a', size=2); get_table('b')", "get_mapping('a', size=2); get_table('b')"),
+        ("None", "get_noise(3)", "get_noise(2)"),
         ("[0]", "self.mean[0] = 1", "len(self.mean)"),
         ("1", "self.statistics.data = 2", "len(self.statistics)"),
         ("None", "self.classes = self.config.get('classes', 2)", "self.config['classes']"),
@@ -275,10 +285,20 @@ def test_change_by_a_sample_load_is_refused(tmp_path):
         open_epoch(worker, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="functools.cache lists no entries")
-def test_change_of_a_cached_result_with_arguments_is_refused(tmp_path):
+@pytest.mark.parametrize("is_filled_earlier", [False, True])
+@pytest.mark.parametrize(
+    ("call", "change"),
+    [
+        ("get_table('a')", "append(2)"),
+        ("get_table(name=(1, 2))", "append(2)"),
+        ("get_mapping('a')", "clear()"),
+        ("get_mapping('a', size=2)", "clear()"),
+    ],
+)
+def test_change_of_a_cached_result_with_arguments_is_refused(tmp_path, call, change, is_filled_earlier):
+    value = call if is_filled_earlier else "None"
     with (
-        open_worker(tmp_path, load_dataset="get_table('a').append(2)", loss="get_table('a')") as worker,
-        pytest.raises(ConfigurationError),
+        open_worker(tmp_path, value, load_dataset=f"{call}.{change}", loss=call) as worker,
+        pytest.raises(ConfigurationError, match=r"load_dataset changed get_\w+\(\)"),
     ):
         open_epoch(worker, 0)

@@ -4,6 +4,8 @@ A replica has its own instance of the Task and calls no dataset method, so it wo
 """
 
 import contextlib
+import functools
+import inspect
 from collections.abc import Callable, Iterator
 from importlib import import_module
 
@@ -71,7 +73,12 @@ class ServerValueGuard:
                     stack.callback(save_generators())
                     if not all(self._is_reproducible(cache, getter, *entry) for entry in entries.items()):
                         cache.update(entries)
-                expressions = self._take_snapshot().list_changes(earlier)
+                later = self._take_snapshot()
+            expressions = later.list_changes(earlier) or [
+                later.values[key].expression
+                for key, call in later.cached_calls.items()
+                if key not in earlier.cached_calls and self._has_changed_result(call)
+            ]
             if expressions:
                 _violations[type(self._task)] = (
                     f"{method_name} changed {', '.join(expressions)}, {SERVER_VALUE_CHANGE}. The replicas "
@@ -86,6 +93,17 @@ class ServerValueGuard:
         with contextlib.suppress(Exception):
             getter(*(key if isinstance(key, tuple) else [key]))
             return ValueSnapshot(self._task, [], self._module_names).has_equal_content(cache.pop(key), value)
+        return False
+
+    def _has_changed_result(self, call: functools.partial[object]) -> bool:
+        """Return whether a new cache entry differs from the result that its function repeatably computes."""
+        function = inspect.unwrap(call.func, stop=lambda wrapped: wrapped is not call.func)
+        compute_result = functools.partial(function, *call.args, **call.keywords)
+        is_equal = ValueSnapshot(self._task, [], self._module_names).has_equal_content
+        with contextlib.ExitStack() as stack, contextlib.suppress(Exception):
+            stack.callback(save_generators())
+            result = compute_result()
+            return not is_equal(result, call()) and is_equal(result, compute_result())
         return False
 
     def check_violation(self) -> None:

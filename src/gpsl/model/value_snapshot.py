@@ -21,6 +21,7 @@ import numpy as np
 import torch
 
 from gpsl.model.access_paths import Access, has_assignment, list_access_paths, list_imported_modules
+from gpsl.model.cached_calls import list_cached_calls
 from gpsl.model.object_kinds import is_helper_class
 from gpsl.model.tensors import encode_tensor
 from gpsl.protocol.checksum import compute_checksum, split_bytes
@@ -64,6 +65,8 @@ class ValueSnapshot:
         self.values: dict[object, RecordedValue] = {}
         self.getters: dict[object, Callable[[], object]] = {}
         """The cached properties, and the functions without arguments that may fill a cache."""
+        self.cached_calls: dict[object, functools.partial[object]] = {}
+        """Each returns an entry of a `functools.lru_cache` function. `values` has the same key."""
         self._dictionaries: dict[object, list[dict[Any, object]]] = {}
         """By a path's key, those on that path."""
         self._readers: dict[int, set[_Getter | None]] = {}
@@ -188,9 +191,11 @@ class ValueSnapshot:
         is_cached = is_wrapper and isinstance(function, functools._lru_cache_wrapper)
         if is_cached and len(inspect.signature(function).parameters) == len(arguments):
             self.getters[key] = functools.partial(function, *arguments)
-            if function.cache_info().currsize:
-                content = self._record_content(function(*arguments))
-                self.values[key] = RecordedValue(f"{function.__name__}()", content)
+        for cache_key, call in list_cached_calls(function).items() if is_cached else ():
+            self.cached_calls[key, cache_key] = call
+            self.values[key, cache_key] = RecordedValue(
+                f"{function.__name__}()", self._record_content(call())
+            )
         module_name = function.__globals__.get("__name__", "") if inspect.isfunction(function) else ""
         if module_name not in self._module_names:
             return is_wrapper

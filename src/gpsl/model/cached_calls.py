@@ -1,0 +1,27 @@
+"""Lists the calls whose results a `functools.lru_cache` function holds.
+
+Only CPython's garbage collector exposes the cache, with the keys of `functools._make_key`.
+"""
+
+import functools
+import gc
+from typing import Any
+
+
+def list_cached_calls(function: Any) -> dict[object, functools.partial[object]]:
+    """Return, by cache key, the call of `function` that returns that entry."""
+    referents = gc.get_referents(function)
+    # A bounded cache's results precede its dictionary, and the wrapper's attributes follow it.
+    cache = [item for item in referents if type(item) is dict and item is not vars(function)][-1]
+    keyword_marker = [item for item in referents if type(item) is object][-1]
+    is_typed, calls = function.cache_parameters()["typed"], {}
+    for key in cache:
+        items = list(key) if type(key) is tuple else [key]
+        marker_indices = (index for index, item in enumerate(items) if item is keyword_marker)
+        positional_count = next(marker_indices, len(items) // (1 + is_typed))
+        pairs = items[positional_count + 1 :]
+        if is_typed:  # The type of each argument follows the keyword pairs.
+            pairs = pairs[: max(0, len(pairs) - positional_count) // 3 * 2]
+        keywords = dict(zip(pairs[::2], pairs[1::2], strict=True))
+        calls[key] = functools.partial(function, *items[:positional_count], **keywords)
+    return calls
