@@ -41,12 +41,6 @@ class CountingDataset(list):
         self.task.mean += 1
         return torch.full((2,), float(index)), index
 
-MEAN, DATA = {value}, {value}
-
-@functools.cache
-def get_statistics():
-    return Statistics({value}, {value})
-
 @functools.cache
 def get_table(name):
     return []
@@ -58,6 +52,12 @@ def get_mapping(name, size=0):
 @functools.cache
 def get_noise(size):
     return torch.randn(size)
+
+MEAN, DATA = {value}, {value}
+
+@functools.cache
+def get_statistics():
+    return Statistics({value}, {value})
 
 def get_index(name):
     return MEAN.setdefault(name, len(MEAN))
