@@ -1,6 +1,12 @@
 """State that first changes after the leader's check, each beside a control that is refused."""
 
 import hashlib
+import io
+import logging
+import re
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from operator import attrgetter
 
 import pytest
@@ -91,6 +97,95 @@ class LibraryAccessTask(UnpicklableTask):
         return scale_loss(loss, attrgetter("hasher")(self))
 
 
+class AliasTask(UnpicklableTask):
+    def change_loss(self, loss):
+        task = self
+        return scale_loss(loss, attrgetter("hasher")(task))
+
+
+class ConstructorTask(UnpicklableTask):
+    def __init__(self):
+        super().__init__()
+        self.get_state = partial(attrgetter("hasher"), self)
+
+    def change_loss(self, loss):
+        return scale_loss(loss, self.get_state())
+
+
+class PartialTask(UnpicklableTask):
+    def __init__(self):
+        super().__init__()
+        self.change_loss = partial(scale_loss, state=self.hasher)
+
+
+class DataHelper:
+    def __init__(self):
+        self.hasher, self.loss_weight = hashes.Hash(hashes.SHA256()), 2
+
+
+class PassedHelperTask(CountingTask):
+    def __init__(self):
+        super().__init__()
+        self.helpers = [DataHelper()]
+
+    def change_loss(self, loss):
+        return scale_loss(loss, *map(attrgetter("hasher"), self.helpers))
+
+
+class ListTask(CountingTask):
+    def __init__(self):
+        super().__init__()
+        self.hashers = [hashes.Hash(hashes.SHA256())]
+
+    def change_loss(self, loss):
+        return scale_loss(loss, self.hashers[0])
+
+
+class ModelAttributeTask(CountingTask):
+    def build_server_model(self):
+        self.model = super().build_server_model()
+        self.model.hasher = hashes.Hash(hashes.SHA256())
+        return self.model
+
+    def change_loss(self, loss):
+        return scale_loss(loss, attrgetter("hasher")(self.model))
+
+
+class ResourceTask(UnpicklableTask):
+    """Only `load_dataset` passes the Task on."""
+
+    def __init__(self):
+        UnpicklableTask.__init__(self)
+        self.helper, self.lock, self.pattern = DataHelper(), threading.Lock(), re.compile("a")
+        self.logger, self.pool = logging.getLogger(type(self).__name__), ThreadPoolExecutor(1)
+        self.file, self.transforms = io.StringIO(), [self.hasher.update]
+
+    def load_dataset(self, client):
+        attrgetter("hasher")(self).update(b"dataset")
+        return super().load_dataset(client)
+
+    def build_optimizer(self, parameters):
+        optimizer = super().build_optimizer(parameters)
+        optimizer.register_step_post_hook(lambda *_: self.logger.debug("step"))
+        return optimizer
+
+    def change_loss(self, loss):
+        with self.lock:
+            print(self.pattern.findall("a"), file=self.file)
+        return loss * self.helper.loss_weight
+
+
+class DeclaredTask(UnpicklableTask):
+    def change_loss(self, loss):
+        return loss * attrgetter("hasher")(self).copy().finalize()[0] / 256
+
+    def state_dict(self):
+        return {"hasher": None}
+
+    def load_state_dict(self, state):
+        pass
+
+
 @pytest.mark.parametrize(
     "task_class",
     [
@@ -99,10 +194,10 @@ class LibraryAccessTask(UnpicklableTask):
         VarsTask,
         GetterTask,
         LoopTask,
-        pytest.param(
-            LibraryAccessTask,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a library reads it"),
-        ),
+        LibraryAccessTask,
+        AliasTask,
+        ConstructorTask,
+        PartialTask,
     ],
 )
 def test_unpicklable_object_that_is_read_indirectly_is_refused(task_class):
@@ -110,8 +205,18 @@ def test_unpicklable_object_that_is_read_indirectly_is_refused(task_class):
         assert_same_weights(task_class)
 
 
-def test_unpicklable_object_that_no_step_reads_is_accepted():
-    assert_same_weights(UnpicklableTask)
+@pytest.mark.parametrize(
+    ("task_class", "name"),
+    [(ListTask, "hashers.0"), (PassedHelperTask, "helpers.0.hasher"), (ModelAttributeTask, "hasher")],
+)
+def test_unpicklable_object_in_a_list_or_a_model_is_refused(task_class, name):
+    with pytest.raises((TrainerFailedError, TaskError), match=f"'{name}'.*not accessible"):
+        assert_same_weights(task_class)
+
+
+@pytest.mark.parametrize("task_class", [UnpicklableTask, ResourceTask, DeclaredTask])
+def test_unpicklable_object_that_is_declared_or_that_no_step_reads_is_accepted(task_class):
+    assert_same_weights(task_class)
 
 
 class FlagModel(nn.Module):

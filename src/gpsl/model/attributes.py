@@ -144,7 +144,7 @@ class AttributeStore:
     def save_attributes(self) -> dict[str, Any]:
         """Return this store's entries of a tree."""
         saved, objects, late_namespaces = {}, {}, {}
-        for key, namespace in self.list_namespaces().items():
+        for key, namespace in (namespaces := self.list_namespaces()).items():
             values = {}
             for name, value in namespace.list_items():
                 if name in self._descriptor_names and isinstance(value, int) and value >= 0:
@@ -171,7 +171,7 @@ class AttributeStore:
         self._guard.check_changes(
             {p: v for p, v in objects.items() if not _format_prefix(p).startswith(prefixes)}
         )
-        self._guard.check_hidden_states(objects, local_paths)
+        self._guard.check_hidden_states(namespaces, objects, local_paths)
         self.has_saved_arrays = any(list_arrays(values) for values, _, _ in saved.values())
         name = self.name
         return {name: saved, f"{name}_objects": self._guard.assigned_objects, f"{name}_local": local_paths}
@@ -219,11 +219,11 @@ class AttributeStore:
 
     def begin_attempt(self, tree: dict[str, Any]) -> None:
         """Call this when a restore from `tree` is complete."""
-        self._restored_keys = set(self.list_namespaces())
+        self._restored_keys = set(namespaces := self.list_namespaces())
         # Format 2 classified the objects differently.
         assigned_objects = tree[f"{self.name}_objects"] if f"{self.name}_local" in tree else None
         self._guard.begin_attempt(objects := self._list_objects(), assigned_objects)
-        self._guard.check_hidden_states(objects, self._select_local_objects(objects))
+        self._guard.check_hidden_states(namespaces, objects, self._select_local_objects(objects))
 
     @contextlib.contextmanager
     def preserve_attributes(self) -> Iterator[None]:

@@ -19,8 +19,9 @@ from gpsl.model.hidden_state import (
     is_extension_object,
 )
 from gpsl.model.model_part import join_path
-from gpsl.model.namespaces import AttributePath, is_searched_object
+from gpsl.model.namespaces import AttributePath, Namespaces, index_unnamed_objects, is_searched_object
 from gpsl.model.object_kinds import is_additional_object, read_opaque_state
+from gpsl.model.reachability import is_reachable_in_steps
 from gpsl.model.state_codec import encode_tree
 from gpsl.model.task import Task, list_declared_names
 
@@ -45,6 +46,8 @@ class ChangeGuard:
         self._task, self._queries = task, queries
         self._hidden_states: dict[AttributePath, tuple[object, int, int]] = {}
         """Each object with the checksum and the size of its state."""
+        self._unreachable_objects: dict[int, object] = {}
+        """By id. No step can obtain them, so no step can make them reachable."""
         self._constant_bytes = self._save_count = 0
         self._restored_objects: dict[AttributePath, _Observation] | None = None
         self._late_namespaces: dict[str, _Observation] = {}
@@ -87,9 +90,14 @@ class ChangeGuard:
         self._check_opaque_objects(objects)
         self._check_assigned_objects(objects)
 
-    def check_hidden_states(self, objects: Objects, local_paths: Container[AttributePath]) -> None:
+    def check_hidden_states(
+        self, namespaces: Namespaces, objects: Objects, local_paths: Container[AttributePath]
+    ) -> None:
         """A step has created the objects at `local_paths`, so none of their attributes is saved."""
-        for path, value in objects.items():
+        unnamed_objects = {
+            p: v for p, v in index_unnamed_objects(namespaces).items() if is_extension_object(v)
+        }
+        for path, value in (objects | unnamed_objects).items():
             key = join_path(*path)
             *owner_names, name = key.removesuffix(".cell_contents").split(".")
             members = self._queries.get(name, set())
@@ -106,7 +114,9 @@ class ChangeGuard:
                 continue
             kind = f"is a {type(value).__name__}{' from which the steps read' if is_named else ''}"
             if (content := encode_hidden_state(value, members, self._task)) is None:
-                if is_named or "__dict__" in self._queries.get("self", ()):  # A computed name may be any.
+                if not self._is_declared(path) and (
+                    name in self._queries or self._is_reachable(value, namespaces)
+                ):
                     self._refuse_change(path, f"{kind}, and its state is not accessible")
                 continue
             if previous is value and checksum != zlib.crc32(content):
@@ -119,6 +129,17 @@ class ChangeGuard:
         if previous and previous.value is owner and previous.state != checksum:
             self._refuse_change(("", key), "was created in a step and has changed", "create it in __init__")
         self._late_namespaces[key] = _Observation(owner, checksum)
+
+    def _is_reachable(self, value: object, namespaces: Namespaces) -> bool:
+        """Only the Task holds objects for other code than the steps, such as its dataset methods."""
+        if "" not in namespaces or namespaces[""].instance is not self._task:
+            return True
+        if id(value) not in self._unreachable_objects:
+            roots = [space.owner for key, space in namespaces.items() if key == ".optimizer"]
+            if is_reachable_in_steps(value, self._task, roots, self._queries):
+                return True
+            self._unreachable_objects[id(value)] = value
+        return False
 
     def _check_constants(self) -> None:
         for path, (value, checksum) in self._constants.items():
@@ -159,9 +180,12 @@ class ChangeGuard:
                     "create such objects in __init__ and choose between them by a number or a string",
                 )
 
+    def _is_declared(self, path: AttributePath) -> bool:
+        return not list_declared_names(self._task).isdisjoint(join_path(*path).split("."))
+
     def _refuse_change(self, path: AttributePath, change: str, advice: str = "") -> None:
         name = join_path(*path).removesuffix(".cell_contents")
-        if list_declared_names(self._task).isdisjoint(name.split(".")):
+        if not self._is_declared(path):
             raise TaskError(
                 f"the attribute {name!r} {change}, which a failover could not restore; "
                 f"{advice and advice + ', or '}save it in Task.state_dict and load_state_dict"

@@ -26,6 +26,7 @@ import torch
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
+from gpsl.model.access_paths import list_access_paths
 from gpsl.model.object_kinds import (
     WRAPPER_TYPES,
     is_additional_object,
@@ -40,6 +41,8 @@ Queries = dict[str, set[str]]
 _WHOLE_OBJECT, ARGUMENT = "<object>", "<argument>"
 DESCRIPTOR = "<descriptor>"
 """Marks a name to which the code assigns a file descriptor."""
+USED_NAMES, PASSED_NAMES = "<used>", "<passed>"
+"""The keys in `Queries` of all attribute names in the code, and of those that end an `AccessPath`."""
 _DESCRIPTOR_FUNCTIONS = ("open", "dup", "memfd_create", "eventfd")
 _QUERY_FUNCTIONS = frozenset({"next", "len", "int", "float", "sum", "min", "max", "list", "tuple", "sorted"})
 _OUTPUT_MEMBERS = frozenset({ARGUMENT, DESCRIPTOR, "closed", "write", "writerow", "isEnabledFor"})
@@ -51,10 +54,11 @@ _IGNORED_TYPES = (
 _SEARCHED_TYPES = (dict, list, tuple, types.CellType, *WRAPPER_TYPES)
 
 
-def find_queries(codes: Set[types.CodeType]) -> Queries:
-    queries: Queries = defaultdict(set)
+def find_queries(codes: Set[types.CodeType], used_names: set[str]) -> Queries:
+    queries: Queries = defaultdict(set, {USED_NAMES: used_names})
     for code in codes:
-        for function in _parse_functions(code.co_filename).get(code.co_firstlineno, ()):
+        queries[PASSED_NAMES] |= {str(x.key) for path in list_access_paths(code) for x in path.accesses[-1:]}
+        for function in parse_functions(code.co_filename).get(code.co_firstlineno, ()):
             for name, member in _iterate_queries(function):
                 queries[name].add(member)
     for file_name in {code.co_filename for code in codes}:  # That includes the constructors.
@@ -162,7 +166,7 @@ def is_extension_object(value: object) -> bool:
 def _find_descriptor_names(file_name: str) -> set[str]:
     """Return the attributes and globals that get the result of `fileno()` or `os.open`."""
     names: set[str] = set()
-    for function in itertools.chain.from_iterable(_parse_functions(file_name).values()):
+    for function in itertools.chain.from_iterable(parse_functions(file_name).values()):
         nodes, variables = list(ast.walk(function)), set[str]()
         for node in sorted((x for x in nodes if isinstance(x, ast.Assign)), key=lambda x: x.lineno):
             if _is_descriptor(node.value, variables):
@@ -180,7 +184,7 @@ def _is_descriptor(expression: ast.expr, variables: Set[str]) -> bool:
 
 
 @functools.lru_cache(64)
-def _parse_functions(file_name: str) -> dict[int, list[ast.AST]]:
+def parse_functions(file_name: str) -> dict[int, list[ast.AST]]:
     """Return the functions by their first line."""
     functions = defaultdict[int, list[ast.AST]](list)
     with contextlib.suppress(SyntaxError):  # The file may have been edited since its import.
@@ -193,7 +197,6 @@ def _parse_functions(file_name: str) -> dict[int, list[ast.AST]]:
 def _iterate_queries(function: ast.AST) -> Iterator[tuple[str, str]]:
     aliases: dict[str, str] = {}
     discarded: set[ast.AST] = set()
-    parameters = {node.arg for node in ast.walk(function) if isinstance(node, ast.arg)}
     uses: list[tuple[ast.expr, str]] = []
     for node in ast.walk(function):  # A node precedes its children.
         match node:
@@ -209,8 +212,6 @@ def _iterate_queries(function: ast.AST) -> Iterator[tuple[str, str]]:
                 uses.append((value, _WHOLE_OBJECT))
             case ast.Call(ast.Name("getattr"), [value, ast.Constant(str(member)), *items]):
                 uses += [(item, ARGUMENT) for item in (value, ast.Attribute(value, member), *items)]
-            case ast.Call(ast.Name("getattr" | "vars"), [ast.Name(name), *_]) if name in parameters:
-                uses += [(ast.Name(name), ARGUMENT), (ast.Name("self"), "__dict__")]
             case ast.Return(ast.Attribute() as value):
                 uses.append((value, ARGUMENT))
             case ast.Tuple(items, ast.Load()) | ast.List(items, ast.Load()) | ast.Dict(_, items):

@@ -157,6 +157,17 @@ def list_model_namespaces(model: torch.nn.Module, task: object) -> Namespaces:
     return list_namespaces(roots, task, [model, *(part.cut.model for part in parts.values())])
 
 
+def index_unnamed_objects(namespaces: Namespaces) -> dict[AttributePath, object]:
+    """Return the members of sequences, bound methods and partial functions that are no plain data."""
+    return {
+        (key, str(index)): member
+        for key, namespace in namespaces.items()
+        if isinstance(namespace.values, IndexedItems)
+        for index, member in enumerate(_list_members(namespace.owner))
+        if not is_plain_data(member)
+    }
+
+
 def _get_attributes(owner: Any) -> MutableMapping[str, Any]:
     if isinstance(owner, ObjectAttributes) or (isinstance(owner, dict) and has_names(owner)):
         return owner

@@ -48,7 +48,7 @@ def find_shared_variables(task: object, model: torch.nn.Module) -> tuple[dict[st
         names = {name for name in search.used.list_names(owner) if _can_hold_state(vars(owner).get(name))}
         names = {name for name in names | search.assigned.list_names(owner) if not name.startswith("__")}
         variables[_get_qualified_name(owner)] = ObjectAttributes(owner, names)
-    return variables, find_queries(search.codes)
+    return variables, find_queries(search.codes, search.used.attribute_names)
 
 
 class _ScopedNames:
