@@ -20,6 +20,10 @@ _TOLERANCE = 1 / 16
 _FLOAT32_TOLERANCE = 1e-5
 _MAX_CHANGED_FRACTION = 1 / 4
 """The rounding for another batch size may change some values entirely, such as the result of an argmax."""
+_MAX_COLUMN_CHANGED_FRACTION = 3 / 4
+"""One of many columns may be rounded differently in several samples, but not in nearly all."""
+_MIN_SIZE_RATIO = 1.5
+"""Between two batch sizes that are closer, a dependence on the size may be within `_TOLERANCE`."""
 _ZERO = torch.zeros((), device="cpu")
 
 
@@ -58,6 +62,9 @@ class _Evidence:
     changed_count: int = 0
     """Of the `compared_count` values that were computed again beside other samples."""
     compared_count: int = 0
+    column_changed_counts: torch.Tensor = _ZERO
+    """For each column, of the `resized_count` samples that were computed again at another batch size."""
+    resized_count: int = 0
 
     def merge_evidence(self, other: "_Evidence") -> None:
         self.row_shapes |= other.row_shapes
@@ -66,12 +73,18 @@ class _Evidence:
         self.is_random |= other.is_random
         if len(self.row_shapes) == 1:
             self.record_errors(other.max_errors, other.max_distances)
+            self.record_resized_rows(other.column_changed_counts, other.resized_count)
         self.changed_count += other.changed_count
         self.compared_count += other.compared_count
 
     def record_errors(self, errors: torch.Tensor, distances: torch.Tensor) -> None:
         self.max_errors = self.max_errors.maximum(errors)
         self.max_distances = self.max_distances.maximum(distances)
+
+    def record_resized_rows(self, changed_counts: torch.Tensor, row_count: int) -> None:
+        if changed_counts.any():
+            self.column_changed_counts = self.column_changed_counts.int() + changed_counts.int()
+        self.resized_count += row_count
 
     def classify_shape(self) -> OutputKind | None:
         if len(self.row_shapes) == 1 and None not in self.row_shapes:
@@ -81,7 +94,10 @@ class _Evidence:
         return OutputKind.SCALAR if self.is_scalar else None
 
     def follows_samples(self) -> bool:
-        is_independent = self.is_random or self.changed_count <= _MAX_CHANGED_FRACTION * self.compared_count
+        is_independent = self.is_random or (
+            self.changed_count <= _MAX_CHANGED_FRACTION * self.compared_count
+            and int(self.column_changed_counts.max()) <= _MAX_COLUMN_CHANGED_FRACTION * self.resized_count
+        )
         return is_independent and bool((self.max_errors <= _TOLERANCE * self.max_distances).all())
 
 
@@ -149,16 +165,19 @@ class OutputCheck:
         self, outputs: Outputs, replaced: Outputs, is_replaced: torch.Tensor, random_indices: set[int]
     ) -> None:
         """The replaced rows have other samples but equal noise, so they give the distance between samples."""
-        for index in random_indices.intersection(self._list_row_indices()):
+        for index in self._list_row_indices():
             expected, actual, evidence = outputs.leaves[index], replaced.leaves[index], self._evidence[index]
-            evidence.is_random = True
+            evidence.is_random |= index in random_indices
             evidence.record_errors(
                 _measure_distances(actual[~is_replaced], expected[~is_replaced]),
                 _measure_distances(actual[is_replaced], expected[is_replaced], non_finite_distance=0),
             )
 
     def compare_first_rows(self, batches: list[Outputs], joint: Outputs) -> None:
-        """`joint` is the result of one pass on the first sample of each of `batches`."""
+        """`joint` is the result of one pass on the first sample of each of `batches`.
+
+        The first of `batches`, and the last of more than two, recur in other passes.
+        """
         for index in self._list_row_indices():
             expected, evidence = torch.stack([x.leaves[index][0] for x in batches]), self._evidence[index]
             is_changed = joint.leaves[index] != expected
@@ -167,11 +186,25 @@ class OutputCheck:
                 is_changed = (joint.leaves[index] - expected).abs() > tolerance
             evidence.changed_count += int(is_changed.sum())
             evidence.compared_count += is_changed.numel()
+            for row in range(1, max(2, len(batches) - 1)):
+                sizes = len(batches), len(batches[row].leaves[index])
+                if max(sizes) >= _MIN_SIZE_RATIO * min(sizes):
+                    evidence.record_resized_rows(_find_changes(expected[row], joint.leaves[index][row]), 1)
 
     def _list_row_indices(self) -> list[int]:
         if not self.has_combinable_shapes:
             return []
         return [index for index, x in self._evidence.items() if x.classify_shape() is OutputKind.ROWS]
+
+
+def _find_changes(expected: torch.Tensor, actual: torch.Tensor) -> torch.Tensor:
+    """Return, for each column of one row, whether it differs on the scale of its own value."""
+    if not (expected.numel() and (expected.is_floating_point() or expected.is_complex())):
+        return (actual != expected).flatten()
+    tolerance = _FLOAT32_TOLERANCE * min(1.0, float(expected.abs().nan_to_num().max()))
+    return ~torch.isclose(
+        actual.to(expected.dtype), expected, _TOLERANCE, tolerance, equal_nan=True
+    ).flatten()
 
 
 def _measure_distances(

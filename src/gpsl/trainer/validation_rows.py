@@ -115,8 +115,13 @@ class ValidationRows:
         check.record_pass(outputs, len(rows))
         return outputs
 
-    def _check_permutation(self, check: OutputCheck, rows: torch.Tensor, outputs: Outputs, key: str) -> None:
-        """`outputs` is for `rows` and the seed `key`. The permutation is one cycle, so every row moves."""
+    def _check_permutation(
+        self, check: OutputCheck, rows: torch.Tensor, outputs: Outputs, key: str, replaces_rows: bool = False
+    ) -> None:
+        """`outputs` is for `rows` and the seed `key`. The permutation is one cycle, so every row moves.
+
+        No permutation changes a statistic of the batch. `replaces_rows` adds two passes that do.
+        """
         if not check.has_combinable_shapes:
             return
         cycle = torch.randperm(len(rows), generator=torch.Generator().manual_seed(0), device="cpu")
@@ -128,7 +133,9 @@ class ValidationRows:
         check.compare_permuted_rows(outputs, permuted, order, random_indices)
         # Noise belongs to a row's index. So the even rows must stay equal if they replace the odd ones.
         even_indices = torch.arange(len(rows), device="cpu") // 2 * 2
-        for inputs, expected in ((rows, outputs), (rows[order], permuted)) if random_indices else ():
+        for inputs, expected in (
+            ((rows, outputs), (rows[order], permuted)) if random_indices or replaces_rows else ()
+        ):
             actual = self._run_check_pass(check, inputs[even_indices], key)
             is_replaced = (inputs[even_indices] != inputs).reshape(len(rows), -1).any(1)
             check.compare_kept_rows(expected, actual, is_replaced, random_indices)
@@ -144,7 +151,7 @@ class ValidationRows:
             check.has_auxiliary_loss = self._compute_batch_loss(batch.outputs, labels) != batch.loss
         check.compare_first_rows([batch.outputs for batch in batches], outputs)
         if len(rows) > 2 or batches[0] is not batches[1]:
-            self._check_permutation(check, rows, outputs, "first rows")
+            self._check_permutation(check, rows, outputs, "first rows", replaces_rows=True)
 
     def _compute_batch_loss(self, outputs: Outputs, labels: torch.Tensor) -> float:
         try:
