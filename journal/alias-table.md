@@ -31,4 +31,14 @@ The best runs put the table at about 0.3 ms for the perceptron and 25 ms for Den
 **Extension objects** were watched only if the code named them, which a computed name escaped. Now every one's pickle is compared. The prototype
 also refused those without a pickle. A Task may hold such an object only for its dataset, so that refusal still needs the code to name it.
 `getattr`, `vars`, a getter and a list literal all escaped that, and a failover changed the weights by 2%. They now count, and a computed name counts for every attribute.
-An object that only a library's code reaches remains a known issue. A proxy that records each use would close it, but an extension's functions would reject the proxy as an argument.
+
+That list of syntax still missed `attrgetter("hasher")(self)`, and six more test Tasks: an alias of `self`, two partial functions, a passed helper,
+a list's item and a model's attribute. So the default is now the opposite: an object without a pickle is refused unless no step can reach it.
+
+| Option | Result |
+| --- | --- |
+| Refuse all | Not built. It refuses an OpenCV filter that only the dataset uses. |
+| A proxy that raises at each use | Not built. It would have to replace every reference, including those in a partial function. |
+| Follow only named attributes through the user's objects, and all references of anything else or anything passed on | Chosen. All seven are refused. A Task with a lock, a logger, a file, a pattern, a thread pool and a dataset's helper is accepted, which the earlier rule refused. |
+
+It is conservative: an unpicklable object in either model, or one that the steps only write to, needs `state_dict`. A library's globals are still not searched.

@@ -46,6 +46,20 @@ A wrong order changes at least two rows of a column, so the second largest error
 Comparing sorted columns was rejected by reasoning: the rounded copies of one sample exchange their values exactly.
 The X-ray example's three models were concatenated in all 36 evaluations: float32, and bfloat16 with qint4; classifier weights times 1,000, 1 and 0.01; replies of 1 to 11 rows. No GPU was tried.
 
+### One batch-dependent column
+
+A permutation changes no statistic of the batch, and the passes of another size tolerated a quarter of a tensor. So one centered, ranked or softmax column
+beside others kept its per-batch values: all 7 test functions gave wrong metrics, such as -0.74 for 0.60. A test of rounding even required that for a column that added the batch size.
+
+| Option | Result |
+| --- | --- |
+| A quarter of each column | Rejected by reasoning: among the thousands of columns of a segmentation's argmax, one flips in a quarter of a few samples. |
+| In the passes on first rows, replace the odd rows: the even ones keep their index and batch size, and so their rounding | Chosen, with the columns' own scales. It adds two passes to each of those. |
+| For a dependence on the size alone: a column that changes by 1/16 of its value in over three quarters of the samples | Chosen too. Rounding is likely to do that only with few batches, where the single pass is cheap. |
+
+All 7 are now right, with 6 seeds each. A perceptron, a convolutional network, a transformer, a packed LSTM and a mixture of experts returned their untrained outputs with their ReLU,
+argmax and softmax. All 30 evaluations were concatenated: float32 and bfloat16, in 2, 12 and 32 replies. No GPU was tried. There the last two models, whose inner shapes depend on the other rows, are the likeliest false alarms.
+
 ## The memory of the single pass
 
 `max_in_flight_bytes` bounds the activations, but not the model's tensors: 288 kB of activations needed tensors of 9 GiB.
