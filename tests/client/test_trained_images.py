@@ -6,7 +6,9 @@ import torch
 from PIL import Image
 from torch.utils.data import ConcatDataset, Subset
 
-from gpsl.client import split_store
+from gpsl.client import sample_keys, split_store
+from gpsl.client.former_splits import FORMER_SPLITS_DIRECTORY_NAME, FormerSplit
+from gpsl.client.state_file import StateFile
 from gpsl.client.trained_images import TRAINED_IMAGES_DIRECTORY_NAME
 from gpsl.data import ImageDataset
 from gpsl.ledger.commands import Withdrawal
@@ -51,16 +53,15 @@ def test_copies_are_skipped_in_later_runs_and_on_a_replaced_host(tmp_path, image
     assert clinic.run_epoch(Subset(images, range(10)), validation) == list(range(20, 40))
 
 
-def test_known_copy_stays_skipped_if_a_replaced_host_cannot_decode_all_images(tmp_path, monkeypatch):
-    monkeypatch.setattr(split_store, "iterate_chunks", lambda *_: ())
+def test_known_copy_stays_skipped_if_a_replaced_host_cannot_decode_its_original(tmp_path):
     clinic = Clinic(tmp_path)
     clinic.run_epoch(NumberedImages(tmp_path / "a", range(10)), NumberedImages(tmp_path / "b", range(9, 40)))
     clinic.run_epoch()
+    (tmp_path / "a/0009.png").unlink()
     clinic.replace_host()
     assert len(clinic.run_evaluation()) >= 25
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the trained images' digests are lost")
 def test_unknown_copy_is_skipped_if_a_replaced_host_cannot_decode_all_images(tmp_path, monkeypatch):
     monkeypatch.setattr(split_store, "get_pass_timeout_s", lambda _: 0)
     clinic = Clinic(tmp_path)
@@ -68,6 +69,47 @@ def test_unknown_copy_is_skipped_if_a_replaced_host_cannot_decode_all_images(tmp
     clinic.commit_step()
     clinic.replace_host()
     assert clinic.run_evaluation() == [100]
+
+
+@pytest.mark.parametrize("is_held_out", [False, True])
+@pytest.mark.parametrize(("is_upgraded", "has_second_run"), [(False, False), (False, True), (True, False)])
+def test_images_are_skipped_until_training_has_restored_the_lost_digests(
+    tmp_path, monkeypatch, is_held_out, is_upgraded, has_second_run
+):
+    monkeypatch.setattr(split_store, "get_pass_timeout_s", lambda _: 0)
+    monkeypatch.setattr(sample_keys, "CHUNK_ROWS", 1)  # Each pass decodes 3 images.
+    training = NumberedImages(tmp_path / "a", range(60))
+    validation = NumberedImages(tmp_path / "b", range(58, 62), "copy-{}.png")
+    validation.is_held_out = is_held_out
+    clinic = Clinic(tmp_path)
+    clinic.open_epoch(training, validation)
+    clinic.commit_step()
+    clinic.replace_host()
+    if is_upgraded:
+        clinic.summary = b""
+        split = FormerSplit(2, frozenset(training.sample_ids), frozenset(validation.sample_ids), [])
+        path = clinic.state_directory / FORMER_SPLITS_DIRECTORY_NAME / bytes(16).hex()
+        StateFile(path, FormerSplit, False).write_value(split)
+    assert clinic.run_evaluation() == [] and clinic.skipped_count == 4
+    if has_second_run:
+        clinic.start_run(has_initial_weights=True)
+    clinic.open_epoch()
+    clinic.restart_client()
+    assert clinic.run_evaluation() == [] and "digests are missing" in clinic.reply.skip_reason
+    clinic.commit_step()
+    clinic.restart_client()
+    assert clinic.run_evaluation(step=1) == clinic.run_evaluation() == [60, 61]
+
+
+def test_images_are_skipped_while_a_replaced_host_cannot_read_the_training_images(tmp_path):
+    clinic = Clinic(tmp_path)
+    clinic.open_epoch(NumberedImages(tmp_path / "a", range(10)), NumberedImages(tmp_path / "b", range(9, 12)))
+    clinic.commit_step()
+    clinic.replace_host()
+    (tmp_path / "a").rename(tmp_path / "unmounted")
+    assert clinic.run_evaluation() == [] and clinic.skipped_count == 3
+    (tmp_path / "unmounted").rename(tmp_path / "a")
+    assert clinic.run_evaluation() == [10, 11]
 
 
 def test_directories_may_reuse_file_names_and_be_mounted_elsewhere(tmp_path):

@@ -138,6 +138,8 @@ def load_chunk(epochs: OpenEpochs, chunk: Chunk, images: dict[int, ImageSize]) -
     except Exception as error:
         raise_if_host_error(error)
         raise UnreadableChunkError from error
+    if digests and not batch:
+        epochs.splits.record_loaded_rows(loader.dataset, chunk.dataset_rows, digests)
     if loader.layout is None:
         epochs.discard_epoch(data.epoch)
         raise DataError("the dataset became readable after it was loaded; it will be loaded again")

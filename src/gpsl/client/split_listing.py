@@ -98,8 +98,8 @@ def _list_samples(
     validation: Dataset[Any] | None,
     previous_kind: KeyKind | None,
 ) -> SplitListing:
-    training_reader = _open_reader(source, training)
-    reader = None if validation is None else _open_reader(source, validation)
+    training_reader = open_reader(source, training)
+    reader = None if validation is None else open_reader(source, validation)
     reader = reader if reader and reader.row_count else None
     row_count, kind = (reader.row_count, None) if reader else (0, previous_kind)
     unknown = SampleIds.from_keys(hash_texts([os.urandom(16)]))
@@ -182,7 +182,7 @@ def _list_input_keys(reader: RowReader, allows_random: bool) -> Array:
     return np.concatenate(parts)
 
 
-def _open_reader(source: DatasetSource, dataset: Dataset[Any]) -> RowReader:
+def open_reader(source: DatasetSource, dataset: Dataset[Any]) -> RowReader:
     reader = RowReader(dataset, source.engine)
     reader.on_load = source.on_load
     return reader

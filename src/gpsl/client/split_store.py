@@ -20,21 +20,24 @@ from torch.utils.data import Dataset
 from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.former_splits import FORMER_SPLITS_DIRECTORY_NAME, FormerSplit, read_former_split
 from gpsl.client.records import read_withdrawals
-from gpsl.client.sample_keys import INPUT_FORMAT, SlowDatasetError, iterate_chunks
+from gpsl.client.row_reader import RowReader
+from gpsl.client.sample_keys import INPUT_FORMAT, SlowDatasetError, iterate_chunks, list_sample_ids
 from gpsl.client.sample_search import compute_input_digests
 from gpsl.client.split_history import SplitHistory
-from gpsl.client.split_listing import SplitListing, get_pass_timeout_s, list_split
+from gpsl.client.split_listing import ID_KINDS, SplitListing, get_pass_timeout_s, list_split, open_reader
 from gpsl.client.split_summary import SplitSummary
 from gpsl.client.state_file import StateFile
 from gpsl.client.trained_images import TrainedImages
-from gpsl.data.pixel_digests import PixelCollector
+from gpsl.data.pixel_digests import ImageSize, PixelCollector
 from gpsl.model.loading import convert_task_errors
 from gpsl.protocol.client_messages import SplitContext
 from gpsl.protocol.validation_skips import describe_skips
+from gpsl.sampling.draws import Array
 
 logger = logging.getLogger(__name__)
 
 SPLIT_HISTORIES_DIRECTORY_NAME = "split-histories"
+_PIXEL_PROBE_ROWS = 4
 
 
 class _Version(msgspec.Struct, frozen=True):
@@ -70,7 +73,8 @@ class SplitStore:
             lambda: read_withdrawals(run_directory) if run_directory.exists() else (),
             is_synced,
         )
-        self._has_restored_images = False
+        self._cached_keys: tuple[Dataset[Any], int, Array] | None = None
+        """A training dataset, the `call_count` of `source` at which it was listed, and its rows' keys."""
 
     def load_training_dataset(self, epoch: int) -> Dataset[Any]:
         if not self._source.is_split_random:
@@ -124,13 +128,31 @@ class SplitStore:
 
     def build_current_history(self, validation: Dataset[Any], context: SplitContext) -> SplitHistory:
         """Extend the history by the data as it is now, without storing that: no step trains on it."""
-        epoch = self._source.engine.last_loaded_epoch
-        training = self.load_training_dataset(self._read_file().epoch if epoch is None else epoch)
-        stored = self._find_version(context)
+        training, stored = self._load_last_training_dataset(), self._find_version(context)
         listing = list_split(self._source, training, validation, stored.history.kind if stored else None)
         version = stored or self._begin_version(context, listing)
         step = context.step if stored else -1  # Without a history, the present data counts as trained.
         return self._add_listing(version, listing, step).history
+
+    def has_lost_history(self, context: SplitContext) -> bool:
+        """Return whether this run has had an inventory, and no stored history has the last one."""
+        summary = _decode_summary(context)
+        return not self._find_version(context) and bool(
+            (summary and summary.run_id == self._run_id) or self._read_former_split(self._run_name)
+        )
+
+    def restore_lost_images(self) -> bool:
+        """Decode the training images whose digests are lost. Return whether copies can now be identified."""
+        if not self.trained_images.lost_keys:
+            return True
+        return self._decode_lost_images(open_reader(self._source, self._load_last_training_dataset()))
+
+    def record_loaded_rows(self, dataset: Dataset[Any], rows: Array, digests: dict[int, ImageSize]) -> None:
+        """Restore the lost ones among `rows` of the training `dataset`, which have just loaded `digests`."""
+        if self.trained_images.lost_keys:
+            self.trained_images.add_restored_images(digests, self._list_row_keys(dataset)[rows].tolist())
+        if not self.trained_images.lost_keys:
+            self._cached_keys = None
 
     def has_listed_validation_samples(self, context: SplitContext) -> bool:
         summary, former = _decode_summary(context), self._read_former_split(self._run_name)
@@ -147,6 +169,8 @@ class SplitStore:
         return min(matches, key=lambda version: version.summary_digests[-1] != digest, default=None)
 
     def _begin_version(self, context: SplitContext, listing: SplitListing) -> _Version:
+        if context.has_initial_weights:
+            self.trained_images.inherit_lost_keys()
         if version := self._restore_version(self._run_name, context, listing):
             return version
         histories, inherits_runs = [], context.has_initial_weights and not listing.is_held_out
@@ -172,7 +196,7 @@ class SplitStore:
             version = _Version(SplitHistory.from_unknown_past(training))
         else:
             return None
-        self._restore_trained_images(listing)
+        self._record_lost_images(listing)
         return version
 
     def _add_listing(self, version: _Version, listing: SplitListing, step: int) -> _Version:
@@ -188,23 +212,45 @@ class SplitStore:
             return version.history
         return version.history.add_past_admissions(keys)
 
-    def _restore_trained_images(self, listing: SplitListing) -> None:
-        """Decode the training images, unless that takes too long. Training then adds them within an epoch."""
+    def _record_lost_images(self, listing: SplitListing) -> None:
         reader = listing.training_reader
-        if not self._has_restored_images and (listing.validation.formats > INPUT_FORMAT).any():
-            # A wrong labels file may list validation images, and may never commit.
-            is_included = ~np.isin(listing.training.keys, listing.validation.keys)
-            with PixelCollector() as digests:
-                try:
-                    for rows in iterate_chunks(reader.row_count, get_pass_timeout_s(reader)):
-                        compute_input_digests(reader, rows[is_included[rows]].tolist())
-                except SlowDatasetError:
-                    logger.warning(
-                        "decoding all training images would exceed departure_timeout_s, so evaluations may "
-                        "use copies of them for up to an epoch; `gpsl client --check` finds such copies"
-                    )
-            self.trained_images.add_images(digests, attempt=0, completed_steps=-1)
-            self._has_restored_images = True
+        if not (ids := list_sample_ids(self._source, reader.dataset, False)):
+            return
+        with PixelCollector() as digests:  # A Task's own ids have no formats.
+            compute_input_digests(reader, range(min(reader.row_count, _PIXEL_PROBE_ROWS)))
+        if digests or (ids.formats > INPUT_FORMAT).any():
+            keys = ids.keys
+            if listing.kind in ID_KINDS:  # A wrong labels file may list validation images, and never commit.
+                keys = keys[~np.isin(listing.training.keys, listing.validation.keys)]
+            self.trained_images.add_lost_keys(keys.tolist())
+            if listing.validation_reader:
+                self._decode_lost_images(reader)
+
+    def _decode_lost_images(self, reader: RowReader) -> bool:
+        """Return False if that exceeds the pass timeout, or half of all rows fail, as in a storage outage."""
+        lost_keys = np.fromiter(self.trained_images.lost_keys, np.uint64)
+        lost_rows, failed_count = np.isin(self._list_row_keys(reader.dataset), lost_keys).nonzero()[0], 0
+        try:
+            for indices in iterate_chunks(len(lost_rows), get_pass_timeout_s(reader)):
+                with PixelCollector() as digests:
+                    rows = np.fromiter(compute_input_digests(reader, lost_rows[indices].tolist()), np.int64)
+                self.record_loaded_rows(reader.dataset, rows, digests)
+                failed_count += len(indices) - len(rows)
+        except SlowDatasetError:
+            return False
+        return 2 * failed_count < reader.row_count
+
+    def _list_row_keys(self, dataset: Any) -> Array:
+        cached = self._cached_keys
+        if not cached or cached[0] is not dataset or cached[1] != self._source.call_count:
+            ids = list_sample_ids(self._source, dataset, False)
+            keys = ids.keys if ids else np.zeros(len(dataset), np.uint64)
+            cached = self._cached_keys = dataset, self._source.call_count, keys
+        return cached[2]
+
+    def _load_last_training_dataset(self) -> Dataset[Any]:
+        epoch = self._source.engine.last_loaded_epoch
+        return self.load_training_dataset(self._read_file().epoch if epoch is None else epoch)
 
     def _list_run_names(self, context: SplitContext) -> set[str]:
         directories = SPLIT_HISTORIES_DIRECTORY_NAME, FORMER_SPLITS_DIRECTORY_NAME

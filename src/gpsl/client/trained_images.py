@@ -2,14 +2,17 @@
 
 Each run has a file of `_Record`s in MessagePack, framed by `gpsl.storage.records`. A record is on disk before
 the reply with its images is sent. The digests never leave the client.
+
+After a state loss, each training sample's key counts as lost until a record has its digest again.
 """
 
 import os
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from gpsl.data.pixel_digests import ImageSize
 from gpsl.ledger.commands import Withdrawal
@@ -24,6 +27,8 @@ class _Record(msgspec.Struct, frozen=True, array_like=True):
     attempt: int
     completed_steps: int
     digests: dict[int, ImageSize]
+    lost_keys: frozenset[int] = frozenset()
+    restored_keys: frozenset[int] = frozenset()
 
     def is_withdrawn(self, withdrawals: Sequence[Withdrawal]) -> bool:
         return any(entry.contains_window(self.attempt, self.completed_steps) for entry in withdrawals)
@@ -42,16 +47,38 @@ class TrainedImages:
         self._is_synced = is_synced
         self._first_steps: dict[int, int] | None = None
         """The lowest `completed_steps` of each digest in the file. None until the file has been checked."""
+        self.lost_keys = _find_lost_keys(_read_records(self._path))
+        """Of the samples that may have been trained on, and whose digests are not in the file."""
 
     def add_images(self, digests: dict[int, ImageSize], attempt: int, completed_steps: int) -> None:
         """Store the `digests` of a window, unless an earlier window has had them."""
+        self._append_record(_Record(1, attempt, completed_steps, digests))
+
+    def add_lost_keys(self, keys: Iterable[int]) -> None:
+        known_keys = (record.lost_keys for record in _read_records(self._path))
+        if added_keys := frozenset(keys).difference(*known_keys):
+            self._append_record(_Record(1, 0, -1, {}, lost_keys=added_keys))
+            self.lost_keys |= added_keys
+
+    def inherit_lost_keys(self) -> None:
+        """Add the keys that another run has lost, and that no run has restored."""
+        self.add_lost_keys(_find_lost_keys(self._read_other_records()))
+
+    def add_restored_images(self, digests: dict[int, ImageSize], keys: Iterable[int]) -> None:
+        """If any of `keys` is lost, store their `digests` as trained before the first step."""
+        if restored_keys := frozenset(self.lost_keys.intersection(keys)):
+            self._append_record(_Record(1, 0, -1, digests, restored_keys=restored_keys))
+            self.lost_keys -= restored_keys
+
+    def _append_record(self, record: _Record) -> None:
+        digests, completed_steps = record.digests, record.completed_steps
         first_steps, self._first_steps = self._first_steps, None
         if first_steps is None or not self._path.exists():
             first_steps = self._open_file()
         added = {d: size for d, size in digests.items() if first_steps.get(d, 2**63) > completed_steps}
-        if added:
+        if added or record.lost_keys or record.restored_keys:
             with self._path.open("ab") as file:
-                file.write(encode_record(msgspec.msgpack.encode(_Record(1, attempt, completed_steps, added))))
+                file.write(encode_record(msgspec.msgpack.encode(replace(record, digests=added))))
                 file.flush()
                 if self._is_synced:
                     os.fdatasync(file.fileno())
@@ -70,9 +97,12 @@ class TrainedImages:
             for record in _read_records(self._path)
             if record.completed_steps < step and not record.is_withdrawn(withdrawals)
         ]
-        for path in self._path.parent.glob("[0-9a-f]*") if includes_other_runs else ():
-            records += _read_records(path) if path != self._path else ()
+        records += self._read_other_records() if includes_other_runs else ()
         return {digest: size for record in records for digest, size in record.digests.items()}
+
+    def _read_other_records(self) -> list[_Record]:
+        paths = (path for path in self._path.parent.glob("[0-9a-f]*") if path != self._path)
+        return [record for path in paths for record in _read_records(path)]
 
     def _open_file(self) -> dict[int, int]:
         """Write the file again without a torn record, which would hide those after it."""
@@ -85,6 +115,11 @@ class TrainedImages:
             if not record.is_withdrawn(withdrawals)
             for digest in record.digests
         }
+
+
+def _find_lost_keys(records: Sequence[_Record]) -> set[int]:
+    lost_keys = {key for record in records for key in record.lost_keys}
+    return lost_keys - {key for record in records for key in record.restored_keys}
 
 
 def _read_records(path: Path) -> list[_Record]:

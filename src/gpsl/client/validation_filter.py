@@ -24,6 +24,10 @@ _SKIP_REASON = (
     "they have the id, the index, the group or the content of a training sample, or appeared after a "
     f"training sample may have been removed; if they are other samples, {REMEDY}"
 )
+_LOST_DIGESTS_REASON = (
+    "they may be copies of trained images, whose digests are missing after a state loss or an upgrade and "
+    "cannot be recomputed within departure_timeout_s; continue training, which restores them within an epoch"
+)
 
 
 class ValidationFilter:
@@ -42,11 +46,17 @@ class ValidationFilter:
             kind = history and history.kind
             is_applicable = kind in BASE_KINDS or (kind == "declaration") == is_declared
             self._set_history(history if kind and is_applicable else None)
+        elif store.has_lost_history(context):  # The digests of the trained images are lost with it.
+            self._set_history(None)
+        with convert_task_errors("comparing the validation and training datasets"):
+            self.can_identify_copies = store.restore_lost_images()
 
     @property
     def skip_reason(self) -> str:
         problem = self._history.problem if self._history else None
-        return SKIP_REASONS[problem] if problem else _SKIP_REASON
+        if problem:
+            return SKIP_REASONS[problem]
+        return _SKIP_REASON if self.can_identify_copies else _LOST_DIGESTS_REASON
 
     @functools.cached_property
     def trained_images(self) -> dict[int, ImageSize]:

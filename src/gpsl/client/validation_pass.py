@@ -124,6 +124,9 @@ def _load_untrained_rows(
         return None
     with PixelCollector(row_filter.trained_sizes) as digests:
         batch = _load_validation_rows(loader, rows)
+    if digests and not row_filter.can_identify_copies:
+        skipped_rows += rows.tolist()
+        return None
     if row_filter.trained_images.keys().isdisjoint(digests):
         return batch
     skipped_rows += (copies := row_filter.find_copies(rows)).tolist()
