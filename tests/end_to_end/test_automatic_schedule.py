@@ -7,7 +7,7 @@ import pytest
 
 from gpsl.ledger.commands import CommitWindow
 from gpsl.protocol import operator_messages as api
-from gpsl.settings import SYNTHETIC_TASK
+from gpsl.settings import SYNTHETIC_TASK, RunSettings
 from tests.end_to_end.cluster import CLIENT_COUNT, POLL_INTERVAL_S, Cluster, assert_same_result
 from tests.end_to_end.command import COMMAND_TIMEOUT_S, Simulation
 
@@ -110,7 +110,11 @@ def test_faults_at_every_change_of_the_schedule_leave_the_weights_identical(
 @pytest.mark.slow
 @pytest.mark.timeout(900)
 def test_faults_through_a_failed_trial_and_the_ramp_give_the_weights_of_a_run_without_it(cluster, tmp_path):
-    last_step = cluster.start_run(SLOW_TASK, pause_step=7500, trial=False, **AUTOMATIC).run.committed_steps
+    successor = {
+        "trial": False,
+        "sample_order_seed": RunSettings().disable_trial().training.sample_order_seed,
+    }
+    last_step = cluster.start_run(SLOW_TASK, pause_step=7500, **successor, **AUTOMATIC).run.committed_steps
     expected, expected_schedules = stop_paused_run(cluster)
     expected_checkpoint = get_last_checkpoint(cluster)
     assert len(expected_schedules) > 15
