@@ -66,6 +66,21 @@ Two leader kills, a wiped and a restored client disk, and a client kill changed 
 
 The pass over a table whose validation method returns None stays: without it, a validation file that arrives late could never be admitted.
 
+## Lost pixel digests
+
+After a state loss or an upgrade, a client that could not decode all training images within `departure_timeout_s` only logged a warning, and
+validated on copies. So it did, without the warning, under `is_held_out` and if its storage failed during that pass.
+
+| Option | Result |
+| --- | --- |
+| Decode everything at once | 400,000 images at 88 ms take 10 core-hours, so the client times out. Not built. |
+| Continue the pass in each evaluation | A short run ends before the pass does. Not built alone. |
+| Skip validation for one epoch | Unsound: a departure or a drop leaves images of that epoch unloaded. Not built. |
+| Store the keys whose digests are lost. Training and each evaluation's pass restore them, and images are skipped until the rest fits the timeout. | Chosen. It costs one synced record for each training chunk while keys are lost. |
+
+A missing or unreadable original does not block validation, since one damaged file would end it for the run. Each evaluation retries it, at the
+cost of one `load_dataset` call. If half of the training rows fail, that counts as an outage, and the images are skipped.
+
 ## Cost
 
 CPU time for each synthetic client of the reference workload, in three alternating runs on a busy machine. Other changes of this release are included.
