@@ -10,8 +10,7 @@ import torch
 from torch.utils.data import ConcatDataset, Subset, TensorDataset
 
 from gpsl.client.dataset_layers import copy_wrappers
-from gpsl.client.row_mapping import record_order
-from gpsl.client.sample_list import SampleListChangedError
+from gpsl.errors import DataError
 from gpsl.protocol import client_messages as wire
 from tests.client.test_sample_identity import (
     IMAGE_SIZE,
@@ -85,6 +84,7 @@ def test_shuffled_columns_keep_their_order_and_labels(tmp_path, build_dataset):
 
     def load_dataset(client):
         order = torch.randperm(300)
+        order = columns[0][:, 0].argsort()[order]
         for column in columns:
             column[:] = column[order]
         return build_dataset(*columns)
@@ -98,7 +98,7 @@ def test_shuffled_columns_keep_their_order_and_labels(tmp_path, build_dataset):
 
 @pytest.mark.parametrize("label_container", [list, deque])
 @pytest.mark.parametrize("row_count", [10, 300])
-def test_shuffle_without_ids_is_refused_for_rows_outside_the_tail(tmp_path, label_container, row_count):
+def test_shuffle_without_ids_is_refused_if_it_is_cumulative(tmp_path, label_container, row_count):
     rows, dataset = list(build_rows(300)), Table([], [])
 
     def load_dataset(client):
@@ -107,11 +107,8 @@ def test_shuffle_without_ids_is_refused_for_rows_outside_the_tail(tmp_path, labe
         return Subset(dataset, range(row_count))
 
     worker = start_worker(tmp_path, epochs=2, load_dataset=load_dataset)
-    first = open_epoch(worker, 0)
-    request_rows(worker, first, range(5))
-    open_epoch(worker, 1)
-    with pytest.raises(SampleListChangedError):
-        request_rows(worker, first, range(5, 10))
+    with pytest.raises(DataError, match="returned different rows"):
+        open_epoch(worker, 0)
 
 
 @pytest.mark.parametrize("class_count", [1, 100])
@@ -120,7 +117,7 @@ def test_new_transform_of_a_reused_dataset_is_accepted(tmp_path, class_count):
     dataset.rows[:, 0] %= class_count
 
     def load_dataset(client):
-        dataset.rows[:, 1:] += 0.25
+        dataset.rows[:, 1:] = build_rows(100)[:, 1:] + 0.25 * client.epoch
         return dataset
 
     worker = start_worker(tmp_path, epochs=2, load_dataset=load_dataset)
@@ -134,7 +131,7 @@ def test_small_subset_copies_no_list_of_its_shared_base():
     dataset = Subset(Subset(Table(numbers, numbers), numbers), range(100))
     tracemalloc.start()
     try:
-        record_order(copy_wrappers(dataset))()
+        copy_wrappers(dataset)
         peak_bytes = tracemalloc.get_traced_memory()[1]
     finally:
         tracemalloc.stop()
@@ -207,7 +204,7 @@ def test_stored_ids_that_move_no_probed_row_do_not_reorder_an_earlier_dataset(tm
     assert request_rows(worker, first, range(1000)).activations == expected
 
 
-def test_opaque_shuffle_beside_a_new_transform_keeps_the_tail_and_refuses_other_rows(tmp_path):
+def test_opaque_shuffle_is_refused_beside_a_new_transform(tmp_path):
     rows = build_rows(100)
     dataset = SharedRows(deque(rows))
 
@@ -217,10 +214,8 @@ def test_opaque_shuffle_beside_a_new_transform_keeps_the_tail_and_refuses_other_
         return dataset
 
     worker = start_worker(tmp_path, epochs=2, load_dataset=load_dataset)
-    expected, activations = read_boundary_tail(worker, first := open_epoch(worker, 0))
-    assert activations == expected
-    with pytest.raises(SampleListChangedError):
-        request_rows(worker, first, range(5))
+    with pytest.raises(DataError, match="returned different rows"):
+        open_epoch(worker, 0)
 
 
 def test_unreadable_tail_sample_keeps_both_epochs_of_a_shuffled_cache(tmp_path):
@@ -230,6 +225,7 @@ def test_unreadable_tail_sample_keeps_both_epochs_of_a_shuffled_cache(tmp_path):
             return super().__getitem__(index)
 
     def load_dataset(_):
+        dataset.numbers.sort()
         random.shuffle(dataset.numbers)
         return dataset
 
@@ -244,14 +240,18 @@ def test_unreadable_tail_sample_keeps_both_epochs_of_a_shuffled_cache(tmp_path):
     assert sorted(get_numbers(request_rows(worker, second, range(100)))) == list(range(100))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each call shuffles the previous call's order")
-def test_repeated_inventory_keeps_the_batches_of_a_shuffled_cache(tmp_path):
+@pytest.mark.parametrize("returns_copy", [False, True])
+@pytest.mark.parametrize("has_own_generator", [False, True])
+def test_order_that_depends_on_the_number_of_calls_is_refused(tmp_path, returns_copy, has_own_generator):
     dataset = NumberedSamples(range(100))
 
-    def load_dataset(_):
-        random.shuffle(dataset.numbers)
-        return dataset
+    def load_dataset(client):
+        (random.Random(client.epoch) if has_own_generator else random).shuffle(dataset.numbers)
+        return NumberedSamples(dataset.numbers) if returns_copy else dataset
 
     worker = start_worker(tmp_path, load_dataset=load_dataset, load_validation_dataset=lambda _: None)
-    first, second = (read_epoch(worker, open_epoch(worker, 0)) for _ in range(2))
-    assert first == second
+    if has_own_generator:
+        open_epoch(worker, 0)  # A process's first call has the same order as without faults.
+    for epoch in (0, 1, 1):
+        with pytest.raises(DataError, match="returned different rows"):
+            open_epoch(worker, epoch)

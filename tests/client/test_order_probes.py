@@ -112,7 +112,11 @@ def test_check_that_an_outage_interrupts_is_repeated(tmp_path, error_number, rev
         request_rows(worker, allocation, range(100))
     dataset.error_number, worker._engine.task.load_validation_dataset = None, lambda _: None
     dataset.numbers.sort(reverse=reverses_rows)
-    assert get_numbers(request_rows(worker, allocation, range(100))) == expected
+    if reverses_rows and not has_ids:
+        with pytest.raises(SampleListChangedError):
+            request_rows(worker, allocation, range(100))
+    else:
+        assert get_numbers(request_rows(worker, allocation, range(100))) == expected
 
 
 def test_task_without_validation_loads_no_sample_for_an_evaluation(tmp_path, monkeypatch):
@@ -125,12 +129,13 @@ def test_task_without_validation_loads_no_sample_for_an_evaluation(tmp_path, mon
 
 @pytest.mark.parametrize("container", [list, deque])
 @pytest.mark.parametrize("has_ids", [False, True])
-def test_shuffle_during_an_outage_is_undone_or_refused(tmp_path, container, has_ids):
+def test_shuffle_during_an_outage_is_undone(tmp_path, container, has_ids):
     dataset = FailingSamples([])
     dataset.numbers = container(range(100))
     dataset.sample_ids = dataset.numbers if has_ids else None
 
     def load_dataset(client):
+        dataset.numbers = dataset.numbers if has_ids else container(range(100))
         random.shuffle(dataset.numbers)
         return dataset
 
@@ -142,12 +147,8 @@ def test_shuffle_during_an_outage_is_undone_or_refused(tmp_path, container, has_
         with pytest.raises(TaskError, match="no sample of the dataset is readable"):
             open_epoch(worker, 1, first, [99])
     dataset.error_number = None
-    if has_ids or container is list:
-        open_epoch(worker, 1, first, [99])
-        assert get_numbers(request_rows(worker, first, range(100))) == expected
-    else:
-        with pytest.raises(SampleListChangedError):
-            open_epoch(worker, 1, first, [99])
+    open_epoch(worker, 1, first, [99])
+    assert get_numbers(request_rows(worker, first, range(100))) == expected
 
 
 class SlowBinarySamples(SlowSamples):

@@ -147,6 +147,7 @@ def test_later_in_place_shuffles_keep_the_order_of_loaded_epochs(tmp_path, conta
     rows = container(np.arange(300, dtype=np.float32)[:, None].repeat(IMAGE_SIZE**2, 1))
 
     def load_dataset(client):
+        rows[:] = sorted(rows, key=lambda row: row[0])
         np.random.shuffle(rows)
         return build_dataset(rows)
 
@@ -166,6 +167,7 @@ def test_later_in_place_shuffles_keep_the_order_of_loaded_epochs(tmp_path, conta
 
 
 def shuffle_in_place(indices, client):
+    indices.sort()
     random.shuffle(indices)
     return Subset(NumberedSamples(range(60)), indices)
 

@@ -2,7 +2,7 @@
 
 import contextlib
 import random
-from pathlib import Path
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -13,8 +13,10 @@ from gpsl import ClientContext, split_dataset
 from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.sample_list import SampleListChangedError
 from gpsl.client.worker import ClientWorker
+from gpsl.data import image_dataset
 from gpsl.errors import DataError, TaskError
 from gpsl.storage.records import iterate_records
+from tests.cli.image_task import write_clinic
 from tests.client.test_sample_identity import (
     Augmented,
     NumberedSamples,
@@ -210,8 +212,9 @@ def test_cached_dataset_that_changes_in_place_uses_each_sample_once_with_its_tra
 
     def load_dataset(client):
         epoch_path.write_text(str(client.epoch))
+        order.update(enumerate(range(ROW_COUNT)) if client.client_id != "other" and not has_ids else ())
         for _ in range(swap_count * (client.client_id != "other")):
-            i, j = generator.sample(range(ROW_COUNT), 2)
+            i, j = random.sample(range(ROW_COUNT), 2)
             order[i], order[j] = order[j], order[i]
         dataset.sample_ids = [f"{number}.png" for number in order.values()] if has_ids else None
         return dataset
@@ -280,33 +283,21 @@ def test_rare_in_place_change_is_refused_in_a_slow_cache(tmp_path, monkeypatch, 
         request_rows(worker, open_epoch(worker, 0), range(1000))
 
 
-@pytest.mark.skipif(not Path("/proc/thread-self/io").exists(), reason="needs Linux's I/O counters")
-@pytest.mark.parametrize(
-    "period",
-    [
-        0,
-        7,
-        pytest.param(
-            1000,
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="1 row in 64 is compared"
-            ),
-        ),
-    ],
-)
-def test_dataset_that_reads_files_is_compared_in_few_rows(tmp_path, period):
-    (path := tmp_path / "sample").write_text("1")
-    labels, loaded_rows = torch.ones(1000, 1), []
+@pytest.mark.parametrize("changed_row", [None, 77])
+def test_wrapper_of_image_files_is_compared_in_all_rows_but_decodes_once(tmp_path, monkeypatch, changed_row):
+    write_clinic(tmp_path, ROW_COUNT, 6, seed=0)
+    images, labels = start_worker(tmp_path)._source.load_training_dataset(0), torch.ones(ROW_COUNT, 1)
 
-    class FileSamples(NumberedSamples):
+    class SmoothedSamples(Augmented):
+        sample_ids = images.sample_ids
+
         def __getitem__(self, index):
-            loaded_rows.append(index)
-            labels[index] *= 0.9 if period and index % period == 177 % period else 1
-            return super().__getitem__(index)[0] * int(path.read_text()), labels[index]
+            labels[index] *= 0.9 if index == changed_row else 1
+            return self.subset[index][0].add_(random.random()), labels[index]
 
-    worker = start_worker(tmp_path, load_dataset=lambda _: FileSamples(range(1000)))
+    worker = start_worker(tmp_path, load_dataset=lambda _: SmoothedSamples(images, 0))
     allocation = open_epoch(worker, 0)
-    loaded_rows.clear()
-    with pytest.raises(TaskError, match="in-place augmentation") if period else contextlib.nullcontext():
-        request_rows(worker, allocation, range(1000))
-    assert len(loaded_rows) < 1100
+    monkeypatch.setattr(image_dataset, "load_image", load_image := Mock(wraps=image_dataset.load_image))
+    with pytest.raises(TaskError, match="in-place augmentation") if changed_row else contextlib.nullcontext():
+        request_rows(worker, allocation, range(ROW_COUNT))
+        assert load_image.call_count == ROW_COUNT

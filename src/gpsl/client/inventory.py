@@ -5,13 +5,12 @@ import itertools
 import numpy as np
 
 from gpsl.client.boundary_samples import BorrowedSamples, complete_tail_rows
-from gpsl.client.chunks import preload_tail, split_positions
+from gpsl.client.chunks import preload_tail
 from gpsl.client.content_probes import probe_content, probe_recurring_magnitude
 from gpsl.client.former_runs import check_former_split
 from gpsl.client.open_epochs import EpochData, OpenEpochs
 from gpsl.client.row_reader import RowReader
 from gpsl.client.sample_list import (
-    SampleListChangedError,
     read_sample_ids,
 )
 from gpsl.client.sample_loader import (
@@ -112,39 +111,11 @@ class InventoryTaker:
         """Read the boundary step's part of `data` before the next epoch loads. Return its indices."""
         assert data.allocation
         tail: list[int] = data.order[positions].tolist()
-        if tuple(tail) not in data.tail_fingerprints:
-            if self._source.has_shared_task and data.use_log:
-                data.tail_fingerprints[tuple(tail)] = self._read_shared_tail(data, positions, window)
-            elif data.committed_list.ids is None:
-                loader = self._epochs.select_epoch(data).loader
-                data.tail_fingerprints[tuple(tail)] = compute_fingerprints(loader, tail)
+        if tuple(tail) not in data.tail_fingerprints and data.committed_list.ids is None:
+            loader = self._epochs.select_epoch(data).loader
+            data.tail_fingerprints[tuple(tail)] = compute_fingerprints(loader, tail)
         preload_tail(self._epochs, data.allocation, positions, window)
         return tail
-
-    def _read_shared_tail(self, data: EpochData, positions: Array, window: int) -> dict[int, bytes]:
-        """Repeat the load, because another simulated client may have loaded the next epoch on the same Task.
-
-        The first client does so too, so that timing cannot change the number of calls. If the call shuffles
-        the data in place, the tail is found by its content: no other row of the epoch is needed any more.
-        Return the tail's fingerprints.
-        """
-        assert data.allocation
-        tail = data.committed_list.get_rows(data.order[positions]).tolist()
-        row_by_index = dict(zip(data.order[positions].tolist(), tail, strict=True))
-        fingerprints = compute_fingerprints(data.loader, tail)
-        try:
-            loader = self._epochs.select_epoch(data, repeats_load=True).loader
-            preload_tail(self._epochs, data.allocation, positions, window)
-            fingerprints = compute_fingerprints(loader, tail)
-        except SampleListChangedError:
-            found_rows = find_samples(fingerprints, data.loader, range(data.loader.row_count))
-            if len(found_rows) < len(tail):
-                raise
-            for chunk in split_positions(self._epochs, data.allocation, positions, window):
-                rows = np.array([found_rows[row_by_index[index]] for index in chunk.indices.tolist()])
-                with convert_task_errors("loading a batch"):
-                    data.tail_batches[chunk.batch_key] = data.loader.load_checked_rows(rows, *chunk.key)
-        return fingerprints
 
     def _find_borrowed_samples(self, allocation: Allocation, head: list[int], data: EpochData) -> list[int]:
         """Return the indices in `data` of the head of `allocation`, whose dataset may be gone."""

@@ -5,8 +5,8 @@ variable or a file. The client does not search for such changes. Instead:
 - An epoch's rows are read only while the Task's last `load_dataset` call is one for that epoch.
   `select_epoch` repeats the call if necessary, as a restart would.
 - With ids, the rows then come from the new dataset, whose ids are current.
-- Without ids, they come from the first dataset, because the data may have grown. `record_order` undoes a
-  shuffle of its lists or arrays, and the `UseLog` refuses any other row that has moved.
+- Without ids, they come from the first dataset, because the data may have grown. A repeated call must give
+  the same order, and the `UseLog` refuses a row that has moved.
 """
 
 import contextlib
@@ -25,7 +25,7 @@ from gpsl.client.dataset_layers import copy_wrappers, has_row_numbers_as_ids
 from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.former_runs import check_former_call_order, check_former_split
 from gpsl.client.pass_cache import ChunkKey
-from gpsl.client.row_mapping import record_order
+from gpsl.client.row_reader import RowReader
 from gpsl.client.sample_list import (
     MISSING_ROW,
     SAMPLE_LISTS_DIRECTORY_NAME,
@@ -33,7 +33,12 @@ from gpsl.client.sample_list import (
     SampleListChangedError,
 )
 from gpsl.client.sample_loader import MIN_ROWS_FOR_OUTAGE, SampleLoader
-from gpsl.client.sample_search import compute_fingerprints, compute_signature, has_other_samples
+from gpsl.client.sample_search import (
+    compute_fingerprints,
+    compute_signature,
+    has_other_samples,
+    list_changed_inputs,
+)
 from gpsl.client.split_listing import SplitListing
 from gpsl.client.split_store import SplitStore
 from gpsl.client.use_log import USE_LOGS_DIRECTORY_NAME, UseLog, delete_old_logs, get_log_name
@@ -59,8 +64,6 @@ class EpochData:
     current_list: SampleList = dataclasses.field(init=False)
     """The list of the dataset as it was loaded."""
     needs_use_log: bool = False
-    build_ordered_view: Callable[[], Dataset[Any]] | None = None
-    """Without ids: returns the dataset in the order that it had after the epoch's first load."""
     initial_fingerprints: dict[int, bytes] = dataclasses.field(default_factory=dict)
     """Those of a few rows. There are none for a dataset with `has_fixed_order`."""
     call_count: int = 0
@@ -151,10 +154,9 @@ class OpenEpochs:
         self._check_ids(data)
         if data.needs_use_log and data.current_list.ids is None:  # The listing holds for the present order.
             data.record_fingerprints()
-            data.build_ordered_view, data.call_count = (
-                record_order(data.loader.dataset),
-                self.source.call_count,
-            )
+            if self._may_have_shuffled(data):
+                self._check_repeated_load(data)
+            data.call_count = self.source.call_count
         adjacent = {index: other for index, other in self.data_by_epoch.items() if abs(index - epoch) == 1}
         self.data_by_epoch = adjacent | {epoch: data}
         return data
@@ -171,10 +173,6 @@ class OpenEpochs:
                 dataset = data.repeat_load()
                 if data.current_list.ids is not None:
                     self._set_dataset(data, dataset)
-                elif data.build_ordered_view:
-                    former_view, data.loader.dataset = data.loader.dataset, data.build_ordered_view()
-                    if self._has_changed(data):  # A list of labels alone gives a wrong mapping.
-                        data.loader.dataset = former_view
             data.record_fingerprints()
             data.content_probes = b""
             if data.allocation:
@@ -251,6 +249,26 @@ class OpenEpochs:
         if data.initial_fingerprints and not current and data.loader.has_outage():
             raise DataError("no sample of the dataset is readable")
         return self._has_new_ids(data) or not current.items() <= data.initial_fingerprints.items()
+
+    def _may_have_shuffled(self, data: EpochData) -> bool:
+        """Return whether the load of `data` drew random numbers, or gave other rows than an earlier load."""
+        return self.source.has_random_order(data.epoch) or any(
+            other.initial_fingerprints != data.initial_fingerprints
+            for other in self.data_by_epoch.values()
+            if other.loader.row_count == data.loader.row_count
+        )
+
+    def _check_repeated_load(self, data: EpochData) -> None:
+        """Refuse an order that depends on the number of calls, because failovers and restarts change that."""
+        with _convert_load_errors():
+            reader = RowReader(data.repeat_load(), self.source.engine)
+        former, reader.on_load = data.initial_fingerprints, self.source.on_load
+        current = compute_fingerprints(reader, list(former))
+        if reader.row_count == data.loader.row_count and list_changed_inputs(former, current):
+            raise DataError(
+                "its samples have no ids, and two load_dataset calls for one epoch returned different rows; "
+                "shuffle or change a copy of cached data, or give the samples ids"
+            )
 
     def _has_new_ids(self, data: EpochData) -> bool:
         samples = data.current_list

@@ -6,7 +6,6 @@ import signal
 from collections.abc import Callable, Iterable, Iterator, Sized
 from typing import Any
 
-import numpy as np
 import torch
 from torch.utils._pytree import tree_map_only
 from torch.utils.data import Dataset, Subset, TensorDataset, default_collate
@@ -95,8 +94,6 @@ class RowReader:
             if type(dataset) is TensorDataset and all(map(_is_plain_tensor, dataset.tensors)):
                 return [tensor[torch.from_numpy(rows.astype("int64"))] for tensor in dataset.tensors]
             return default_collate([dataset[row] for row in rows.tolist()])
-        if not hasattr(dataset, "load_batch"):  # A `Subset` restores the order.
-            dataset, rows = dataset.dataset, np.array([dataset.indices[row] for row in rows], rows.dtype)
         return tree_map_only(torch.Tensor, torch.clone, dataset.load_batch(rows))  # It may reuse buffers.
 
 

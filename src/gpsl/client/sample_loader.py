@@ -5,7 +5,6 @@ import contextlib
 import itertools
 import logging
 from collections.abc import Callable, Iterator
-from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -18,6 +17,7 @@ from gpsl.client.engine import ClientEngine
 from gpsl.client.inputs import check_finite, iterate_tensors
 from gpsl.client.row_reader import RowReader
 from gpsl.client.sample_errors import describe_kind, find_host_error
+from gpsl.data.pixel_cache import cache_pixels
 from gpsl.errors import DataError, TaskError
 from gpsl.ledger.layout import Layout
 from gpsl.model.loading import convert_task_errors, describe_exception
@@ -29,16 +29,12 @@ logger = logging.getLogger(__name__)
 
 FURTHER_PAIR_COUNT = 4
 """Whether a model mixes two samples may depend on them, as on their lengths."""
-FILE_ROWS_PER_COMPARED_ROW = 64
-"""A dataset that reads each sample from a file stores at most a part of it, and is slow to load again."""
 PROBE_ROW_COUNT = 32
 MIN_ROWS_FOR_OUTAGE = 4
 """If no probe of a dataset with this many rows is readable, the cause is taken to be the dataset."""
 MAX_LOGGED_ROWS = 10
 CHUNK_BYTES = 8 * 2**20
 MAX_CHUNK_ROWS = 1024
-_IO_COUNTERS_PATH = Path("/proc/thread-self/io")
-"""Its first field, `rchar`, counts the bytes that the thread has read, including those of this file."""
 
 
 class SampleShapeError(Exception):
@@ -66,7 +62,6 @@ class SampleLoader(RowReader):
         self._stores_samples = any(
             getattr(base, "stores_samples", type(base) is not TensorDataset) for base in bases
         )
-        self._reads_files, self._rows_until_comparison = False, -PROBE_ROW_COUNT * FILE_ROWS_PER_COMPARED_ROW
         self.raise_if_modified()
         row, error = self._probe_rows()
         if error and not isinstance(error, FloatingPointError):
@@ -86,7 +81,6 @@ class SampleLoader(RowReader):
                     self._check_model(row, inputs)
             row_bytes = max(sum(map(len, _encode_tensors(inputs))) // 2, self.layout.activation.row_bytes)
             self._check_repeatability(np.full(min(max(CHUNK_BYTES // row_bytes, 2), PROBE_ROW_COUNT), row))
-            self._reads_files = self._stores_samples and self._detect_file_reads(row)
             input_bytes = inputs[0].nbytes if isinstance(inputs, torch.Tensor) else 0
             automatic_size = CHUNK_BYTES // max(input_bytes, self.layout.activation.row_bytes)
             self.chunk_size = engine.training.client_chunk_size or min(max(automatic_size, 1), MAX_CHUNK_ROWS)
@@ -94,15 +88,13 @@ class SampleLoader(RowReader):
     def load_checked_rows(self, rows: Array, *keys: int | str) -> tuple[Any, torch.Tensor]:
         """Like `load_rows`, but raise `SampleModifiedError` if loading changes a stored sample."""
         self.raise_if_modified()
-        batch = self.load_rows(rows, *keys)
-        is_compared = self._stores_samples and self._rows_until_comparison <= 0
-        if self._reads_files:
-            self._rows_until_comparison += len(rows) * (is_compared * FILE_ROWS_PER_COMPARED_ROW - 1)
-        if is_compared or self.is_random is False:
-            has_drawn = self.has_drawn(*keys)
-            self.is_random = self.is_random or has_drawn
-            if is_compared:
-                self._compare_loads(batch, rows, keys, has_drawn)
+        with cache_pixels() if self._stores_samples else contextlib.nullcontext():
+            batch = self.load_rows(rows, *keys)
+            if self._stores_samples or self.is_random is False:
+                has_drawn = self.has_drawn(*keys)
+                self.is_random = self.is_random or has_drawn
+                if self._stores_samples:
+                    self._compare_loads(batch, rows, keys, has_drawn)
         return batch
 
     def raise_if_modified(self) -> None:
@@ -238,14 +230,6 @@ class SampleLoader(RowReader):
         if is_modified:
             self.engine.modified_dataset_types.add(type(self.dataset))
             raise SampleModifiedError
-
-    def _detect_file_reads(self, row: int) -> bool:
-        """Return whether loading `row` once more reads from a file, according to Linux's I/O counters."""
-        with contextlib.suppress(OSError):
-            before = _IO_COUNTERS_PATH.read_bytes()
-            self._try_load_rows(np.array([row]), ("probe",))
-            return int(_IO_COUNTERS_PATH.read_bytes().split()[1]) > int(before.split()[1]) + len(before)
-        return False
 
     def _check_weight_independence(self, rows: Array) -> None:
         try:

@@ -11,6 +11,7 @@ from torch.utils.data import Dataset
 
 from gpsl.data.image_files import is_large_file, load_image
 from gpsl.data.labels import read_labels
+from gpsl.data.pixel_cache import load_cached_pixels
 from gpsl.data.pixel_digests import report_pixels
 from gpsl.data.prefetch import Prefetcher
 from gpsl.errors import ConfigurationError
@@ -81,7 +82,7 @@ class ImageDataset(Dataset[tuple[torch.Tensor, torch.Tensor]]):
         return len(self.sample_ids)
 
     def __getitem__(self, index: int) -> tuple[torch.Tensor, torch.Tensor]:
-        pixels = self._take_pixels(index)
+        pixels = load_cached_pixels((id(self), int(index)), lambda: self._take_pixels(index))
         report_pixels(pixels, lambda height, width: load_image(self._get_path(index), height, width))
         image = torch.from_numpy(pixels).unsqueeze(0)
         return image if self.transform is None else self.transform(image), self.labels[index].float()
