@@ -8,20 +8,18 @@ stored rows at each load trained for 3 epochs, and the audit passed. The same ch
 | A budget in rows or bytes | Deterministic, but the same row escapes. Not built. |
 | Hash the dataset's arrays | Refuses reused buffers and lazy caches, and misses globals. Not built. |
 | Three loads: the batch, other draws, the batch | Misses a flip, because three flips equal one. Not built. |
-| Compare every row of every dataset | Quadruples the decoding of a wrapper around `ImageDataset`, outside its prefetch. Not built. |
-| **Compare every row, unless a repeated load reads a file** | Chosen: 2 loads, or 4 if the first drew a random number |
-
-The thread's `rchar` counter covers C libraries and the decoder's socket, which an audit hook would miss. A lazy cache reads no file at its second load,
-so all its rows are compared. Without the counter, all rows are compared. A dataset that reads files may still store labels, so 1 row in 64 is compared.
+| Compare 1 row in 64 if a repeated load reads a file (`/proc/thread-self/io`) | Built and removed: a stored label of one row escaped |
+| **Compare every row** | Chosen: 2 loads, or 4 if the first drew a random number. `ImageDataset` reuses its pixels meanwhile, so its wrappers decode once. |
 
 **An in-place normalization stays refused,** although 0.4.0 documented a tolerance for rounding. Under 0.4.0, one client restart changed such a run's weights.
 
 **Row numbers.** Only consecutive trailing numbers counted, so `7_train` and every tenth row of a table had no use log. Now ids count
 that differ only in the last two digits of any number, except file names.
 
-**Deleting `row_mapping.py` was wrong.** One unreadable sample at an epoch's end makes the client repeat `load_dataset`, which shuffled a cached list again.
-The run then waited for that client, where 0.4.0 finished. The mapping is back, and applies only after a repeated call. A search by content would
-decode the whole dataset twice. Leaving its verification to the use log failed: a list of labels alone gives a wrong mapping that resembles a new normalization.
+**A cumulative shuffle without ids is refused.** One unreadable sample at an epoch's end makes the client repeat `load_dataset`, which shuffled a cached list again.
+The run then waited for that client, where 0.4.0 finished. Restoring 0.4.0's `row_mapping.py` (120 lines) fixed that, and was removed again: a failover repeats the call
+too, and changed the weights in both releases. A canonical order would need a pass over all samples. So the client repeats a call that may have shuffled, and refuses other rows.
+That also replaced the search for a simulated client's tail.
 
 **Costs,** on a busy machine:
 
