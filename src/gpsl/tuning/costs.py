@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from gpsl.client.dataset_source import DatasetSource
 from gpsl.client.engine import ClientEngine
 from gpsl.client.open_epochs import needs_use_log
-from gpsl.client.sample_loader import PROBE_ROW_COUNT, SampleLoader
+from gpsl.client.sample_loader import SampleLoader
 from gpsl.client.task_scope import TaskScopeProxy
 from gpsl.errors import DataError
 from gpsl.ledger.layout import Layout
@@ -165,8 +165,6 @@ def _measure_client(
     has_use_log = needs_use_log(loader.dataset, engine.task.get_sample_ids(loader.dataset))
     is_tensor = torch.is_tensor(loader.load_rows(rows, "probe")[0])
     reloads_for_use_log = has_use_log and (loader.has_drawn("probe") or not is_tensor)
-    for _ in range(PROBE_ROW_COUNT // len(rows)):  # A client loads its first rows twice.
-        loader.load_checked_rows(rows, "probe")
 
     def run_forward() -> tuple[Any, torch.Tensor, memoryview]:
         inputs, labels = loader.load_checked_rows(rows, "probe")
