@@ -42,7 +42,7 @@ def test_checks_of_a_slow_dataset_end_before_the_departure_timeout(tmp_path, mon
     training, validation = SlowSamples(range(300_000)), SlowSamples(range(-20, -10))
 
     def load_dataset(client):
-        training.offset = validation.offset = training.offset + has_new_transform
+        training.offset = validation.offset = client.epoch * has_new_transform
         return training
 
     worker = start_worker(

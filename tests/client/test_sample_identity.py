@@ -147,7 +147,7 @@ def test_later_in_place_shuffles_keep_the_order_of_loaded_epochs(tmp_path, conta
     rows = container(np.arange(300, dtype=np.float32)[:, None].repeat(IMAGE_SIZE**2, 1))
 
     def load_dataset(client):
-        rows[:] = sorted(rows, key=lambda row: row[0])
+        rows[:] = container(sorted(rows, key=lambda row: row[0]))
         np.random.shuffle(rows)
         return build_dataset(rows)
 

@@ -133,7 +133,7 @@ class OpenEpochs:
         """Make the next request load the dataset, and list its samples, again."""
         self.data_by_epoch.pop(epoch, None)
 
-    def load_epoch(self, epoch: int) -> EpochData:
+    def load_epoch(self, epoch: int, is_retry: bool = False) -> EpochData:
         """Load `epoch`, which is not necessarily selected afterwards."""
         if not self.data_by_epoch:
             check_former_call_order(self.source)
@@ -154,8 +154,13 @@ class OpenEpochs:
         self._check_ids(data)
         if data.needs_use_log and data.current_list.ids is None:  # The listing holds for the present order.
             data.record_fingerprints()
-            if self._may_have_shuffled(data):
-                self._check_repeated_load(data)
+            if (is_retry or self._may_have_shuffled(data)) and not self._is_load_repeatable(data):
+                if not is_retry:  # The first call may have drawn random numbers to fill a cache.
+                    return self.load_epoch(epoch, is_retry=True)
+                raise DataError(
+                    "its samples have no ids, and two load_dataset calls for one epoch returned different "
+                    "rows; shuffle or change a copy of cached data, or give the samples ids"
+                )
             data.call_count = self.source.call_count
         adjacent = {index: other for index, other in self.data_by_epoch.items() if abs(index - epoch) == 1}
         self.data_by_epoch = adjacent | {epoch: data}
@@ -258,17 +263,13 @@ class OpenEpochs:
             if other.loader.row_count == data.loader.row_count
         )
 
-    def _check_repeated_load(self, data: EpochData) -> None:
-        """Refuse an order that depends on the number of calls, because failovers and restarts change that."""
+    def _is_load_repeatable(self, data: EpochData) -> bool:
+        """Return whether another call gives the same rows. Faults change the number of calls."""
         with _convert_load_errors():
             reader = RowReader(data.repeat_load(), self.source.engine)
         former, reader.on_load = data.initial_fingerprints, self.source.on_load
         current = compute_fingerprints(reader, list(former))
-        if reader.row_count == data.loader.row_count and list_changed_inputs(former, current):
-            raise DataError(
-                "its samples have no ids, and two load_dataset calls for one epoch returned different rows; "
-                "shuffle or change a copy of cached data, or give the samples ids"
-            )
+        return reader.row_count != data.loader.row_count or not list_changed_inputs(former, current)
 
     def _has_new_ids(self, data: EpochData) -> bool:
         samples = data.current_list
