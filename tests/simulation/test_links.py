@@ -6,7 +6,7 @@ from unittest import mock
 
 import pytest
 
-from gpsl.protocol.client_messages import GradientRows
+from gpsl.protocol.client_messages import DatasetLoaded, GradientRows
 from gpsl.simulation import links
 from gpsl.simulation.links import HostNetwork, SimulatedLink
 from gpsl.simulation.stalls import LinkProfile
@@ -76,3 +76,20 @@ def test_host_limits_its_concurrent_handshakes_with_each_replica(monkeypatch):
         return replicas.count(0), replicas.count(1)
 
     assert asyncio.run(count_handshakes()) == (links.MAX_HANDSHAKES, 1)
+
+
+@pytest.mark.parametrize(("freeze_count", "expected_count"), [(0, 3), (1, 0)])
+def test_load_reports_arrive_while_the_event_loop_is_blocked(monkeypatch, freeze_count, expected_count):
+    async def count_delivered_reports():
+        link, clock = build_link(), mock.Mock()
+        monkeypatch.setattr(links, "time", clock)
+        link.freeze_count = freeze_count
+        connection = link.create_connection(0, mock.Mock(), mock.Mock())
+        connection.connection_made(mock.Mock())
+        connection.send_frames = mock.Mock()
+        for now in range(0, 40, 10):
+            clock.monotonic.return_value = now
+            connection.send(DatasetLoaded(10))
+        return connection.send_frames.call_count
+
+    assert asyncio.run(count_delivered_reports()) == expected_count

@@ -143,7 +143,7 @@ class _SingleRunRunner(_LoggingRunner):
             while os.getppid() == parent_id:
                 time.sleep(interval_s)
                 previous_time, reported_at = reported_at, time.monotonic()
-                self._load_reporter.add_load(reported_at - previous_time, interval_s)
+                self._load_reporter.send_report(wire.DatasetLoaded(reported_at - previous_time), interval_s)
         finally:
             os._exit(0)
 

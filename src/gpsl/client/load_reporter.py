@@ -7,6 +7,7 @@ If those connections reach no leader, the report goes over the session, which ma
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Awaitable, Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -27,25 +28,18 @@ class LoadReporter:
         list_addresses: Callable[[], Iterable[tuple[int, Address]]],
         send_over_session: Callable[[wire.DatasetLoaded], None],
     ) -> None:
-        self._send_over_session = send_over_session
+        self.send_over_session = send_over_session
         self._connect = connect
         self._list_addresses = list_addresses
-        self._unreported_s = 0.0
 
-    def add_load(self, duration_s: float, interval_s: float) -> None:
-        """Report once for each `interval_s` of loading, and wait at most that long for a leader.
+    def send_report(self, report: wire.DatasetLoaded, timeout_s: float) -> None:
+        """Wait at most `timeout_s` for a leader: the next load may hold the interpreter lock throughout."""
+        with ThreadPoolExecutor(1) as executor:
+            is_sent = executor.submit(asyncio.run, self._send_to_leader(report, timeout_s)).result()
+        if not is_sent:
+            self.send_over_session(report)
 
-        The caller waits, because its next load may hold the interpreter lock throughout.
-        """
-        self._unreported_s += duration_s
-        if self._unreported_s >= interval_s:
-            report, self._unreported_s = wire.DatasetLoaded(self._unreported_s), 0.0
-            with ThreadPoolExecutor(1) as executor:
-                is_sent = executor.submit(asyncio.run, self._send_report(report, interval_s)).result()
-            if not is_sent:
-                self._send_over_session(report)
-
-    async def _send_report(self, report: wire.DatasetLoaded, timeout_s: float) -> bool:
+    async def _send_to_leader(self, report: wire.DatasetLoaded, timeout_s: float) -> bool:
         """Return whether a leader has received `report`. `asyncio.run` cancels the attempts that are left."""
         attempts = [self._send_to_replica(report, *target) for target in self._list_addresses()]
         with contextlib.suppress(TimeoutError):
@@ -72,3 +66,37 @@ class LoadReporter:
             return is_sent
         finally:
             connection.abort()
+
+
+class LoadTimer:
+    """Measures how long loading blocks an event loop, and reports that for every client on the loop.
+
+    All time from one completed load to the next counts, unless the loop has run in between. That includes
+    hashing, failed loads, and the reports themselves.
+    """
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self.reporters: set[LoadReporter] = set()
+        self._loop = loop
+        self._counted_until: float | None = None
+        self._loading_s = 0.0
+        self._reporting_s = 0.0
+        """The last report's duration. It triggers no report, or a slow one would follow every load."""
+
+    def add_load(self, reporter: LoadReporter, duration_s: float, interval_s: float) -> None:
+        """Report once for each `interval_s` of loading. Clients other than `reporter`'s use their session."""
+        now = time.monotonic()
+        if self._counted_until is None:
+            self._loop.call_soon(self._stop_counting)
+        self._loading_s += duration_s if self._counted_until is None else now - self._counted_until
+        self._counted_until = now
+        if self._loading_s >= interval_s:
+            report = wire.DatasetLoaded(self._loading_s + self._reporting_s)
+            for other in self.reporters - {reporter}:
+                other.send_over_session(report)
+            reporter.send_report(report, interval_s)
+            self._counted_until = time.monotonic()
+            self._loading_s, self._reporting_s = 0.0, self._counted_until - now
+
+    def _stop_counting(self) -> None:
+        self._counted_until = None

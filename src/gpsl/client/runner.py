@@ -21,7 +21,7 @@ import msgspec
 import torch
 
 from gpsl.client.engine import ClientEngine
-from gpsl.client.load_reporter import LoadReporter
+from gpsl.client.load_reporter import LoadReporter, LoadTimer
 from gpsl.client.pass_cache import PassCache
 from gpsl.client.protocol import ClientProtocol, Priority, Worker
 from gpsl.client.records import find_other_served_run
@@ -74,6 +74,7 @@ class ComputeResources:
         self.backlog_until = 0.0
         """Until then, received messages may have waited for a long slice: for as long again as it took."""
         self._loop = asyncio.get_running_loop()
+        self.load_timer = LoadTimer(self._loop)
         self.directory = WorkingDirectory()
         """Where the Task's import, constructor and builders have left the process."""
 
@@ -190,6 +191,7 @@ class ClientRunner:
         self._load_reporter = LoadReporter(
             self._connect_directly, self._list_reachable_addresses, self.protocol.report_load
         )
+        resources.load_timer.reporters.add(self._load_reporter)
         self._is_stopped = False
         self._failure_counts: Counter[int] = Counter()
         self._tasks: dict[int, asyncio.Task[None]] = {}
@@ -199,6 +201,7 @@ class ClientRunner:
     def stop(self) -> None:
         """Close the connections without leaving the run."""
         self._is_stopped = True
+        self._resources.load_timer.reporters.discard(self._load_reporter)
         self._timer.cancel()
         for task in self._tasks.values():
             task.cancel()
@@ -268,7 +271,10 @@ class ClientRunner:
             derive_salt(config.credentials.key_path.read_bytes()),
             config.syncs_records,
             lambda duration_s: call_with_running_loop(
-                self._loop, lambda: self._load_reporter.add_load(duration_s, self._timer.interval_s)
+                self._loop,
+                lambda: resources.load_timer.add_load(
+                    self._load_reporter, duration_s, self._timer.interval_s
+                ),
             ),
         )
         if self._worker:

@@ -28,6 +28,8 @@ RECORD_INTERVAL_FRACTION = 0.25
 """Of the term's duration so far. A failover loses at most this share of a term."""
 MAX_LOAD_TIMEOUTS = 5
 """The load time that is excluded between two replies of a client, in multiples of `departure_timeout_s`."""
+MIN_LOAD_LIMIT_S = 150.0
+"""The minimum of that time: a client may list each of its two datasets for 60 s, at any timeout."""
 
 
 class Timeout(NamedTuple):
@@ -100,7 +102,7 @@ class ClientTimers:
     def record_load(self, client: int, duration_s: float, timeout_s: float) -> None:
         self.record_contact(client)
         excluded_s = self._excluded_load_s.get(client, 0.0)
-        duration_s = min(MAX_LOAD_TIMEOUTS * timeout_s - excluded_s, duration_s)
+        duration_s = min(max(MAX_LOAD_TIMEOUTS * timeout_s, MIN_LOAD_LIMIT_S) - excluded_s, duration_s)
         self._waits.reduce_inherited_time(client, duration_s - self._elapsed_s)  # The part before this term.
         if duration_s > 0 and self._waits.has_timer(client):
             self._excluded_load_s[client] = excluded_s + duration_s

@@ -12,7 +12,7 @@ from typing import Any
 import msgspec
 
 from gpsl.client.runner import Dialer
-from gpsl.protocol.client_messages import ForwardRequest
+from gpsl.protocol.client_messages import DatasetLoaded, ForwardRequest
 from gpsl.simulation.stalls import LinkProfile
 from gpsl.transport.connection import Connection
 from gpsl.transport.framing import encode_frames
@@ -112,20 +112,24 @@ class _DelayQueue:
             if due_at <= now and not self._is_frozen():
                 function(argument)
                 return
-            asyncio.get_running_loop().call_later(due_at - now, self._run_due_calls)
+            asyncio.get_running_loop().call_later(due_at - now, self._handle_timer)
         self._calls.append((due_at, function, argument))
 
-    def _run_due_calls(self) -> None:
-        now, is_frozen = time.monotonic(), self._is_frozen()
+    def run_due_calls(self, now: float) -> None:
+        is_frozen = self._is_frozen()
         while self._calls and not is_frozen and self._calls[0][0] <= now + TIMER_RESOLUTION_S / 2:
             _, function, argument = self._calls[0]
             function(argument)
             self._calls.popleft()
+
+    def _handle_timer(self) -> None:
+        now, is_frozen = time.monotonic(), self._is_frozen()
+        self.run_due_calls(now)
         if self._calls:
             delay_s = (
                 FROZEN_POLL_INTERVAL_S if is_frozen else max(self._calls[0][0] - now, TIMER_RESOLUTION_S)
             )
-            asyncio.get_running_loop().call_later(delay_s, self._run_due_calls)
+            asyncio.get_running_loop().call_later(delay_s, self._handle_timer)
 
 
 class _DelayedConnection(Connection):
@@ -139,6 +143,8 @@ class _DelayedConnection(Connection):
     def send(self, *messages: msgspec.Struct) -> None:
         if self.is_open:
             now, frames = time.monotonic(), memoryview(encode_frames(*messages, encoder=self.encoder))
+            if isinstance(messages[0], DatasetLoaded):  # The event loop is blocked, so no timer fires.
+                self._outbound.run_due_calls(now)
             self._delayed_bytes += len(frames)
             for start in range(0, len(frames), SEGMENT_BYTES):
                 segment = frames[start : start + SEGMENT_BYTES]
