@@ -44,6 +44,7 @@ def build_hours_settings():
 
 def start_run(deployment, settings, *options):
     overrides = [f"--set={key}={value}" for key, value in settings.items()]
+    options = "--set=training.sample_order_seed=1", *options  # The tests compare the runs of one cluster.
     deployment.run_operator("run", "start", deployment.cluster_file, *overrides, *options, "--wait")
 
 

@@ -15,7 +15,12 @@ from tests.deployment.changing_deployment import ChangingDeployment
 from tests.transport.http_proxy import HttpProxy
 
 CLIENTS = ["North", "South"]
-RUN_OPTIONS = ["--set=training.epochs=8", "--set=training.window_steps=2", "--set=training.pipeline_depth=2"]
+RUN_OPTIONS = [
+    "--set=training.epochs=8",
+    "--set=training.window_steps=2",
+    "--set=training.pipeline_depth=2",
+    "--set=training.sample_order_seed=1",
+]
 
 
 @pytest.mark.slow

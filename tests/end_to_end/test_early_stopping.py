@@ -20,6 +20,11 @@ def list_evaluations(result):
     return [entry for entry in result.list_commands(RecordEvaluation) if entry.step < len(result.steps)]
 
 
+def wait_for_final_evaluation(cluster):
+    """The leader refuses another run before it."""
+    cluster.wait_until(lambda status: not status.leader.awaits_final_evaluation)
+
+
 @pytest.fixture
 def cluster(tmp_path, monkeypatch):
     monkeypatch.setattr("tests.end_to_end.cluster.TASK_NAME", "tests.end_to_end.validated_task:ValidatedTask")
@@ -31,6 +36,7 @@ def cluster(tmp_path, monkeypatch):
 @pytest.mark.timeout(400)
 def test_outage_shorter_than_the_departure_timeout_does_not_change_the_last_step(cluster):
     expected = cluster.train(TASK, **TRAINING)
+    wait_for_final_evaluation(cluster)
     cluster.start_run(TASK, pause_step=130, **TRAINING)
     cluster.act_on_clients("kill", [5])
     cluster.resume_run()
@@ -53,6 +59,7 @@ def test_outage_of_validation_samples_does_not_change_an_evaluation(cluster, tmp
         (40, "validation failed"),
         (20, "20 of its validation samples"),
     ):
+        wait_for_final_evaluation(cluster)
         cluster.start_run(task, pause_step=130, cluster={"departure_timeout_s": 24}, **TRAINING)
         outage_path.write_text(str(unreadable_count))
         cluster.resume_run()

@@ -238,9 +238,9 @@ class ConfigurableTask(gpsl.Task):
 
     def raise_if_failing(self, method_name):
         is_failing = self.config.get("failing_method") == method_name
-        self.call_count += is_failing
-        if is_failing and self.call_count > self.config.get("successful_calls", 0):
+        if is_failing and self.call_count >= self.config.get("successful_calls", 0):
             raise RuntimeError(f"injected failure in {method_name}")
+        self.call_count += is_failing
 
     def build_half(self, build_model):
         with torch.random.fork_rng(devices=[]):
