@@ -22,7 +22,7 @@ def list_evaluations(result):
 
 def wait_for_final_evaluation(cluster):
     """The leader refuses another run before it."""
-    cluster.wait_until(lambda status: not status.leader.awaits_final_evaluation)
+    cluster.wait_until(lambda status: not status.awaits_final_evaluation)
 
 
 @pytest.fixture
