@@ -2,7 +2,7 @@
 
 **Problem.** Rules were to replace the probes, and leave less source than 30b5bc1 had. Instead `src/` grew by about 3,700 lines: 1,070 in `client`, 760 in
 `model`, 750 in `tuning`, and under 200 in each other package. Only `trainer` shrank. A search for code that can go without a loss for users found
-**44 lines**, so the goal is missed.
+**44 lines**, so the goal is missed. The fixes after that search raised the growth to 4,551 lines.
 
 ## Method
 
