@@ -17,3 +17,7 @@ validation are the likely cause; we did not measure each change alone. Exact ste
 **Where the rules do cost.** Many tiny epochs pay the inventory's checks each time. Two clients with 130 samples, 85 of them unreadable, took 39.8 s
 for 20 epochs instead of 33.0 s (one concurrent pair on a loaded machine). In a profile, the snapshots of server-side values took a sixth to a
 quarter of the clients' time. Datasets without ids pay more, because their inputs are listed in each epoch: about 9 s for 400,000 table rows.
+
+**A cost that we missed at first.** With many equal inputs, the use log loads nearly every sample again, and did so one row at a time. An epoch of
+30 million rows with 35 distinct inputs had not finished after 15 minutes, and those loads were 90% of the clients' profile. They now run in batches.
+Only a match is taken from a batch; any other row is still loaded alone before the client departs.

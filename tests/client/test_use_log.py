@@ -69,6 +69,25 @@ def test_restarts_on_reordered_data_repeat_and_omit_no_sample(tmp_path, seed):
         assert sorted(used) == sorted(numbers)
 
 
+def test_duplicates_are_loaded_again_in_batches_which_show_a_move(tmp_path):
+    class BatchSamples(NumberedSamples):
+        def load_batch(self, indices):
+            batch_sizes.append(len(indices))
+            return default_collate([NumberedSamples(numbers)[index] for index in indices])
+
+    numbers, batch_sizes = [*range(5)] * 100, []
+    dataset = BatchSamples(numbers)
+    worker = start_worker(tmp_path, load_dataset=lambda _: dataset)
+    worker._engine.training = msgspec.structs.replace(worker._engine.training, client_chunk_size=100)
+    request_rows(worker, allocation := open_epoch(worker, 0), range(100))
+    batch_sizes.clear()
+    request_rows(worker, allocation, range(100, 200))
+    assert batch_sizes.count(1) < 40
+    numbers.sort()
+    with pytest.raises(SampleListChangedError):
+        request_rows(worker, allocation, range(200, 300))
+
+
 def test_departed_client_returns_only_with_the_former_order(tmp_path):
     allocation, numbers = use_half_of_an_epoch(tmp_path)
     worker = start_table_worker(tmp_path, numbers)

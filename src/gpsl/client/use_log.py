@@ -22,7 +22,7 @@ import numpy as np
 import torch
 
 from gpsl.client.sample_list import SampleList, SampleListChangedError
-from gpsl.client.sample_loader import SampleLoader
+from gpsl.client.sample_loader import SampleLoader, raise_if_host_error
 from gpsl.client.sample_search import (
     HASH_BYTES,
     compute_batch_fingerprints,
@@ -146,7 +146,11 @@ class UseLog:
         inputs = {fingerprint[:HASH_BYTES] for fingerprint in added.values()}
         earlier = {(index, digest) for digest in inputs for index in self._indices_by_input.get(digest, ())}
         other_indices = sorted({index for index, _ in earlier}.difference(added))
-        current = added | self._compute_fingerprints(loader, samples, other_indices)
+        current = dict(added)
+        for start in range(0, len(other_indices), loader.chunk_size):
+            reloaded = _reload_as_batch(loader, samples, other_indices[start : start + loader.chunk_size])
+            current |= {i: value for i, value in reloaded.items() if (i, value[:HASH_BYTES]) in earlier}
+        current |= self._compute_fingerprints(loader, samples, [i for i in other_indices if i not in current])
         if any(current.get(index, b"")[:HASH_BYTES] != digest for index, digest in earlier):
             if loader.has_outage():
                 raise DataError("no sample of its dataset is readable")
@@ -173,6 +177,22 @@ class UseLog:
             if missing_rows := [row for row in rows if row not in by_row]:
                 by_row |= compute_fingerprints(loader, missing_rows, reports_load=reports_load)
         return {index: by_row[row] for index, row in zip(indices, rows, strict=True) if row in by_row}
+
+
+def _reload_as_batch(loader: SampleLoader, samples: SampleList, indices: list[int]) -> dict[int, bytes]:
+    """Return the fingerprints of `indices` from one load, or none if they are few, random or unreadable.
+
+    In a table with many equal rows, nearly every sample is loaded again, and single loads would dominate.
+    """
+    if loader.is_random is not False or len(indices) <= COMPARED_SAMPLE_COUNT:
+        return {}
+    rows = samples.get_rows(np.array(indices, np.int64))
+    try:
+        by_row = compute_batch_fingerprints(loader, rows.tolist(), loader.load_rows(rows, "fingerprint"))
+    except Exception as error:
+        raise_if_host_error(error)
+        return {}
+    return {index: by_row[row] for index, row in zip(indices, rows.tolist(), strict=True) if row in by_row}
 
 
 def _group_by_input(fingerprints: Iterable[tuple[int, bytes]]) -> dict[bytes, tuple[int, ...]]:
